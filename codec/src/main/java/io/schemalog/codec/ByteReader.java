@@ -1,0 +1,146 @@
+package io.schemalog.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what {@link ByteWriter} writes. Every length and count is checked against the remaining
+ * bytes before anything is allocated, and every violation is a {@link MalformedDataException}.
+ */
+public final class ByteReader {
+  private final byte[] array;
+  private final int limit;
+  private int position;
+
+  public ByteReader(byte[] array) {
+    this(array, 0, array.length);
+  }
+
+  public ByteReader(byte[] array, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, array.length);
+    this.array = array;
+    this.position = offset;
+    this.limit = offset + length;
+  }
+
+  /** Reads one byte as a value from 0 to 255. */
+  public int readByte() {
+    return array[skip(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    int value = readByte();
+    if (value > 1) {
+      throw new MalformedDataException("expected a boolean, found " + value);
+    }
+    return value == 1;
+  }
+
+  public int readInt() {
+    return (int) ByteWriter.INT.get(array, skip(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) ByteWriter.LONG.get(array, skip(Long.BYTES));
+  }
+
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedDataException("expected a non-negative int, found " + value);
+    }
+    return (int) value;
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedDataException("variable-length integer is longer than 10 bytes");
+  }
+
+  public long readSignedVarLong() {
+    long value = readVarLong();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads a length in bytes, or a count of elements that occupy at least one byte each. */
+  public int readLength() {
+    int length = readVarInt();
+    requireRemaining(length);
+    return length;
+  }
+
+  public byte[] readBytes() {
+    return readRaw(readVarInt());
+  }
+
+  public String readString() {
+    int length = readVarInt();
+    return new String(array, skip(length), length, UTF_8);
+  }
+
+  public byte[] readRaw(int length) {
+    int offset = skip(length);
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  /** Reads an unmodifiable list. */
+  public <T> List<T> readList(Function<ByteReader, T> decoder) {
+    int count = readLength();
+    List<T> elements = new ArrayList<>(Math.min(count, 1024));
+    for (int index = 0; index < count; index++) {
+      elements.add(decoder.apply(this));
+    }
+    return Collections.unmodifiableList(elements);
+  }
+
+  public <T> @Nullable T readNullable(Function<ByteReader, T> decoder) {
+    return readBoolean() ? decoder.apply(this) : null;
+  }
+
+  /** Advances by {@code length} bytes and returns their offset in {@link #array}. */
+  public int skip(int length) {
+    requireRemaining(length);
+    int offset = position;
+    position += length;
+    return offset;
+  }
+
+  /** Returns the backing array, for reading a range returned by {@link #skip} without a copy. */
+  public byte[] array() {
+    return array;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return limit - position;
+  }
+
+  public void requireEnd() {
+    if (position != limit) {
+      throw new MalformedDataException(remaining() + " unexpected trailing bytes");
+    }
+  }
+
+  private void requireRemaining(int length) {
+    if (length < 0 || length > limit - position) {
+      throw new MalformedDataException("expected " + length + " bytes, found " + remaining());
+    }
+  }
+}

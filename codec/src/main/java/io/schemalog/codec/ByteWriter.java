@@ -1,0 +1,146 @@
+package io.schemalog.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A growable, reusable output buffer. Fixed-width integers are big-endian. Not thread-safe. */
+public final class ByteWriter {
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] array;
+  private int size;
+
+  public ByteWriter() {
+    this(128);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    array = new byte[initialCapacity];
+  }
+
+  public void writeByte(int value) {
+    ensureWritable(1);
+    array[size++] = (byte) value;
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeInt(int value) {
+    ensureWritable(Integer.BYTES);
+    INT.set(array, size, value);
+    size += Integer.BYTES;
+  }
+
+  public void writeLong(long value) {
+    ensureWritable(Long.BYTES);
+    LONG.set(array, size, value);
+    size += Long.BYTES;
+  }
+
+  /** Writes a non-negative int in 1 to 5 bytes. */
+  public void writeVarInt(int value) {
+    if (value < 0) {
+      throw new IllegalArgumentException("value must not be negative: " + value);
+    }
+    writeVarLong(value);
+  }
+
+  /** Writes {@code value} as unsigned LEB128, in 1 to 10 bytes. */
+  public void writeVarLong(long value) {
+    ensureWritable(10);
+    while ((value & ~0x7FL) != 0) {
+      array[size++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    array[size++] = (byte) value;
+  }
+
+  /** Writes {@code value} zigzag-encoded, so that small negative values are short too. */
+  public void writeSignedVarLong(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes a length prefix and {@code bytes}. */
+  public void writeBytes(byte[] bytes) {
+    writeVarInt(bytes.length);
+    writeRaw(bytes);
+  }
+
+  public void writeString(String value) {
+    writeBytes(value.getBytes(UTF_8));
+  }
+
+  /** Writes {@code bytes} without a length prefix. */
+  public void writeRaw(byte[] bytes) {
+    writeRaw(bytes, 0, bytes.length);
+  }
+
+  public void writeRaw(byte[] bytes, int offset, int length) {
+    ensureWritable(length);
+    System.arraycopy(bytes, offset, array, size, length);
+    size += length;
+  }
+
+  /** Writes a count and the elements, each of which must occupy at least one byte. */
+  public <T> void writeList(Collection<T> elements, BiConsumer<? super T, ByteWriter> encoder) {
+    writeVarInt(elements.size());
+    for (T element : elements) {
+      encoder.accept(element, this);
+    }
+  }
+
+  public <T> void writeNullable(@Nullable T value, BiConsumer<? super T, ByteWriter> encoder) {
+    writeBoolean(value != null);
+    if (value != null) {
+      encoder.accept(value, this);
+    }
+  }
+
+  /** Overwrites the four bytes at {@code offset}, for a length known only after the content. */
+  public void setInt(int offset, int value) {
+    INT.set(array, offset, value);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Returns the backing array, whose first {@link #size} bytes are valid until the next write. */
+  public byte[] array() {
+    return array;
+  }
+
+  /** Discards everything after the first {@code newSize} bytes. */
+  public void truncate(int newSize) {
+    if (newSize < 0 || newSize > size) {
+      throw new IllegalArgumentException("newSize " + newSize + " is outside 0.." + size);
+    }
+    size = newSize;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(array, size);
+  }
+
+  private void ensureWritable(int length) {
+    if (length > array.length - size) {
+      array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
+    }
+  }
+}

@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.schemalog</groupId>
+    <artifactId>schemalog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>schemalog-plan</artifactId>
+  <description>Query plans and the expression evaluator. No I/O.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-catalog</artifactId>
+    </dependency>
+  </dependencies>
+</project>

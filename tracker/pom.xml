@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.schemalog</groupId>
+    <artifactId>schemalog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>schemalog-tracker</artifactId>
+  <description>Publishing and subscribing to schema changes.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,37 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.schemalog</groupId>
+    <artifactId>schemalog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>schemalog-workload</artifactId>
+  <description>Load generator, fault injection, history checker and benchmarks.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-mysql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-stream</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-tracker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-launcher</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>
