@@ -1,0 +1,84 @@
+package io.schemalog.mysql.wire;
+
+import static io.schemalog.mysql.wire.PacketWriter.HEADER_LENGTH;
+import static io.schemalog.mysql.wire.PacketWriter.MAX_FRAME_PAYLOAD;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.TooLongFrameException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reassembles the packets of one connection from arbitrarily split input. Memory grows with the
+ * bytes received, never with a declared length. Not thread-safe.
+ */
+public final class PacketAssembler {
+  private static final int INITIAL_CAPACITY = 512;
+  private static final int MAX_RETAINED_CAPACITY = 64 * 1024;
+
+  private byte[] payload = new byte[INITIAL_CAPACITY];
+  private int payloadLength;
+  private int header;
+  private int headerLength;
+  private int unreadFrameLength;
+  private int sequence;
+
+  /**
+   * Consumes {@code input} up to the end of the next packet.
+   *
+   * @return the payload, valid until the next call, or null once {@code input} is exhausted
+   * @throws TooLongFrameException if the payload is longer than {@code maxPayloadLength}
+   */
+  public @Nullable PacketReader readPacket(ByteBuf input, int maxPayloadLength) {
+    while (headerLength == HEADER_LENGTH || readHeader(input, maxPayloadLength)) {
+      int length = Math.min(unreadFrameLength, input.readableBytes());
+      if (length > payload.length - payloadLength) {
+        payload = Arrays.copyOf(payload, Math.max(payloadLength + length, payload.length * 2));
+      }
+      input.readBytes(payload, payloadLength, length);
+      payloadLength += length;
+      unreadFrameLength -= length;
+      if (unreadFrameLength > 0) {
+        return null;
+      }
+      headerLength = 0;
+      if ((header & MAX_FRAME_PAYLOAD) < MAX_FRAME_PAYLOAD) {
+        return takePayload();
+      }
+    }
+    return null;
+  }
+
+  /** Returns the sequence id with which a reply to the latest frame starts. */
+  public int getNextSequence() {
+    return sequence + 1;
+  }
+
+  private boolean readHeader(ByteBuf input, int maxPayloadLength) {
+    if (headerLength == 0 && input.readableBytes() >= HEADER_LENGTH) {
+      header = input.readIntLE();
+      headerLength = HEADER_LENGTH;
+    }
+    for (; headerLength < HEADER_LENGTH; headerLength++) {
+      if (!input.isReadable()) {
+        return false;
+      }
+      header = (header >>> 8) | (input.readByte() << 24);
+    }
+    unreadFrameLength = header & MAX_FRAME_PAYLOAD;
+    sequence = header >>> 24;
+    if (unreadFrameLength > maxPayloadLength - payloadLength) {
+      throw new TooLongFrameException("packet is longer than " + maxPayloadLength + " bytes");
+    }
+    return true;
+  }
+
+  private PacketReader takePayload() {
+    PacketReader packet = new PacketReader(payload, payloadLength);
+    payloadLength = 0;
+    if (payload.length > MAX_RETAINED_CAPACITY) {
+      payload = new byte[INITIAL_CAPACITY];
+    }
+    return packet;
+  }
+}
