@@ -1,0 +1,17 @@
+package io.schemalog.replication;
+
+/**
+ * One entry of the log. Indexes start at 1 and have no gaps.
+ *
+ * @param timestampMillis the leader's wall clock at the proposal, raised where necessary so that it
+ *     never decreases along the log
+ * @param payload shared between readers and never modified; empty in the first entry of each term
+ */
+public record LogEntry(long term, long index, long timestampMillis, byte[] payload) {
+  public static final int MAX_PAYLOAD_BYTES = 48 << 20;
+
+  /** Returns whether this is the entry that a leader appends when it is elected. */
+  public boolean isNoOp() {
+    return payload.length == 0;
+  }
+}

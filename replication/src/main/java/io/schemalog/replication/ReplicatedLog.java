@@ -1,0 +1,103 @@
+package io.schemalog.replication;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's interface to its shard's log. Owned by the event loop; only {@link #reader} may be
+ * used from other threads. Callbacks run on the event loop, never inside the call that registers
+ * them.
+ */
+public interface ReplicatedLog {
+  int MEMBER_COUNT = 3;
+  int NO_MEMBER = -1;
+  long NO_TERM = -1;
+
+  Role role();
+
+  long term();
+
+  /** Returns the member index of the current term's leader, or {@link #NO_MEMBER}. */
+  int leader();
+
+  long lastIndex();
+
+  long commitIndex();
+
+  long appliedIndex();
+
+  /** Returns whether this member is the primary and is not transferring leadership. */
+  boolean canPropose();
+
+  /** Returns whether so many bytes are uncommitted that new writes should be refused. */
+  boolean isOverloaded();
+
+  /**
+   * Appends an entry in the current term. Proposals of one event loop iteration share one write,
+   * one sync and one message per follower.
+   *
+   * @param payload 1 to {@link LogEntry#MAX_PAYLOAD_BYTES} bytes, not modified afterwards
+   * @return the entry's index
+   * @throws IllegalStateException unless {@link #canPropose}
+   */
+  long propose(byte[] payload);
+
+  /**
+   * Sends the commit index to the followers now. Otherwise it travels with the next entry, or after
+   * some tens of milliseconds. Has no effect on a follower.
+   */
+  void announceCommit();
+
+  /**
+   * Read index barrier. Succeeds once a majority has confirmed this primary after the call, and
+   * everything committed before the call is applied. Fails if this member is not, or stops being,
+   * the primary. Concurrent calls share one round trip and complete in order.
+   */
+  void confirmLeadership(Completion completion);
+
+  /**
+   * Returns the term that this member vouches for, or {@link #NO_TERM} while it recovers. A read
+   * from the primary of term T is linearizable if <em>another</em> member returns T after the read
+   * was issued.
+   */
+  long witnessTerm();
+
+  /** Offers the entry that {@link StateMachine#apply} declined again. */
+  void resumeApply();
+
+  /** Makes a replica apply each entry no earlier than {@code delay} after its timestamp. */
+  void setApplyDelay(Duration delay);
+
+  /**
+   * Returns how stale the applied state may be: the age of the oldest committed entry that is not
+   * applied, or the time without a leader if that is longer. 0 when current.
+   */
+  long lagMillis();
+
+  /**
+   * Permits deleting the entries up to and including {@code index}, which must be applied or being
+   * applied. Call it when a prune floor is applied or restored. Whole segments are deleted, once a
+   * durable checkpoint covers them, so the state machine enforces the exact floor.
+   */
+  void pruneThrough(long index);
+
+  /** Writes a checkpoint soon. They are also written automatically, as the log grows. */
+  void requestCheckpoint();
+
+  /**
+   * Stops accepting proposals, commits those accepted, and hands leadership to {@code target}, or
+   * to the most current follower if that is {@link #NO_MEMBER}. Succeeds once another member leads;
+   * fails, and accepts proposals again, after an election timeout.
+   */
+  void transferLeadership(int target, Completion completion);
+
+  /** Returns the committed entry at {@code index} if it is still in memory. Does no I/O. */
+  @Nullable LogEntry findRecentEntry(long index);
+
+  LogReader reader();
+
+  /** Receives the outcome of an asynchronous operation. */
+  interface Completion {
+    void complete(boolean succeeded);
+  }
+}
