@@ -1,0 +1,80 @@
+package io.schemalog.monitoring;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A node's read-only HTTP port: {@code /health}, {@code /metrics} and any added routes. Where the
+ * cluster uses TLS, so does this port, and all but {@code /health} need the monitor credential.
+ */
+public final class MonitoringServer {
+  private static final int MAX_BODY_BYTES = 1024;
+  private static final int IDLE_TIMEOUT_SECONDS = 60;
+
+  /** Answers a GET request, given the first value of each query parameter. Runs on the loop. */
+  public interface Route {
+    CompletableFuture<HttpContent> handleRequest(Map<String, String> parameters);
+  }
+
+  private final Map<String, Route> routes = new HashMap<>();
+
+  /**
+   * Creates a server with the two standard routes.
+   *
+   * @param healthProblem returns why the node cannot serve, or empty if it can
+   */
+  public MonitoringServer(MetricRegistry metrics, Supplier<Optional<String>> healthProblem) {
+    addRoute(
+        "/metrics",
+        _ ->
+            CompletableFuture.completedFuture(
+                new HttpContent(200, MetricRegistry.CONTENT_TYPE, metrics.scrape())));
+    addRoute(
+        HttpRequestHandler.HEALTH_PATH,
+        _ ->
+            CompletableFuture.completedFuture(
+                healthProblem
+                    .get()
+                    .map(problem -> HttpContent.ofText(503, problem))
+                    .orElse(HttpContent.ofText(200, "ok"))));
+  }
+
+  public void addRoute(String path, Route route) {
+    routes.put(path, route);
+  }
+
+  /** Serves at the HTTP address of {@code node}, on {@code loop}. Blocks; not for the loop. */
+  public Channel listen(NettyEventLoop loop, NodeName node) {
+    ClusterDirectory directory = loop.getDirectory();
+    String password = directory.usesTls() ? directory.getSecret(Credential.MONITOR) : null;
+    Map<String, Route> fixedRoutes = Map.copyOf(routes);
+    return loop.getThread()
+        .listen(
+            directory.config().getNode(node).httpAddress(),
+            channel -> {
+              if (directory.usesTls()) {
+                channel
+                    .pipeline()
+                    .addLast(directory.getServerSslContext().newHandler(channel.alloc()));
+              }
+              channel
+                  .pipeline()
+                  .addLast(
+                      new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+                      new HttpServerCodec(),
+                      new HttpObjectAggregator(MAX_BODY_BYTES),
+                      new HttpRequestHandler(fixedRoutes, password));
+            });
+  }
+}

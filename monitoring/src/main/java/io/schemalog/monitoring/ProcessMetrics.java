@@ -1,0 +1,53 @@
+package io.schemalog.monitoring;
+
+import io.schemalog.protocol.transport.Service;
+import io.schemalog.protocol.transport.TrafficCounters;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongBiFunction;
+
+/** The metrics that every node has: CPU, memory and bytes by service. */
+public final class ProcessMetrics {
+  private ProcessMetrics() {}
+
+  public static void register(MetricRegistry registry, List<TrafficCounters> traffic) {
+    registry.addGauge(
+        "process_id",
+        "Process id; servers packed into one process share it.",
+        () -> ProcessHandle.current().pid());
+    registry.addCounter(
+        "process_cpu_seconds",
+        "CPU time of the process.",
+        () ->
+            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos()
+                / 1e9);
+    registry.addGauge(
+        "heap_used_bytes",
+        "Heap in use, garbage included.",
+        () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
+    registry.addCounter(
+        "sent_bytes",
+        "Bytes of node messages sent, before TLS.",
+        "service",
+        () -> sumByService(traffic, TrafficCounters::getSentBytes));
+    registry.addCounter(
+        "received_bytes",
+        "Bytes of node messages received, after TLS.",
+        "service",
+        () -> sumByService(traffic, TrafficCounters::getReceivedBytes));
+  }
+
+  private static Map<String, Long> sumByService(
+      List<TrafficCounters> traffic, ToLongBiFunction<TrafficCounters, Service> counter) {
+    Map<String, Long> totals = new TreeMap<>();
+    for (Service service : Service.values()) {
+      totals.put(
+          service.name().toLowerCase(Locale.ROOT),
+          traffic.stream().mapToLong(counters -> counter.applyAsLong(counters, service)).sum());
+    }
+    return totals;
+  }
+}

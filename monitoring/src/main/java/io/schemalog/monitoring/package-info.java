@@ -1,0 +1,5 @@
+/** Prometheus metrics and health checks, served over HTTP by every node. */
+@NullMarked
+package io.schemalog.monitoring;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,100 @@
+package io.schemalog.protocol.cluster;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The content of the cluster file: the cluster's id, its settings and its nodes. Immutable. */
+public final class ClusterConfig {
+  private final String clusterId;
+  private final Settings settings;
+  private final Map<NodeName, NodeConfig> nodes = new TreeMap<>();
+  private final int shardCount;
+  private final int routerCount;
+
+  /** Requires routers and shards numbered from 0 without gaps, and three servers a shard. */
+  public ClusterConfig(String clusterId, Settings settings, Collection<NodeConfig> nodeConfigs) {
+    this.clusterId = clusterId;
+    this.settings = settings;
+    int lastShard = 0;
+    int lastRouter = 0;
+    for (NodeConfig node : nodeConfigs) {
+      nodes.put(node.name(), node);
+      if (node.name().isServer()) {
+        lastShard = Math.max(lastShard, node.name().number());
+      } else {
+        lastRouter = Math.max(lastRouter, node.name().number());
+      }
+    }
+    shardCount = lastShard + 1;
+    routerCount = lastRouter + 1;
+    for (int shard = 0; shard < shardCount; shard++) {
+      NodeName.serversOf(shard).forEach(this::getNode);
+    }
+    IntStream.range(0, routerCount).mapToObj(NodeName::router).forEach(this::getNode);
+  }
+
+  public String clusterId() {
+    return clusterId;
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public int shardCount() {
+    return shardCount;
+  }
+
+  public int routerCount() {
+    return routerCount;
+  }
+
+  /** Returns the routers, then the servers, each in order. */
+  public List<NodeConfig> nodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  public List<NodeConfig> routers() {
+    return nodes().subList(0, routerCount);
+  }
+
+  public List<NodeConfig> servers() {
+    return nodes().subList(routerCount, nodes.size());
+  }
+
+  public NodeConfig getNode(NodeName name) {
+    NodeConfig node = nodes.get(name);
+    if (node == null) {
+      throw new IllegalArgumentException("the cluster file does not list " + name);
+    }
+    return node;
+  }
+
+  /** Returns {@code shard}, or throws an exception that names the valid range. */
+  public int checkShard(int shard) {
+    if (shard < 0 || shard >= shardCount) {
+      throw new IllegalArgumentException(
+          "shard " + shard + " is outside this cluster's 0.." + (shardCount - 1));
+    }
+    return shard;
+  }
+
+  public boolean usesTls() {
+    return settings.get(Settings.TLS) == Settings.TlsMode.ALWAYS
+        || !nodes.values().stream().allMatch(node -> node.address().isLoopback());
+  }
+
+  public ClusterConfig withSettings(Settings newSettings) {
+    return new ClusterConfig(clusterId, newSettings, nodes.values());
+  }
+
+  public ClusterConfig withNode(NodeConfig node) {
+    Map<NodeName, NodeConfig> updated = new HashMap<>(nodes);
+    updated.put(node.name(), node);
+    return new ClusterConfig(clusterId, settings, updated.values());
+  }
+}

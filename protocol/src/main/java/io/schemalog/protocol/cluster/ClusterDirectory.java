@@ -1,0 +1,178 @@
+package io.schemalog.protocol.cluster;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one cluster on one machine. Secrets and keys are read on first use, so a machine
+ * needs only those of its own role. Thread-safe.
+ */
+public final class ClusterDirectory {
+  public static final String DATABASE = "orders";
+  public static final String APPLICATION_USER = "app";
+
+  private final Path path;
+  private final Map<Credential, String> secrets = new EnumMap<>(Credential.class);
+  private final boolean usesTls;
+  private volatile ClusterConfig config;
+  private FileTime configModifiedTime;
+  private @Nullable SslContext serverSslContext;
+  private @Nullable SslContext clientSslContext;
+
+  private ClusterDirectory(Path path) throws IOException {
+    this.path = path;
+    this.configModifiedTime = Files.getLastModifiedTime(getClusterFile(path));
+    this.config = readConfig(path);
+    this.usesTls = config.usesTls();
+  }
+
+  /**
+   * Reads the cluster file in {@code path}; throws {@link ClusterConfigException} if it is invalid.
+   */
+  public static ClusterDirectory open(Path path) {
+    try {
+      return new ClusterDirectory(path.toAbsolutePath().normalize());
+    } catch (NoSuchFileException e) {
+      throw new ClusterConfigException(
+          getClusterFile(path)
+              + " does not exist; run 'schemalog cluster up', or pass --cluster DIR",
+          e);
+    } catch (IOException e) {
+      throw new ClusterConfigException("cannot read " + getClusterFile(path) + ": " + e, e);
+    }
+  }
+
+  public static Path getClusterFile(Path directory) {
+    return directory.resolve("cluster.yaml");
+  }
+
+  public static Path getSecretFile(Path directory, Credential credential) {
+    return directory
+        .resolve("secrets")
+        .resolve(credential.name().toLowerCase(Locale.ROOT) + ".secret");
+  }
+
+  public static Path getAuthorityCertificateFile(Path directory) {
+    return directory.resolve("ca.pem");
+  }
+
+  public static Path getNodeCertificateFile(Path directory) {
+    return directory.resolve("secrets/node.pem");
+  }
+
+  public static Path getNodeKeyFile(Path directory) {
+    return directory.resolve("secrets/node.key");
+  }
+
+  private static ClusterConfig readConfig(Path directory) throws IOException {
+    Path file = getClusterFile(directory);
+    return ClusterFile.parse(file.toString(), Files.readAllBytes(file));
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  /** Returns the configuration as last read. */
+  public ClusterConfig config() {
+    return config;
+  }
+
+  /** Rereads the cluster file if it has changed, as it does when a server gets a new address. */
+  public synchronized ClusterConfig reloadConfig() {
+    try {
+      FileTime modifiedTime = Files.getLastModifiedTime(getClusterFile(path));
+      if (!modifiedTime.equals(configModifiedTime)) {
+        configModifiedTime = modifiedTime;
+        config = readConfig(path);
+      }
+    } catch (IOException | ClusterConfigException e) {
+      // A half-edited file must not take a running cluster down.
+      LoggerFactory.getLogger(ClusterDirectory.class)
+          .warn("keeping the previous cluster file: {}", e.toString());
+    }
+    return config;
+  }
+
+  /** Returns the directory that holds a server's log and checkpoints, and nothing else. */
+  public Path getDataDirectory(NodeName node) {
+    return path.resolve("data").resolve(node.toString());
+  }
+
+  /**
+   * Returns the file whose presence lets a server with an empty disk take part in starting a new
+   * log. It is written when the cluster is created; the server deletes it once it has joined a log.
+   */
+  public Path getCreationMarker(NodeName node) {
+    return getDataDirectory(node).resolve("new-log");
+  }
+
+  public synchronized String getSecret(Credential credential) {
+    return secrets.computeIfAbsent(
+        credential,
+        _ -> {
+          Path file = getSecretFile(path, credential);
+          try {
+            String secret = Files.readString(file).strip();
+            if (secret.isEmpty()) {
+              throw new ClusterConfigException(file + " is empty");
+            }
+            return secret;
+          } catch (IOException e) {
+            throw new ClusterConfigException(
+                "cannot read the " + credential + " credential: " + e, e);
+          }
+        });
+  }
+
+  /** Returns whether every connection, MySQL and HTTP included, must use TLS. */
+  public boolean usesTls() {
+    return usesTls;
+  }
+
+  public synchronized SslContext getServerSslContext() {
+    if (serverSslContext == null) {
+      serverSslContext =
+          buildSslContext(() ->
+              SslContextBuilder.forServer(
+                  getNodeCertificateFile(path).toFile(), getNodeKeyFile(path).toFile()));
+    }
+    return serverSslContext;
+  }
+
+  /**
+   * Returns a context that trusts only this cluster's authority. That authority has signed one
+   * certificate, shared by all nodes, so a host name check would add nothing.
+   */
+  public synchronized SslContext getClientSslContext() {
+    if (clientSslContext == null) {
+      clientSslContext =
+          buildSslContext(() ->
+              SslContextBuilder.forClient()
+                  .trustManager(getAuthorityCertificateFile(path).toFile())
+                  .endpointIdentificationAlgorithm(null));
+    }
+    return clientSslContext;
+  }
+
+  private SslContext buildSslContext(Supplier<SslContextBuilder> builder) {
+    try {
+      return builder.get().build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new ClusterConfigException(
+          "cannot load the TLS files of " + path + ": " + e.getMessage(), e);
+    }
+  }
+}

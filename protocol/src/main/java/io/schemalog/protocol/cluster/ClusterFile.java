@@ -1,0 +1,171 @@
+package io.schemalog.protocol.cluster;
+
+import java.io.ByteArrayInputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.exceptions.Mark;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+
+/** Parses and formats {@code cluster.yaml}. An error names the line that caused it. */
+public final class ClusterFile {
+  private static final String FORMAT_VERSION = "1";
+
+  private final String fileName;
+  private final Map<NodeName, NodeConfig> nodes = new HashMap<>();
+  private final Map<Address, NodeName> portOwners = new HashMap<>();
+  private Settings settings = Settings.DEFAULTS;
+  private @Nullable String clusterId;
+  private boolean hasVersion;
+
+  private ClusterFile(String fileName) {
+    this.fileName = fileName;
+  }
+
+  /** Parses {@code content}; {@code fileName} appears in error messages. */
+  public static ClusterConfig parse(String fileName, byte[] content) {
+    return new ClusterFile(fileName).parseDocument(content);
+  }
+
+  public static String format(ClusterConfig config) {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        "version: " + FORMAT_VERSION + "\ncluster_id: " + config.clusterId() + "\nsettings:\n");
+    for (Setting<?> setting : Settings.getDeclared()) {
+      String value = config.settings().getOverrides().get(setting.key());
+      text.append("  # " + setting.description() + "\n");
+      text.append(
+              value == null
+                  ? "  # " + setting.key() + ": " + setting.defaultText()
+                  : "  " + setting.key() + ": " + value)
+          .append('\n');
+    }
+    text.append("# A server also uses the next port, and a router the next two.\nnodes:\n");
+    for (NodeConfig node : config.nodes()) {
+      text.append("  " + node.name() + ": \"" + node.address() + "\"\n");
+    }
+    text.append("# Written by 'cluster replace'.\ngenerations:\n");
+    for (NodeConfig node : config.servers()) {
+      if (node.generation() > 0) {
+        text.append("  " + node.name() + ": " + node.generation() + "\n");
+      }
+    }
+    return text.toString();
+  }
+
+  private ClusterConfig parseDocument(byte[] content) {
+    try {
+      Node root =
+          new Compose(LoadSettings.builder().build())
+              .composeInputStream(new ByteArrayInputStream(content))
+              .orElseThrow(() -> new IllegalArgumentException("the file is empty"));
+      forEachEntry(root, this::parseTopLevelEntry);
+      if (!hasVersion || clusterId == null) {
+        throw new IllegalArgumentException((hasVersion ? "cluster_id" : "version") + " is missing");
+      }
+      return new ClusterConfig(clusterId, settings, nodes.values());
+    } catch (MarkedYamlEngineException e) {
+      throw createError(e.getProblemMark(), e.getProblem());
+    } catch (YamlEngineException | IllegalArgumentException e) {
+      throw new ClusterConfigException(fileName + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void parseTopLevelEntry(String key, Node value) {
+    switch (key) {
+      case "version" -> {
+        if (!getText(value).equals(FORMAT_VERSION)) {
+          throw new IllegalArgumentException(
+              "version " + getText(value) + " is not supported; expected " + FORMAT_VERSION);
+        }
+        hasVersion = true;
+      }
+      case "cluster_id" -> {
+        clusterId = getText(value);
+        if (!clusterId.matches("[\\w-]{1,64}")) {
+          throw new IllegalArgumentException(
+              "cluster_id must be 1 to 64 letters, digits or hyphens");
+        }
+      }
+      case "settings" ->
+          forEachEntry(value, (name, text) -> settings = settings.with(name, getText(text)));
+      case "nodes" -> forEachEntry(value, this::parseNode);
+      case "generations" -> forEachEntry(value, this::parseGeneration);
+      default ->
+          throw new IllegalArgumentException(
+              "unknown key '"
+                  + key
+                  + "'; expected version, cluster_id, settings, nodes or generations");
+    }
+  }
+
+  private void parseNode(String name, Node address) {
+    NodeConfig node = new NodeConfig(NodeName.parse(name), Address.parse(getText(address)), 0);
+    for (int offset = 0; offset < NodeConfig.getPortCount(node.name()); offset++) {
+      Address used = new Address(node.address().host(), node.address().port() + offset);
+      NodeName owner = portOwners.put(used, node.name());
+      if (owner != null) {
+        throw new IllegalArgumentException(name + " and " + owner + " both use " + used);
+      }
+    }
+    nodes.put(node.name(), node);
+  }
+
+  private void parseGeneration(String name, Node generation) {
+    NodeConfig node = nodes.get(NodeName.parse(name));
+    if (node == null || !getText(generation).matches("\\d{1,9}")) {
+      throw new IllegalArgumentException(
+          "expected a server that is listed above, and a non-negative integer");
+    }
+    nodes.put(
+        node.name(),
+        new NodeConfig(node.name(), node.address(), Integer.parseInt(getText(generation))));
+  }
+
+  private void forEachEntry(Node node, BiConsumer<String, Node> action) {
+    if (node instanceof ScalarNode scalar && scalar.getValue().isEmpty()) {
+      return;
+    }
+    if (!(node instanceof MappingNode mapping)) {
+      throw createError(node.getStartMark(), "expected entries of the form 'key: value'");
+    }
+    Set<String> keys = new HashSet<>();
+    for (NodeTuple entry : mapping.getValue()) {
+      try {
+        String key = getText(entry.getKeyNode());
+        if (!keys.add(key)) {
+          throw new IllegalArgumentException("'" + key + "' appears twice");
+        }
+        action.accept(key, entry.getValueNode());
+      } catch (IllegalArgumentException e) {
+        throw createError(entry.getKeyNode().getStartMark(), String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private static String getText(Node node) {
+    if (node instanceof ScalarNode scalar) {
+      return scalar.getValue();
+    }
+    throw new IllegalArgumentException("expected a single value, found a list or a mapping");
+  }
+
+  private ClusterConfigException createError(Optional<Mark> mark, String problem) {
+    return new ClusterConfigException(
+        fileName
+            + mark.map(start -> ", line " + (start.getLine() + 1)).orElse("")
+            + ": "
+            + problem);
+  }
+}

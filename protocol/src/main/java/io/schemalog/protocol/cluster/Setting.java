@@ -1,0 +1,79 @@
+package io.schemalog.protocol.cluster;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A key of the cluster file's {@code settings}, with its default, description and parser. */
+public record Setting<T>(
+    String key, String defaultText, String description, Function<String, T> parser) {
+  private static final Pattern SIZE = Pattern.compile("(\\d{1,9})(KB|MB|GB)");
+
+  static Setting<Duration> ofDuration(String key, String defaultText, String description) {
+    return new Setting<>(
+        key,
+        defaultText,
+        description,
+        text -> {
+          Duration duration = Durations.parse(text);
+          if (duration.isZero()) {
+            throw new IllegalArgumentException("the duration must be longer than zero");
+          }
+          return duration;
+        });
+  }
+
+  static Setting<Integer> ofCount(String key, int defaultValue, String description) {
+    return new Setting<>(
+        key,
+        Integer.toString(defaultValue),
+        description,
+        text -> {
+          if (!text.matches("[1-9]\\d{0,8}")) {
+            throw new IllegalArgumentException("'" + text + "' is not a positive integer");
+          }
+          return Integer.parseInt(text);
+        });
+  }
+
+  /** A number of bytes, written with a unit that is a power of 1,024. */
+  static Setting<Long> ofSize(String key, String defaultText, String description) {
+    return new Setting<>(
+        key,
+        defaultText,
+        description,
+        text -> {
+          Matcher matcher = SIZE.matcher(text);
+          if (!matcher.matches()) {
+            throw new IllegalArgumentException(
+                "'" + text + "' is not a size such as 64KB, 512MB or 8GB");
+          }
+          return Long.parseLong(matcher.group(1))
+              << (10 * (1 + List.of("KB", "MB", "GB").indexOf(matcher.group(2))));
+        });
+  }
+
+  /** One of an enum's constants, written in lower case. */
+  static <E extends Enum<E>> Setting<E> ofChoice(String key, E defaultValue, String description) {
+    Map<String, E> choices = new LinkedHashMap<>();
+    for (E constant : defaultValue.getDeclaringClass().getEnumConstants()) {
+      choices.put(constant.name().toLowerCase(Locale.ROOT), constant);
+    }
+    return new Setting<>(
+        key,
+        defaultValue.name().toLowerCase(Locale.ROOT),
+        description,
+        text -> {
+          E choice = choices.get(text);
+          if (choice == null) {
+            throw new IllegalArgumentException("'" + text + "' is not one of " + choices.keySet());
+          }
+          return choice;
+        });
+  }
+}

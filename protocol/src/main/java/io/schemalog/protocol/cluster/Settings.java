@@ -1,0 +1,142 @@
+package io.schemalog.protocol.cluster;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The cluster's settings. Each is declared here once; nodes read them when they start. */
+public final class Settings {
+  /** Whether a write or transaction may span shards. */
+  public enum TransactionMode {
+    SINGLE,
+    MULTI
+  }
+
+  /** When connections use TLS. */
+  public enum TlsMode {
+    AUTO,
+    ALWAYS
+  }
+
+  /** How a read on a primary is made linearizable. */
+  public enum PrimaryReadMode {
+    TERM_WITNESS,
+    READ_INDEX
+  }
+
+  private static final Map<String, Setting<?>> DECLARED = new LinkedHashMap<>();
+
+  public static final Setting<Duration> LOG_RETENTION =
+      declare(
+          Setting.ofDuration(
+              "log_retention", "24h", "Age after which log and history are pruned."));
+  public static final Setting<Long> LOG_SIZE_LIMIT =
+      declare(
+          Setting.ofSize(
+              "log_size_limit",
+              "16GB",
+              "Size of one server's log above which it is pruned, whatever its age."));
+  public static final Setting<TransactionMode> TRANSACTION_MODE =
+      declare(
+          Setting.ofChoice(
+              "transaction_mode",
+              TransactionMode.SINGLE,
+              "single refuses writes that span shards; multi allows them, without atomicity."));
+  public static final Setting<TlsMode> TLS =
+      declare(
+          Setting.ofChoice(
+              "tls",
+              TlsMode.AUTO,
+              "auto uses TLS unless every node is on loopback; always uses it there too."));
+  public static final Setting<Duration> ELECTION_TIMEOUT =
+      declare(
+          Setting.ofDuration(
+              "election_timeout",
+              "1500ms",
+              "Silence after which a replica starts to replace its primary."));
+  public static final Setting<PrimaryReadMode> PRIMARY_READ_MODE =
+      declare(
+          Setting.ofChoice(
+              "primary_read_mode",
+              PrimaryReadMode.TERM_WITNESS,
+              "term_witness or read_index: how reads on a primary are made linearizable."));
+  public static final Setting<Duration> MAX_REPLICA_LAG =
+      declare(
+          Setting.ofDuration(
+              "max_replica_lag", "5m", "Lag above which a replica receives no reads."));
+  public static final Setting<Duration> QUERY_TIMEOUT =
+      declare(
+          Setting.ofDuration(
+              "query_timeout", "10s", "Time for which a router holds and retries a statement."));
+  public static final Setting<Integer> ROUTER_THREADS =
+      declare(Setting.ofCount("router_threads", 1, "Query threads of each router."));
+  public static final Setting<Duration> STREAM_BATCH_DELAY =
+      declare(
+          Setting.ofDuration(
+              "stream_batch_delay",
+              "200ms",
+              "Time for which a server collects events for live readers."));
+  public static final Setting<Integer> SERVERS_PER_PROCESS =
+      declare(
+          Setting.ofCount(
+              "servers_per_process",
+              1,
+              "Servers of different shards that the launcher packs into one JVM."));
+  public static final Setting<Long> SERVER_HEAP =
+      declare(
+          Setting.ofSize(
+              "server_heap", "1GB", "Heap limit of each server, which holds its rows in memory."));
+  public static final Setting<Long> ROUTER_HEAP =
+      declare(Setting.ofSize("router_heap", "1GB", "Heap limit of each router."));
+
+  public static final Settings DEFAULTS = new Settings(Map.of());
+
+  private final Map<String, String> overrides;
+
+  private Settings(Map<String, String> overrides) {
+    this.overrides = overrides;
+  }
+
+  private static <T> Setting<T> declare(Setting<T> setting) {
+    DECLARED.put(setting.key(), setting);
+    return setting;
+  }
+
+  public static List<Setting<?>> getDeclared() {
+    return List.copyOf(DECLARED.values());
+  }
+
+  /** Parses the value on every call; callers on a hot path keep the result. */
+  public <T> T get(Setting<T> setting) {
+    return setting.parser().apply(overrides.getOrDefault(setting.key(), setting.defaultText()));
+  }
+
+  /** Returns the values that were set explicitly, by key. */
+  public Map<String, String> getOverrides() {
+    return overrides;
+  }
+
+  /**
+   * Returns these settings with one value replaced.
+   *
+   * @throws IllegalArgumentException if {@code key} is unknown or {@code text} is invalid for it
+   */
+  public Settings with(String key, String text) {
+    Setting<?> setting = DECLARED.get(key);
+    if (setting == null) {
+      throw new IllegalArgumentException(
+          "unknown setting '" + key + "'; expected one of " + DECLARED.keySet());
+    }
+    try {
+      var _ = setting.parser().apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(key + ": " + e.getMessage(), e);
+    }
+    Map<String, String> updated = new TreeMap<>(overrides);
+    updated.put(key, text);
+    return new Settings(Collections.unmodifiableMap(updated));
+  }
+}

@@ -1,0 +1,111 @@
+package io.schemalog.protocol.rpc;
+
+import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.HandshakeException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls nodes over one lazily opened connection each. Thread-safe; futures complete on the loop.
+ */
+public final class RpcClient<Q, R> {
+  private final EventLoop loop;
+  private final RpcProtocol<Q, R> protocol;
+  private final Map<NodeName, Peer> peers = new HashMap<>();
+  private long nextCallId;
+
+  public RpcClient(EventLoop loop, RpcProtocol<Q, R> protocol) {
+    this.loop = loop;
+    this.protocol = protocol;
+  }
+
+  /**
+   * Sends {@code request} once. The future fails with a {@link HandshakeException}, or with an
+   * {@link IOException} if the connection closes or {@code timeout} passes; the request may then
+   * still take effect.
+   */
+  public CompletableFuture<R> call(NodeName node, Q request, Duration timeout) {
+    CompletableFuture<R> response = new CompletableFuture<>();
+    byte[] body = protocol.requestCodec().toBytes(request);
+    loop.execute(() -> {
+      try {
+        peers.computeIfAbsent(node, Peer::new).send(body, timeout, response);
+      } catch (IllegalArgumentException e) {
+        response.completeExceptionally(e);
+      }
+    });
+    return response;
+  }
+
+  private record Call<R>(CompletableFuture<R> response, EventLoop.Timer timer) {}
+
+  private final class Peer implements ConnectionHandler<RpcFrame> {
+    private final NodeName node;
+    private final Connection<RpcFrame> connection;
+    private final Map<Long, Call<R>> calls = new HashMap<>();
+
+    Peer(NodeName node) {
+      this.node = node;
+      this.connection = loop.connect(node, protocol.getFrameProtocol(), this);
+    }
+
+    void send(byte[] body, Duration timeout, CompletableFuture<R> response) {
+      long callId = nextCallId++;
+      connection.send(new RpcFrame(callId, body));
+      calls.put(
+          callId,
+          new Call<>(
+              response,
+              loop.schedule(
+                  timeout,
+                  () -> {
+                    calls.remove(callId);
+                    if (calls.isEmpty()) {
+                      // The node may have moved or vanished, so the next call connects again.
+                      peers.remove(node, this);
+                      connection.close();
+                    }
+                    response.completeExceptionally(
+                        new IOException(
+                            node + " did not answer within " + Durations.format(timeout)));
+                  })));
+    }
+
+    @Override
+    public void onMessage(Connection<RpcFrame> unused, RpcFrame frame) {
+      R response = protocol.responseCodec().fromBytes(frame.body());
+      Call<R> call = calls.remove(frame.callId());
+      if (call != null) {
+        call.timer().cancel();
+        call.response().complete(response);
+      }
+    }
+
+    @Override
+    public void onClose(Connection<RpcFrame> unused, @Nullable Throwable cause) {
+      peers.remove(node, this);
+      Throwable failure =
+          cause instanceof HandshakeException
+              ? cause
+              : new IOException(
+                  node
+                      + " is unreachable: "
+                      + (cause == null ? "connection closed" : cause.getMessage()),
+                  cause);
+      for (Call<R> call : List.copyOf(calls.values())) {
+        call.timer().cancel();
+        call.response().completeExceptionally(failure);
+      }
+      calls.clear();
+    }
+  }
+}

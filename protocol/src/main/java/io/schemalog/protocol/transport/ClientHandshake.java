@@ -1,0 +1,50 @@
+package io.schemalog.protocol.transport;
+
+import io.netty.channel.Channel;
+import io.schemalog.codec.ByteReader;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+
+/** The connecting side of the exchange that {@link Hello} describes. */
+final class ClientHandshake implements FrameReceiver {
+  private final Channel channel;
+  private final Hello hello;
+  private final String secret;
+  private final NettyConnection<?> connection;
+
+  ClientHandshake(Channel channel, Hello hello, String secret, NettyConnection<?> connection) {
+    this.channel = channel;
+    this.hello = hello;
+    this.secret = secret;
+    this.connection = connection;
+  }
+
+  @Override
+  public void onConnected() {
+    Hello.sendFrame(channel, hello::encode);
+  }
+
+  @Override
+  public FrameReceiver onFrame(ByteReader frame) {
+    if (!frame.readBoolean()) {
+      throw new HandshakeException(
+          hello.serverName() + " refused the connection: " + frame.readString());
+    }
+    byte[] serverNonce = frame.readRaw(Hello.NONCE_BYTES);
+    if (!MessageDigest.isEqual(
+        frame.readBytes(), hello.computeProof(Hello.Side.SERVER, secret, serverNonce))) {
+      throw new HandshakeException(
+          hello.serverName() + " holds a different " + hello.credential() + " secret");
+    }
+    Hello.sendFrame(
+        channel,
+        writer -> writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce)));
+    connection.open();
+    return connection;
+  }
+
+  @Override
+  public void onClosed(@Nullable Throwable cause) {
+    connection.onClosed(cause);
+  }
+}

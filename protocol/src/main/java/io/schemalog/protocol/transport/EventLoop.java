@@ -1,0 +1,30 @@
+package io.schemalog.protocol.transport;
+
+import io.schemalog.protocol.cluster.NodeName;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/** One thread with its timers and connections. Simulators implement it to run the same code. */
+public interface EventLoop extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Runs {@code task} on the loop. The only method that other threads may call. */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs {@code task} once the events that are ready now have been handled; for batching. */
+  default void executeAfterIteration(Runnable task) {
+    execute(task);
+  }
+
+  Timer schedule(Duration delay, Runnable task);
+
+  /** Returns a monotonic time, for timeouts only. */
+  long nanoTime();
+
+  /** Starts to connect. A failure is reported through the handler; nothing reconnects by itself. */
+  <M> Connection<M> connect(NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler);
+}

@@ -1,0 +1,96 @@
+package io.schemalog.protocol.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.cluster.Durations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a channel's bytes into frames. Until the peer is authenticated, size and time are short.
+ */
+final class FrameDecoder extends ByteToMessageDecoder {
+  private static final int MAX_HANDSHAKE_FRAME_BYTES = 2048;
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final NettyEventLoop loop;
+  private FrameReceiver receiver;
+  private @Nullable Throwable failure;
+  private EventLoop.@Nullable Timer handshakeTimer;
+
+  FrameDecoder(NettyEventLoop loop, FrameReceiver handshake) {
+    this.loop = loop;
+    this.receiver = handshake;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    handshakeTimer =
+        loop.schedule(
+            HANDSHAKE_TIMEOUT,
+            () ->
+                exceptionCaught(
+                    context,
+                    new IOException("no handshake within " + Durations.format(HANDSHAKE_TIMEOUT))));
+    receiver.onConnected();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    while (failure == null && input.readableBytes() >= Integer.BYTES) {
+      int length = input.getInt(input.readerIndex());
+      int limit = handshakeTimer == null ? Protocol.MAX_MESSAGE_BYTES : MAX_HANDSHAKE_FRAME_BYTES;
+      if (length < 0 || length > limit) {
+        throw new MalformedDataException("frame length " + length + " is outside 0.." + limit);
+      }
+      if (input.readableBytes() - Integer.BYTES < length) {
+        return;
+      }
+      input.skipBytes(Integer.BYTES);
+      FrameReceiver next = receiver.onFrame(loop.getBuffers().readFrame(input, length));
+      if (!next.equals(receiver)) {
+        receiver = next;
+        cancelHandshakeTimer();
+      }
+    }
+    if (failure != null) {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    receiver.onWritabilityChanged();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (failure == null) {
+      failure =
+          cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+    }
+    context.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    try {
+      super.channelInactive(context);
+    } finally {
+      cancelHandshakeTimer();
+      receiver.onClosed(failure);
+    }
+  }
+
+  private void cancelHandshakeTimer() {
+    if (handshakeTimer != null) {
+      handshakeTimer.cancel();
+      handshakeTimer = null;
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package io.schemalog.protocol.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.MalformedDataException;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Connection} over a socket. Messages of one loop iteration leave in one write. */
+final class NettyConnection<M> implements Connection<M>, FrameReceiver {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+  private static final int WRITABLE_BYTES = 64 << 10;
+
+  /** A sender that ignores {@link #isWritable} loses the connection rather than the process. */
+  private static final long MAX_QUEUED_BYTES = 2L * Protocol.MAX_MESSAGE_BYTES;
+
+  private enum State {
+    CONNECTING,
+    OPEN,
+    CLOSING,
+    CLOSED
+  }
+
+  private final NettyEventLoop loop;
+  private final Protocol<M> protocol;
+  private final ConnectionHandler<M> handler;
+  private final String peerName;
+  private final Runnable flushTask = this::flush;
+  private State state = State.CONNECTING;
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf pending;
+  private boolean reading = true;
+  private boolean awaitsWritable;
+
+  NettyConnection(
+      NettyEventLoop loop, Protocol<M> protocol, ConnectionHandler<M> handler, String peerName) {
+    this.loop = loop;
+    this.protocol = protocol;
+    this.handler = handler;
+    this.peerName = peerName;
+  }
+
+  void attach(Channel socket) {
+    channel = socket;
+    IoThread.detectDeadPeer(socket, protocol.service() == Service.STREAM);
+  }
+
+  /** Called when the handshake has succeeded. */
+  void open() {
+    if (state != State.CONNECTING) {
+      requireNonNull(channel).close();
+      return;
+    }
+    state = State.OPEN;
+    setReading(reading);
+    loop.executeAfterIteration(flushTask);
+    try {
+      handler.onOpen(this);
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  @Override
+  public void send(M message) {
+    if (state == State.CLOSING || state == State.CLOSED) {
+      return;
+    }
+    if (pending == null) {
+      pending = ByteBufAllocator.DEFAULT.directBuffer(512);
+      loop.executeAfterIteration(flushTask);
+    }
+    loop.getBuffers().writeFrame(protocol.codec(), message, pending);
+    if (pending.readableBytes() + (channel == null ? 0 : channel.bytesBeforeWritable())
+        > MAX_QUEUED_BYTES) {
+      LOG.warn(
+          "closing the {} connection to {}: over {} bytes are queued",
+          protocol.service(),
+          peerName,
+          MAX_QUEUED_BYTES);
+      close();
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    boolean writable =
+        state == State.OPEN
+            && requireNonNull(channel).isWritable()
+            && (pending == null || pending.readableBytes() < WRITABLE_BYTES);
+    awaitsWritable |= !writable;
+    return writable;
+  }
+
+  @Override
+  public void setReading(boolean newReading) {
+    reading = newReading;
+    if (state == State.OPEN) {
+      requireNonNull(channel).config().setAutoRead(reading);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (state == State.OPEN) {
+      writePending();
+    }
+    if (state != State.CLOSED) {
+      state = State.CLOSING;
+      if (channel != null) {
+        // Closing the socket below TLS does not wait for a paused peer to take the close alert.
+        channel.pipeline().firstContext().close();
+      }
+    }
+  }
+
+  @Override
+  public String getPeerName() {
+    return peerName;
+  }
+
+  @Override
+  public FrameReceiver onFrame(ByteReader frame) {
+    if (state == State.OPEN) {
+      loop.getTraffic().addReceived(protocol.service(), Integer.BYTES + frame.remaining());
+      M message = protocol.codec().decode(frame);
+      frame.requireEnd();
+      try {
+        handler.onMessage(this, message);
+      } catch (MalformedDataException e) {
+        throw e;
+      } catch (RuntimeException | Error e) {
+        fail(e);
+      }
+    }
+    return this;
+  }
+
+  @Override
+  public void onWritabilityChanged() {
+    if (awaitsWritable && isWritable()) {
+      awaitsWritable = false;
+      // A task, so that a bulk sender yields to the other connections between its batches.
+      loop.schedule(
+          Duration.ZERO,
+          () -> {
+            if (state == State.OPEN) {
+              handler.onWritable(this);
+            }
+          });
+    }
+  }
+
+  @Override
+  public void onClosed(@Nullable Throwable cause) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    state = State.CLOSED;
+    if (pending != null) {
+      pending.release();
+      pending = null;
+    }
+    if (cause != null
+        && !(cause instanceof IOException)
+        && !(cause instanceof HandshakeException)) {
+      LOG.warn("closed the {} connection to {}", protocol.service(), peerName, cause);
+    }
+    loop.execute(() -> handler.onClose(this, cause));
+  }
+
+  private void flush() {
+    if (state == State.OPEN) {
+      writePending();
+      onWritabilityChanged();
+    }
+  }
+
+  private void writePending() {
+    ByteBuf bytes = pending;
+    if (bytes != null) {
+      pending = null;
+      loop.getTraffic().addSent(protocol.service(), bytes.readableBytes());
+      Channel socket = requireNonNull(channel);
+      socket.writeAndFlush(bytes, socket.voidPromise());
+    }
+  }
+
+  private void fail(Throwable failure) {
+    close();
+    loop.reportFailure(failure);
+  }
+}

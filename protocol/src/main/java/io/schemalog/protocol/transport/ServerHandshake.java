@@ -1,0 +1,98 @@
+package io.schemalog.protocol.transport;
+
+import io.netty.channel.Channel;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.protocol.cluster.NodeName;
+import java.io.IOException;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The accepting side of the exchange that {@link Hello} describes. */
+final class ServerHandshake implements FrameReceiver {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerHandshake.class);
+
+  private record Challenge(
+      String clientName, ServiceRegistry.Binding<?> binding, byte[] expectedProof) {}
+
+  private final NettyEventLoop loop;
+  private final Channel channel;
+  private final NodeName node;
+  private final ServiceRegistry services;
+  private @Nullable Challenge challenge;
+
+  ServerHandshake(NettyEventLoop loop, Channel channel, NodeName node, ServiceRegistry services) {
+    this.loop = loop;
+    this.channel = channel;
+    this.node = node;
+    this.services = services;
+  }
+
+  @Override
+  public FrameReceiver onFrame(ByteReader frame) {
+    if (challenge != null) {
+      if (!MessageDigest.isEqual(frame.readBytes(), challenge.expectedProof())) {
+        throw new HandshakeException(challenge.clientName() + " holds a different secret");
+      }
+      return openConnection(challenge.clientName(), challenge.binding());
+    }
+    try {
+      challenge = sendChallenge(Hello.decode(frame));
+      return this;
+    } catch (HandshakeException e) {
+      Hello.sendFrame(
+          channel,
+          writer -> {
+            writer.writeBoolean(false);
+            writer.writeString(String.valueOf(e.getMessage()));
+          });
+      throw e;
+    }
+  }
+
+  private Challenge sendChallenge(Hello hello) {
+    if (!hello.clusterId().equals(loop.getDirectory().config().clusterId())) {
+      throw new HandshakeException("the node at this address belongs to another cluster");
+    }
+    if (!hello.serverName().equals(node.toString())) {
+      throw new HandshakeException("the node at this address is " + node);
+    }
+    ServiceRegistry.Binding<?> binding = services.find(hello.service());
+    if (binding == null || !hello.service().accepts(hello.credential())) {
+      throw new HandshakeException(
+          "service "
+              + hello.service()
+              + " is not offered to the "
+              + hello.credential()
+              + " credential");
+    }
+    String secret = loop.getDirectory().getSecret(hello.credential());
+    byte[] nonce = Hello.createNonce();
+    Hello.sendFrame(
+        channel,
+        writer -> {
+          writer.writeBoolean(true);
+          writer.writeRaw(nonce);
+          writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
+        });
+    return new Challenge(
+        hello.clientName(), binding, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
+  }
+
+  private <M> NettyConnection<M> openConnection(
+      String clientName, ServiceRegistry.Binding<M> binding) {
+    NettyConnection<M> connection =
+        new NettyConnection<>(loop, binding.protocol(), binding.handlers().get(), clientName);
+    connection.attach(channel);
+    connection.open();
+    return connection;
+  }
+
+  @Override
+  public void onClosed(@Nullable Throwable cause) {
+    if (cause != null && !(cause instanceof IOException)) {
+      LOG.warn("{} refused a connection: {}", node, cause.getMessage());
+    }
+  }
+}

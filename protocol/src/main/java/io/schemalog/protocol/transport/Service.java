@@ -1,0 +1,26 @@
+package io.schemalog.protocol.transport;
+
+import io.schemalog.protocol.cluster.Credential;
+import java.util.Set;
+
+/** What a connection is for. Each has its own connections, so bulk data never delays a query. */
+public enum Service {
+  REPLICATION(Credential.NODE),
+
+  QUERY(Credential.NODE),
+  TRACKER(Credential.NODE, Credential.ADMIN),
+  STREAM(Credential.STREAM, Credential.ADMIN),
+  CONTROL(Credential.NODE, Credential.ADMIN),
+  ROLLOUT(Credential.NODE, Credential.ADMIN);
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+  private final Set<Credential> credentials;
+
+  Service(Credential... credentials) {
+    this.credentials = Set.of(credentials);
+  }
+
+  boolean accepts(Credential credential) {
+    return credentials.contains(credential);
+  }
+}
