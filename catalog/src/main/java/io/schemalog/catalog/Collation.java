@@ -1,0 +1,38 @@
+package io.schemalog.catalog;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+
+/** A MySQL collation by its lower-case name, whose prefix is its character set. */
+public record Collation(String name) {
+  public static final Collation DEFAULT = new Collation("utf8mb4_0900_bin");
+
+  /** Returns the character set, such as {@code utf8mb4}. */
+  public String charset() {
+    int separator = name.indexOf('_');
+    return separator < 0 ? name : name.substring(0, separator);
+  }
+
+  public int maxBytesPerCharacter() {
+    return switch (charset()) {
+      case "utf8mb4", "utf16", "utf16le", "utf32", "gb18030" -> 4;
+      case "utf8mb3", "ujis", "eucjpms" -> 3;
+      case "ucs2", "big5", "cp932", "euckr", "gb2312", "gbk", "sjis" -> 2;
+      default -> 1;
+    };
+  }
+
+  /** Returns whether strings compare by code point without padding, as keys are ordered. */
+  public boolean isComparable() {
+    return equals(DEFAULT);
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeString(equals(DEFAULT) ? "" : name);
+  }
+
+  static Collation decode(ByteReader reader) {
+    String name = reader.readString();
+    return name.isEmpty() ? DEFAULT : new Collation(name.intern());
+  }
+}

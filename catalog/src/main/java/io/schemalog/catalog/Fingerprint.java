@@ -1,0 +1,47 @@
+package io.schemalog.catalog;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** The first 128 bits of a SHA-256 digest. Identifies a table definition or a whole catalog. */
+public record Fingerprint(long high, long low) {
+  public static final Fingerprint ZERO = new Fingerprint(0, 0);
+
+  public static Fingerprint digest(byte[] bytes) {
+    try {
+      return decode(new ByteReader(MessageDigest.getInstance("SHA-256").digest(bytes)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK provides SHA-256", e);
+    }
+  }
+
+  /** Parses 32 hexadecimal digits, or throws {@link IllegalArgumentException}. */
+  public static Fingerprint parse(String text) {
+    if (text.length() != 32) {
+      throw new IllegalArgumentException("expected 32 hexadecimal digits, found '" + text + "'");
+    }
+    return decode(new ByteReader(HexFormat.of().parseHex(text)));
+  }
+
+  /** Combines two hashes. Applying it twice with the same {@code other} undoes it. */
+  Fingerprint xor(Fingerprint other) {
+    return new Fingerprint(high ^ other.high, low ^ other.low);
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeLong(high);
+    writer.writeLong(low);
+  }
+
+  public static Fingerprint decode(ByteReader reader) {
+    return new Fingerprint(reader.readLong(), reader.readLong());
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+  }
+}

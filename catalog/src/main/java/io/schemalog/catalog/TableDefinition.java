@@ -1,0 +1,207 @@
+package io.schemalog.catalog;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The structure of a table, without its name. Immutable and interned: a process holds each distinct
+ * definition once, and the definitions share their equal columns and indexes.
+ */
+public final class TableDefinition {
+  private static final int FORMAT_VERSION = 1;
+  private static final Interner<TableDefinition> DEFINITIONS = new Interner<>();
+  private static final Interner<Column> COLUMNS = new Interner<>();
+  private static final Interner<IndexDefinition> INDEXES = new Interner<>();
+
+  private final List<Column> columns;
+  private final List<IndexDefinition> indexes;
+  private final List<Constraint> constraints;
+  private final Collation collation;
+  private final String comment;
+  private final List<ColumnType> columnTypes;
+  private final List<Integer> primaryKeyOrdinals;
+  private final Fingerprint fingerprint;
+
+  private TableDefinition(
+      List<Column> columns,
+      List<IndexDefinition> indexes,
+      List<Constraint> constraints,
+      Collation collation,
+      String comment) {
+    this.columns = columns.stream().map(COLUMNS::intern).toList();
+    this.indexes = indexes.stream().map(INDEXES::intern).toList();
+    this.constraints = List.copyOf(constraints);
+    this.collation = collation;
+    this.comment = comment;
+    this.columnTypes = this.columns.stream().map(Column::type).toList();
+    checkColumnIds();
+    IndexDefinition primaryKey = findPrimaryKey();
+    this.primaryKeyOrdinals =
+        primaryKey == null
+            ? List.of()
+            : primaryKey.parts().stream().map(part -> findOrdinalById(part.columnId())).toList();
+    ByteWriter writer = new ByteWriter(512);
+    encode(writer);
+    this.fingerprint = Fingerprint.digest(writer.toByteArray());
+  }
+
+  /** Returns the canonical instance. The order of columns and of indexes is significant. */
+  public static TableDefinition of(
+      List<Column> columns,
+      List<IndexDefinition> indexes,
+      List<Constraint> constraints,
+      Collation collation,
+      String comment) {
+    return DEFINITIONS.intern(
+        new TableDefinition(columns, indexes, constraints, collation, comment));
+  }
+
+  public static TableDefinition of(List<Column> columns, List<IndexDefinition> indexes) {
+    return of(columns, indexes, List.of(), Collation.DEFAULT, "");
+  }
+
+  public List<Column> columns() {
+    return columns;
+  }
+
+  public List<ColumnType> columnTypes() {
+    return columnTypes;
+  }
+
+  /** Returns all indexes, including the primary key. */
+  public List<IndexDefinition> indexes() {
+    return indexes;
+  }
+
+  public List<Constraint> constraints() {
+    return constraints;
+  }
+
+  /** Returns the collation that new columns get by default. */
+  public Collation collation() {
+    return collation;
+  }
+
+  public String comment() {
+    return comment;
+  }
+
+  public Fingerprint fingerprint() {
+    return fingerprint;
+  }
+
+  /**
+   * Returns the ordinals of the primary key's columns, of which the first is the sharding column.
+   */
+  public List<Integer> primaryKeyOrdinals() {
+    return primaryKeyOrdinals;
+  }
+
+  public @Nullable IndexDefinition findPrimaryKey() {
+    for (IndexDefinition index : indexes) {
+      if (index.kind() == IndexDefinition.Kind.PRIMARY) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the zero-based ordinal of the column {@code name}, ignoring case, or -1. */
+  public int findOrdinal(String name) {
+    for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
+      if (columns.get(ordinal).name().equalsIgnoreCase(name)) {
+        return ordinal;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the zero-based ordinal of the column {@code columnId}, or -1. */
+  public int findOrdinalById(int columnId) {
+    for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
+      if (columns.get(ordinal).id() == columnId) {
+        return ordinal;
+      }
+    }
+    return -1;
+  }
+
+  public @Nullable Column findColumn(String name) {
+    int ordinal = findOrdinal(name);
+    return ordinal < 0 ? null : columns.get(ordinal);
+  }
+
+  public @Nullable Column findColumnById(int columnId) {
+    int ordinal = findOrdinalById(columnId);
+    return ordinal < 0 ? null : columns.get(ordinal);
+  }
+
+  public int maxColumnId() {
+    return columns.stream().mapToInt(Column::id).max().orElse(0);
+  }
+
+  /** Writes the canonical encoding, which the fingerprint covers. */
+  public void encode(ByteWriter writer) {
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeList(columns, Column::encode);
+    writer.writeList(indexes, IndexDefinition::encode);
+    writer.writeList(constraints, Constraint::encode);
+    collation.encode(writer);
+    writer.writeString(comment);
+  }
+
+  public static TableDefinition decode(ByteReader reader) {
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("unsupported table definition format " + version);
+    }
+    return Decoding.check(() ->
+        of(
+            reader.readList(Column::decode),
+            reader.readList(IndexDefinition::decode),
+            reader.readList(Constraint::decode),
+            Collation.decode(reader),
+            reader.readString()));
+  }
+
+  private void checkColumnIds() {
+    Set<Integer> columnIds = new HashSet<>();
+    for (Column column : columns) {
+      if (!columnIds.add(column.id())) {
+        throw new IllegalArgumentException("duplicate column id " + column.id());
+      }
+    }
+    for (IndexDefinition index : indexes) {
+      for (IndexDefinition.KeyPart part : index.parts()) {
+        if (part.expression() == null && !columnIds.contains(part.columnId())) {
+          throw new IllegalArgumentException(
+              "index " + index.name() + " has unknown column id " + part.columnId());
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof TableDefinition definition
+        && fingerprint.equals(definition.fingerprint);
+  }
+
+  @Override
+  public int hashCode() {
+    return fingerprint.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return columns.stream()
+        .map(column -> column.name() + " " + column.type())
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+}
