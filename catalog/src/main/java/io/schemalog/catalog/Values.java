@@ -46,7 +46,8 @@ public final class Values {
   }
 
   public static long toEpochMicros(LocalDateTime value) {
-    return value.toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND + value.get(ChronoField.MICRO_OF_SECOND);
+    return value.toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND
+        + value.get(ChronoField.MICRO_OF_SECOND);
   }
 
   public static LocalDateTime fromEpochMicros(long micros) {

@@ -1,0 +1,170 @@
+package io.schemalog.catalog.row;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts encoded rows from one version of a table to a later one, with the result that MySQL
+ * gives by running every ALTER in between. A chain of any length takes one pass, and only fields
+ * whose encoding changes are decoded. Immutable.
+ */
+public final class RowConverter {
+  private static final byte[] NULL_FIELD = {0};
+
+  /** One change of a column's type or nullability that can alter or refuse a value. */
+  private record Step(Column source, Column target) {
+    @Nullable Object apply(@Nullable Object value) {
+      if (value != null) {
+        return source.type().equals(target.type())
+            ? value
+            : TypeConversion.convert(value, source.type(), target.type(), target.name());
+      }
+      if (!target.nullable()) {
+        throw new SqlException(
+            SqlError.INVALID_USE_OF_NULL,
+            "Invalid use of NULL value in column '" + target.name() + "'");
+      }
+      return null;
+    }
+  }
+
+  /** An output field: the input field at {@code ordinal}, or else {@code fill}, after the steps. */
+  private record Field(int ordinal, byte @Nullable [] fill, List<Step> steps) {
+    Field append(List<Step> laterSteps) {
+      return new Field(ordinal, fill, Stream.concat(steps.stream(), laterSteps.stream()).toList());
+    }
+  }
+
+  private final TableDefinition source;
+  private final TableDefinition target;
+  private final Field[] fields;
+  private final boolean identity;
+
+  private RowConverter(TableDefinition source, TableDefinition target, Field[] fields) {
+    this.source = source;
+    this.target = target;
+    this.fields = fields;
+    this.identity =
+        fields.length == source.columns().size()
+            && IntStream.range(0, fields.length)
+                .allMatch(ordinal ->
+                    fields[ordinal].ordinal() == ordinal && fields[ordinal].steps().isEmpty());
+  }
+
+  /** Returns the converter for one change, in which columns correspond by id. */
+  public static RowConverter between(
+      TableDefinition source, TableDefinition target, List<FillValue> fillValues) {
+    return new RowConverter(
+        source,
+        target,
+        target.columns().stream()
+            .map(column -> planField(source, column, fillValues))
+            .toArray(Field[]::new));
+  }
+
+  private static Field planField(
+      TableDefinition source, Column column, List<FillValue> fillValues) {
+    int ordinal = source.findOrdinalById(column.id());
+    if (ordinal >= 0) {
+      Column before = source.columns().get(ordinal);
+      boolean unchanged =
+          (column.nullable() || !before.nullable())
+              && TypeConversion.preservesEncoding(before.type(), column.type());
+      return new Field(ordinal, null, unchanged ? List.of() : List.of(new Step(before, column)));
+    }
+    for (FillValue fill : fillValues) {
+      if (fill.columnId() == column.id()) {
+        return new Field(
+            -1, RowCodec.encode(List.of(column.type()), new Object[] {fill.value()}), List.of());
+      }
+    }
+    return new Field(
+        -1, NULL_FIELD, column.nullable() ? List.of() : List.of(new Step(column, column)));
+  }
+
+  /** Returns the converter that applies this one and then {@code next}. */
+  public RowConverter andThen(RowConverter next) {
+    if (!target.equals(next.source)) {
+      throw new IllegalArgumentException("next converts from " + next.source + ", not " + target);
+    }
+    return new RowConverter(
+        source,
+        next.target,
+        Arrays.stream(next.fields)
+            .map(field ->
+                field.fill() != null ? field : fields[field.ordinal()].append(field.steps()))
+            .toArray(Field[]::new));
+  }
+
+  public TableDefinition target() {
+    return target;
+  }
+
+  /** Returns whether every row keeps its bytes. */
+  public boolean isIdentity() {
+    return identity;
+  }
+
+  /** Returns whether a row may be refused, so that existing rows need a validation scan. */
+  public boolean canFail() {
+    return Arrays.stream(fields).anyMatch(field -> !field.steps().isEmpty());
+  }
+
+  /**
+   * Returns whether the column exists in both versions and every value keeps its field and key
+   * bytes.
+   */
+  public boolean preservesEncoding(int columnId) {
+    int ordinal = target.findOrdinalById(columnId);
+    return ordinal >= 0
+        && fields[ordinal].fill() == null
+        && fields[ordinal].steps().stream()
+            .allMatch(step ->
+                TypeConversion.preservesEncoding(step.source().type(), step.target().type()));
+  }
+
+  /**
+   * Returns {@code row} in the target version, which is the same array if {@link #isIdentity}.
+   *
+   * @throws SqlException if the row violates the target definition
+   */
+  public byte[] convert(byte[] row) {
+    if (identity) {
+      return row;
+    }
+    ByteWriter writer = new ByteWriter(row.length + 32);
+    RowCursor cursor = new RowCursor().reset(row);
+    for (Field field : fields) {
+      byte[] fill = field.fill();
+      if (!field.steps().isEmpty()) {
+        convertField(
+            fill == null ? cursor.seek(field.ordinal()) : new RowCursor().reset(fill).next(),
+            field.steps(),
+            writer);
+      } else if (fill == null) {
+        cursor.seek(field.ordinal()).copyField(writer);
+      } else {
+        writer.writeRaw(fill);
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  private static void convertField(RowCursor cursor, List<Step> steps, ByteWriter writer) {
+    Object value = cursor.getValue(steps.getFirst().source().type());
+    for (Step step : steps) {
+      value = step.apply(value);
+    }
+    RowCodec.writeValue(value, steps.getLast().target().type(), writer);
+  }
+}

@@ -1,0 +1,128 @@
+package io.schemalog.catalog.value;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.Values;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+
+/** What ALTER TABLE does to the values of a column whose type changes. */
+public final class TypeConversion {
+  private TypeConversion() {}
+
+  /**
+   * Converts a value of type {@code source}. This differs from storing the same value with INSERT,
+   * because MySQL chooses a numeric or a textual route from the pair of types.
+   *
+   * @throws SqlException if MySQL would refuse the change because of this value
+   */
+  public static Object convert(
+      Object value, ColumnType source, ColumnType target, String columnName) {
+    return ValueCoercion.coerce(toIntermediate(value, source, target), target, columnName);
+  }
+
+  /**
+   * Returns whether every value of {@code source} is valid and has the same bytes in {@code
+   * target}.
+   */
+  public static boolean preservesEncoding(ColumnType source, ColumnType target) {
+    if (source.equals(target)) {
+      return true;
+    }
+    boolean signFits = source.unsigned() || !target.unsigned();
+    return source.family() == target.family()
+        && switch (source.family()) {
+          case INTEGER -> signFits && countMagnitudeBits(target) >= countMagnitudeBits(source);
+          case DECIMAL ->
+              signFits && source.scale() == target.scale() && target.length() >= source.length();
+          case FLOAT, DOUBLE -> signFits && target.length() == 0;
+          case BIT -> target.length() >= source.length();
+          case STRING -> containsCharset(source, target) && containsText(source, target);
+          case BYTES ->
+              target.kind() != TypeKind.BINARY && target.maxByteLength() >= source.maxByteLength();
+          case TIME, DATETIME ->
+              target.scale() >= source.scale()
+                  && (source.kind() == target.kind() || target.kind() == TypeKind.DATETIME);
+          case ENUM -> new HashSet<>(target.labels()).containsAll(source.labels());
+          case SET ->
+              target.labels().stream()
+                  .filter(source.labels()::contains)
+                  .toList()
+                  .equals(source.labels());
+          case DATE, YEAR, JSON -> true;
+        };
+  }
+
+  private static Object toIntermediate(Object value, ColumnType source, ColumnType target) {
+    TypeKind.Family from = source.family();
+    TypeKind.Family to = target.family();
+    if (from == TypeKind.Family.BIT) {
+      return target.kind().isLargeObject() || to == TypeKind.Family.JSON
+          ? toBitString(value, source)
+          : value;
+    }
+    if (isNumeric(to)) {
+      return value instanceof String labels
+              && (from == TypeKind.Family.ENUM || from == TypeKind.Family.SET)
+          ? Values.fromUnsignedBits(ValueCoercion.toLabelNumber(labels, source))
+          : value;
+    }
+    if (value instanceof byte[] || (isTemporal(from) && isTemporal(to))) {
+      return value;
+    }
+    String text = ValueText.format(value, source);
+    return to == TypeKind.Family.BYTES && source.collation() != null
+        ? StringCoercion.encode(text, source.collation())
+        : text;
+  }
+
+  /** Returns a BIT value as the big-endian bytes that MySQL sends for it. */
+  public static byte[] toBitString(Object value, ColumnType type) {
+    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(((Number) value).longValue()).array();
+    return Arrays.copyOfRange(
+        bytes, Long.BYTES - Math.ceilDiv(type.length(), Byte.SIZE), Long.BYTES);
+  }
+
+  private static boolean isNumeric(TypeKind.Family family) {
+    return switch (family) {
+      case INTEGER, DECIMAL, FLOAT, DOUBLE, BIT, YEAR -> true;
+      case STRING, BYTES, DATE, TIME, DATETIME, ENUM, SET, JSON -> false;
+    };
+  }
+
+  private static boolean isTemporal(TypeKind.Family family) {
+    return family == TypeKind.Family.DATE
+        || family == TypeKind.Family.TIME
+        || family == TypeKind.Family.DATETIME;
+  }
+
+  private static int countMagnitudeBits(ColumnType type) {
+    return type.kind().width() * Byte.SIZE - (type.unsigned() ? 0 : 1);
+  }
+
+  private static boolean containsCharset(ColumnType source, ColumnType target) {
+    String from = requireNonNull(source.collation()).charset();
+    String to = requireNonNull(target.collation()).charset();
+    return from.equals(to) || to.equals("utf8mb4");
+  }
+
+  private static boolean containsText(ColumnType source, ColumnType target) {
+    if (target.kind() == TypeKind.CHAR && source.kind() != TypeKind.CHAR) {
+      return false;
+    }
+    long characterCount = source.kind().isLargeObject() ? source.maxByteLength() : source.length();
+    if (!target.kind().isLargeObject()) {
+      return target.length() >= characterCount;
+    }
+    Collation collation = requireNonNull(target.collation());
+    boolean sameCharset = collation.charset().equals(requireNonNull(source.collation()).charset());
+    return target.maxByteLength()
+        >= (sameCharset
+            ? source.maxByteLength()
+            : characterCount * collation.maxBytesPerCharacter());
+  }
+}
