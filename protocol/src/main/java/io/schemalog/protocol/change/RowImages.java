@@ -1,0 +1,46 @@
+package io.schemalog.protocol.change;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The complete images of one row before and after a change, in the row codec.
+ *
+ * @param before null for an insert
+ * @param after null for a delete
+ */
+public record RowImages(byte @Nullable [] before, byte @Nullable [] after) {
+  /** Flag in the first byte of the encoding: a length-prefixed before image follows. */
+  public static final int HAS_BEFORE = 1;
+
+  /** Flag in the first byte of the encoding: a length-prefixed after image comes last. */
+  public static final int HAS_AFTER = 2;
+
+  public RowImages {
+    if (before == null && after == null) {
+      throw new IllegalArgumentException("before and after are both null");
+    }
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeByte((before == null ? 0 : HAS_BEFORE) | (after == null ? 0 : HAS_AFTER));
+    if (before != null) {
+      writer.writeBytes(before);
+    }
+    if (after != null) {
+      writer.writeBytes(after);
+    }
+  }
+
+  public static RowImages decode(ByteReader reader) {
+    int flags = reader.readByte();
+    if (flags == 0 || flags > (HAS_BEFORE | HAS_AFTER)) {
+      throw new MalformedDataException("invalid row image flags " + flags);
+    }
+    return new RowImages(
+        (flags & HAS_BEFORE) == 0 ? null : reader.readBytes(),
+        (flags & HAS_AFTER) == 0 ? null : reader.readBytes());
+  }
+}

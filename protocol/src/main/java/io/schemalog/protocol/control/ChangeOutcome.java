@@ -1,0 +1,57 @@
+package io.schemalog.protocol.control;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.TaggedCodec;
+
+/** What became of one schema change on one shard. */
+public sealed interface ChangeOutcome {
+  Codec<ChangeOutcome> CODEC =
+      TaggedCodec.builder(ChangeOutcome.class)
+          .add(
+              1,
+              Saved.class,
+              (saved, writer) -> saved.position().encode(writer),
+              reader -> new Saved(LogPosition.decode(reader)))
+          .add(2, NoEffect.class, (_, _) -> {}, _ -> new NoEffect())
+          .add(3, Pending.class, (_, _) -> {}, _ -> new Pending())
+          .add(4, Absent.class, (_, _) -> {}, _ -> new Absent())
+          .add(
+              5,
+              Stale.class,
+              (stale, writer) -> writer.writeString(stale.table()),
+              reader -> new Stale(reader.readString()))
+          .add(
+              6,
+              Rejected.class,
+              (rejected, writer) -> rejected.error().encode(writer),
+              reader -> new Rejected(SqlException.decode(reader)))
+          .add(
+              7,
+              Fenced.class,
+              (fenced, writer) -> writer.writeVarLong(fenced.epoch()),
+              reader -> new Fenced(reader.readVarLong()))
+          .build();
+
+  /** The change is committed, by this request or by an earlier one with its change id. */
+  record Saved(LogPosition position) implements ChangeOutcome {}
+
+  /** The change touches no table, so it was not logged. */
+  record NoEffect() implements ChangeOutcome {}
+
+  /** Status only: the change is queued, being validated, or logged but not committed. */
+  record Pending() implements ChangeOutcome {}
+
+  /** Status only: the change is neither in the retained history nor in progress. */
+  record Absent() implements ChangeOutcome {}
+
+  /** {@code table} changed after the change was resolved, so it must be resolved again. */
+  record Stale(String table) implements ChangeOutcome {}
+
+  /** A row or a limit violates the change. It left nothing behind. */
+  record Rejected(SqlException error) implements ChangeOutcome {}
+
+  /** The rollout has a newer {@code epoch} than the request's. */
+  record Fenced(long epoch) implements ChangeOutcome {}
+}

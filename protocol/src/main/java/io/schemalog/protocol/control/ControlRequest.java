@@ -1,0 +1,195 @@
+package io.schemalog.protocol.control;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.TaggedCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request on a control connection. Any request can also get {@link ControlResponse.Failed}. One
+ * marked <em>primary</em> is linearizable and can get {@link ControlResponse.NotPrimary}; its
+ * effect is then unknown, and it is safe to send again.
+ */
+public sealed interface ControlRequest {
+  Codec<ControlRequest> CODEC =
+      TaggedCodec.builder(ControlRequest.class)
+          .add(1, DescribeTables.class, DescribeTables::encode, DescribeTables::decode)
+          .add(2, ApplySchemaChanges.class, ApplySchemaChanges::encode, ApplySchemaChanges::decode)
+          .add(3, GetChangeStatus.class, GetChangeStatus::encode, GetChangeStatus::decode)
+          .add(4, FenceRollout.class, FenceRollout::encode, FenceRollout::decode)
+          .add(
+              5,
+              ReadRecords.class,
+              (request, writer) -> writer.writeString(request.keyPrefix()),
+              reader -> new ReadRecords(reader.readString()))
+          .add(6, WriteRecord.class, WriteRecord::encode, WriteRecord::decode)
+          .add(7, GetStatus.class, (_, _) -> {}, _ -> new GetStatus())
+          .add(8, GetHistory.class, GetHistory::encode, GetHistory::decode)
+          .add(9, GetDefinition.class, GetDefinition::encode, GetDefinition::decode)
+          .add(
+              10,
+              SetApplyDelay.class,
+              (request, writer) -> writer.writeVarLong(request.delayMillis()),
+              reader -> new SetApplyDelay(reader.readVarLong()))
+          .add(
+              11,
+              Prune.class,
+              (request, writer) -> request.through().encode(writer),
+              reader -> new Prune(LogPosition.decode(reader)))
+          .add(
+              12,
+              TransferLeadership.class,
+              (request, writer) -> writer.writeVarInt(request.member() + 1),
+              reader -> new TransferLeadership(reader.readVarInt() - 1))
+          .add(13, ListTables.class, (_, _) -> {}, _ -> new ListTables())
+          .build();
+
+  /** Primary. Gets {@link ControlResponse.Tables} with those of {@code tables} that exist. */
+  record DescribeTables(List<String> tables) implements ControlRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeList(tables, (table, output) -> output.writeString(table));
+    }
+
+    private static DescribeTables decode(ByteReader reader) {
+      return new DescribeTables(reader.readList(ByteReader::readString));
+    }
+  }
+
+  /** Any server. Gets {@link ControlResponse.Tables} with all tables that it has applied. */
+  record ListTables() implements ControlRequest {}
+
+  /**
+   * Primary. Gets {@link ControlResponse.ChangeOutcomes} once every change is saved or refused. The
+   * changes are independent of each other, and continue if the connection closes.
+   *
+   * @param epoch compared with the fence of each change's rollout; ignored outside a rollout
+   * @param encodedChanges encoded, so that the server can decode a large batch in slices
+   */
+  record ApplySchemaChanges(long epoch, List<byte[]> encodedChanges) implements ControlRequest {
+    public static ApplySchemaChanges of(long epoch, List<SchemaChange> changes) {
+      return new ApplySchemaChanges(
+          epoch, changes.stream().map(ApplySchemaChanges::encodeChange).toList());
+    }
+
+    private static byte[] encodeChange(SchemaChange change) {
+      ByteWriter writer = new ByteWriter(1024);
+      change.encode(writer);
+      return writer.toByteArray();
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(epoch);
+      writer.writeList(encodedChanges, (change, output) -> output.writeBytes(change));
+    }
+
+    private static ApplySchemaChanges decode(ByteReader reader) {
+      return new ApplySchemaChanges(reader.readVarLong(), reader.readList(ByteReader::readBytes));
+    }
+  }
+
+  /** Primary. Gets {@link ControlResponse.ChangeOutcomes}: saved, pending or absent for each id. */
+  record GetChangeStatus(List<String> changeIds) implements ControlRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeList(changeIds, (id, output) -> output.writeString(id));
+    }
+
+    private static GetChangeStatus decode(ByteReader reader) {
+      return new GetChangeStatus(reader.readList(ByteReader::readString));
+    }
+  }
+
+  /**
+   * Primary. Gets {@link ControlResponse.Done} once no change of the rollout with a lower epoch can
+   * be saved any more. A fence never moves back.
+   */
+  record FenceRollout(String rolloutId, long epoch) implements ControlRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeString(rolloutId);
+      writer.writeVarLong(epoch);
+    }
+
+    private static FenceRollout decode(ByteReader reader) {
+      return new FenceRollout(reader.readString(), reader.readVarLong());
+    }
+  }
+
+  /** Primary. Gets {@link ControlResponse.Records}, in key order. */
+  record ReadRecords(String keyPrefix) implements ControlRequest {}
+
+  /**
+   * Primary. Compare-and-set: gets {@link ControlResponse.RecordWritten} or {@link
+   * ControlResponse.RecordConflict}. A repetition of a write that succeeded is a conflict.
+   *
+   * @param expectedVersion the record's version, or {@link SystemRecord#ABSENT}
+   * @param value null deletes the record
+   */
+  record WriteRecord(String key, long expectedVersion, byte @Nullable [] value)
+      implements ControlRequest {
+    public void encode(ByteWriter writer) {
+      writer.writeString(key);
+      writer.writeVarLong(expectedVersion);
+      writer.writeNullable(value, (bytes, output) -> output.writeBytes(bytes));
+    }
+
+    public static WriteRecord decode(ByteReader reader) {
+      return new WriteRecord(
+          reader.readString(), reader.readVarLong(), reader.readNullable(ByteReader::readBytes));
+    }
+  }
+
+  /** Any server. Gets {@link ControlResponse.Status}. */
+  record GetStatus() implements ControlRequest {}
+
+  /**
+   * Any server. Gets one page of {@link ControlResponse.History}, from the state it has applied.
+   *
+   * @param table null for all tables
+   * @param afterIndex 0, or the log index of the last item of the previous page
+   */
+  record GetHistory(@Nullable String table, long afterIndex) implements ControlRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeNullable(table, (name, output) -> output.writeString(name));
+      writer.writeVarLong(afterIndex);
+    }
+
+    private static GetHistory decode(ByteReader reader) {
+      return new GetHistory(reader.readNullable(ByteReader::readString), reader.readVarLong());
+    }
+  }
+
+  /**
+   * Primary. Gets {@link ControlResponse.Tables} with the version in effect at {@code position}, or
+   * with none if the table did not exist; {@link ControlResponse.PositionPruned}; or {@link
+   * ControlResponse.ForeignPosition}.
+   */
+  record GetDefinition(String table, LogPosition position) implements ControlRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeString(table);
+      position.encode(writer);
+    }
+
+    private static GetDefinition decode(ByteReader reader) {
+      return new GetDefinition(reader.readString(), LogPosition.decode(reader));
+    }
+  }
+
+  /** Any server. Sets its apply delay until it restarts. Gets {@link ControlResponse.Done}. */
+  record SetApplyDelay(long delayMillis) implements ControlRequest {}
+
+  /**
+   * Primary. Drops the log and history before {@code through}. Gets {@link ControlResponse.Done} or
+   * {@link ControlResponse.ForeignPosition}.
+   */
+  record Prune(LogPosition through) implements ControlRequest {}
+
+  /**
+   * Primary. Gets {@link ControlResponse.Done} once this server no longer leads.
+   *
+   * @param member the next primary (0 to 2), or -1 for the most current replica
+   */
+  record TransferLeadership(int member) implements ControlRequest {}
+}

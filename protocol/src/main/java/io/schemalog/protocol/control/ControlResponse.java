@@ -1,0 +1,193 @@
+package io.schemalog.protocol.control;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.TaggedCodec;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The response to a {@link ControlRequest}, whose variants say which responses they get. */
+public sealed interface ControlResponse {
+  Codec<ControlResponse> CODEC =
+      TaggedCodec.builder(ControlResponse.class)
+          .add(1, Done.class, (_, _) -> {}, _ -> new Done())
+          .add(2, NotPrimary.class, NotPrimary::encode, NotPrimary::decode)
+          .add(
+              3,
+              Failed.class,
+              (failed, writer) -> failed.error().encode(writer),
+              reader -> new Failed(SqlException.decode(reader)))
+          .add(4, Tables.class, Tables::encode, Tables::decode)
+          .add(
+              5,
+              ChangeOutcomes.class,
+              (response, writer) ->
+                  writer.writeList(response.outcomes(), ChangeOutcome.CODEC::encode),
+              reader -> new ChangeOutcomes(reader.readList(ChangeOutcome.CODEC::decode)))
+          .add(
+              6,
+              Records.class,
+              (response, writer) -> writer.writeList(response.records(), SystemRecord::encode),
+              reader -> new Records(reader.readList(SystemRecord::decode)))
+          .add(
+              7,
+              RecordWritten.class,
+              (response, writer) -> writer.writeVarLong(response.version()),
+              reader -> new RecordWritten(reader.readVarLong()))
+          .add(
+              8,
+              RecordConflict.class,
+              (response, writer) -> writer.writeNullable(response.current(), SystemRecord::encode),
+              reader -> new RecordConflict(reader.readNullable(SystemRecord::decode)))
+          .add(9, Status.class, Status::encode, Status::decode)
+          .add(10, History.class, History::encode, History::decode)
+          .add(
+              11,
+              PositionPruned.class,
+              (response, writer) -> response.oldest().encode(writer),
+              reader -> new PositionPruned(LogPosition.decode(reader)))
+          .add(
+              12,
+              ForeignPosition.class,
+              (response, writer) -> writer.writeString(response.reason()),
+              reader -> new ForeignPosition(reader.readString()))
+          .build();
+
+  /** The request took effect. */
+  record Done() implements ControlResponse {}
+
+  /**
+   * This server is not the primary, or stopped being it before the request finished.
+   *
+   * @param primaryMember the member (0 to 2) that it believes to be the primary, or -1
+   */
+  record NotPrimary(long term, int primaryMember) implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(term);
+      writer.writeVarInt(primaryMember + 1);
+    }
+
+    private static NotPrimary decode(ByteReader reader) {
+      return new NotPrimary(reader.readVarLong(), reader.readVarInt() - 1);
+    }
+  }
+
+  /** The request was refused and had no effect. */
+  record Failed(SqlException error) implements ControlResponse {}
+
+  /** Table versions by name, as of {@code position}. Each distinct definition is sent once. */
+  record Tables(LogPosition position, Map<String, TableVersion> tables) implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      position.encode(writer);
+      DefinitionDictionary dictionary = new DefinitionDictionary();
+      writer.writeVarInt(tables.size());
+      tables.forEach((name, version) -> {
+        writer.writeString(name);
+        dictionary.encode(version, writer);
+      });
+    }
+
+    private static Tables decode(ByteReader reader) {
+      LogPosition position = LogPosition.decode(reader);
+      DefinitionDictionary dictionary = new DefinitionDictionary();
+      Map<String, TableVersion> tables = new LinkedHashMap<>();
+      for (int count = reader.readLength(); count > 0; count--) {
+        tables.put(reader.readString(), dictionary.decode(reader));
+      }
+      return new Tables(position, Collections.unmodifiableMap(tables));
+    }
+  }
+
+  /** One outcome for each change or change id of the request, in its order. */
+  record ChangeOutcomes(List<ChangeOutcome> outcomes) implements ControlResponse {}
+
+  /** The system records with the requested prefix. */
+  record Records(List<SystemRecord> records) implements ControlResponse {}
+
+  /** The record was written, and now has {@code version}, or was deleted. */
+  record RecordWritten(long version) implements ControlResponse {}
+
+  /** The record did not have the expected version. {@code current} is null if it is absent. */
+  record RecordConflict(@Nullable SystemRecord current) implements ControlResponse {}
+
+  /**
+   * A server's own state.
+   *
+   * @param primaryMember the member (0 to 2) that it believes to be the primary, or -1
+   * @param oldestPosition the prune floor: the earliest position at which a reader can resume
+   */
+  record Status(
+      ServerRole role,
+      long term,
+      int primaryMember,
+      long processId,
+      LogPosition appliedPosition,
+      LogPosition schemaPosition,
+      Fingerprint catalogHash,
+      LogPosition oldestPosition,
+      long lagMillis,
+      long applyDelayMillis,
+      int tableCount,
+      long logBytes,
+      List<ReaderLag> readers)
+      implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      role.encode(writer);
+      writer.writeVarLong(term);
+      writer.writeVarInt(primaryMember + 1);
+      writer.writeVarLong(processId);
+      appliedPosition.encode(writer);
+      schemaPosition.encode(writer);
+      catalogHash.encode(writer);
+      oldestPosition.encode(writer);
+      writer.writeVarLong(lagMillis);
+      writer.writeVarLong(applyDelayMillis);
+      writer.writeVarInt(tableCount);
+      writer.writeVarLong(logBytes);
+      writer.writeList(readers, ReaderLag::encode);
+    }
+
+    private static Status decode(ByteReader reader) {
+      return new Status(
+          ServerRole.decode(reader),
+          reader.readVarLong(),
+          reader.readVarInt() - 1,
+          reader.readVarLong(),
+          LogPosition.decode(reader),
+          LogPosition.decode(reader),
+          Fingerprint.decode(reader),
+          LogPosition.decode(reader),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readList(ReaderLag::decode));
+    }
+  }
+
+  /** One page of saved changes, oldest first. The items of one change are never split. */
+  record History(List<HistoryItem> items, boolean hasMore) implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeList(items, HistoryItem::encode);
+      writer.writeBoolean(hasMore);
+    }
+
+    private static History decode(ByteReader reader) {
+      return new History(reader.readList(HistoryItem::decode), reader.readBoolean());
+    }
+  }
+
+  /** The position precedes {@code oldest}, the earliest one that is retained. */
+  record PositionPruned(LogPosition oldest) implements ControlResponse {}
+
+  /** The position is not in this shard's log: it has another shard or term, or is past the end. */
+  record ForeignPosition(String reason) implements ControlResponse {}
+}

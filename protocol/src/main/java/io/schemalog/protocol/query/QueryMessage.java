@@ -1,0 +1,47 @@
+package io.schemalog.protocol.query;
+
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.query.QueryRequest.Commit;
+import io.schemalog.protocol.query.QueryRequest.ConfirmSchema;
+import io.schemalog.protocol.query.QueryRequest.Execute;
+import io.schemalog.protocol.query.QueryRequest.GetTerm;
+import io.schemalog.protocol.query.QueryRequest.Rollback;
+import io.schemalog.protocol.query.QueryResponse.Failed;
+import io.schemalog.protocol.query.QueryResponse.NotPrimary;
+import io.schemalog.protocol.query.QueryResponse.Overloaded;
+import io.schemalog.protocol.query.QueryResponse.RequestTooOld;
+import io.schemalog.protocol.query.QueryResponse.RolledBack;
+import io.schemalog.protocol.query.QueryResponse.RouterBehind;
+import io.schemalog.protocol.query.QueryResponse.Rows;
+import io.schemalog.protocol.query.QueryResponse.SchemaConfirmed;
+import io.schemalog.protocol.query.QueryResponse.ServerBehind;
+import io.schemalog.protocol.query.QueryResponse.Term;
+import io.schemalog.protocol.query.QueryResponse.Written;
+import io.schemalog.protocol.transport.Protocol;
+import io.schemalog.protocol.transport.Service;
+
+/** A message of the query service: routers send requests and servers send responses. */
+public sealed interface QueryMessage permits QueryRequest, QueryResponse {
+  Codec<QueryMessage> CODEC =
+      TaggedCodec.builder(QueryMessage.class)
+          .add(1, Execute.class, Execute::encode, Execute::decode)
+          .add(2, Commit.class, Commit::encode, Commit::decode)
+          .add(3, Rollback.class, Rollback::encode, Rollback::decode)
+          .add(4, GetTerm.class, GetTerm::encode, GetTerm::decode)
+          .add(5, ConfirmSchema.class, ConfirmSchema::encode, ConfirmSchema::decode)
+          .add(32, Rows.class, Rows::encode, Rows::decode)
+          .add(33, Written.class, Written::encode, Written::decode)
+          .add(34, Failed.class, Failed::encode, Failed::decode)
+          .add(35, RolledBack.class, RolledBack::encode, RolledBack::decode)
+          .add(36, RouterBehind.class, RouterBehind::encode, RouterBehind::decode)
+          .add(37, ServerBehind.class, ServerBehind::encode, ServerBehind::decode)
+          .add(38, NotPrimary.class, NotPrimary::encode, NotPrimary::decode)
+          .add(39, Overloaded.class, Overloaded::encode, Overloaded::decode)
+          .add(40, RequestTooOld.class, RequestTooOld::encode, RequestTooOld::decode)
+          .add(41, Term.class, Term::encode, Term::decode)
+          .add(42, SchemaConfirmed.class, SchemaConfirmed::encode, SchemaConfirmed::decode)
+          .build();
+
+  Protocol<QueryMessage> PROTOCOL = new Protocol<>(Service.QUERY, CODEC);
+}

@@ -1,0 +1,121 @@
+package io.schemalog.protocol.query;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A request on a query connection. Responses carry its correlation id and arrive in any order. */
+public sealed interface QueryRequest extends QueryMessage {
+  /** The transaction id of an autocommit statement. */
+  long AUTOCOMMIT = 0;
+
+  /**
+   * Runs one planned statement.
+   *
+   * @param fingerprint the definition that the plan is valid for
+   * @param viewSchemaIndex the schema index of the view that the plan was built from
+   * @param minimumSchemaIndex the schema index that the server must have applied
+   * @param requestId required for an autocommit write, otherwise null
+   * @param transactionId {@link #AUTOCOMMIT}, or a number that is unique on this connection
+   * @param beginsTransaction true until one statement of the transaction has returned rows, a write
+   *     result or a SQL error, so that a lost transaction is never restarted unnoticed
+   */
+  record Execute(
+      long correlationId,
+      String table,
+      Fingerprint fingerprint,
+      long viewSchemaIndex,
+      long minimumSchemaIndex,
+      ReadMode readMode,
+      @Nullable RequestId requestId,
+      long transactionId,
+      boolean beginsTransaction,
+      byte[] plan,
+      byte[] parameters)
+      implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeString(table);
+      fingerprint.encode(writer);
+      writer.writeVarLong(viewSchemaIndex);
+      writer.writeVarLong(minimumSchemaIndex);
+      readMode.encode(writer);
+      writer.writeNullable(requestId, RequestId::encode);
+      writer.writeVarLong(transactionId);
+      writer.writeBoolean(beginsTransaction);
+      writer.writeBytes(plan);
+      writer.writeBytes(parameters);
+    }
+
+    static Execute decode(ByteReader reader) {
+      return new Execute(
+          reader.readVarLong(),
+          reader.readString(),
+          Fingerprint.decode(reader),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          ReadMode.decode(reader),
+          reader.readNullable(RequestId::decode),
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readBytes(),
+          reader.readBytes());
+    }
+  }
+
+  /**
+   * Commits a transaction. It may be sent again on any connection, also to a new primary, which
+   * answers {@link QueryResponse.Written} if it was committed and {@link QueryResponse.RolledBack}
+   * if it never will be.
+   */
+  record Commit(long correlationId, long transactionId, RequestId requestId)
+      implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarLong(transactionId);
+      requestId.encode(writer);
+    }
+
+    static Commit decode(ByteReader reader) {
+      return new Commit(reader.readVarLong(), reader.readVarLong(), RequestId.decode(reader));
+    }
+  }
+
+  /**
+   * Discards a transaction, if it exists, and cancels its unfinished statement. It has no response.
+   * Closing the connection has the same effect on all its transactions.
+   */
+  record Rollback(long transactionId) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(transactionId);
+    }
+
+    static Rollback decode(ByteReader reader) {
+      return new Rollback(reader.readVarLong());
+    }
+  }
+
+  /** Asks a server to witness a {@link ReadMode#TERM_WITNESS} read with its current term. */
+  record GetTerm(long correlationId) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+    }
+
+    static GetTerm decode(ByteReader reader) {
+      return new GetTerm(reader.readVarLong());
+    }
+  }
+
+  /** Asks the primary, as a linearizable read, whether an error from the view is the real one. */
+  record ConfirmSchema(long correlationId, String table) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeString(table);
+    }
+
+    static ConfirmSchema decode(ByteReader reader) {
+      return new ConfirmSchema(reader.readVarLong(), reader.readString());
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.schemalog.protocol.query;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a {@link QueryRequest}. Only {@link Written} reports an effect. An open
+ * transaction survives every outcome except {@link RolledBack} and {@link NotPrimary}.
+ */
+public sealed interface QueryResponse extends QueryMessage {
+  long correlationId();
+
+  /**
+   * The result of a SELECT.
+   *
+   * @param term the server's term when it read the rows
+   * @param rows {@code rowCount} length-prefixed rows in the row codec
+   */
+  record Rows(long correlationId, long term, int rowCount, byte[] rows) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarLong(term);
+      writer.writeVarInt(rowCount);
+      writer.writeBytes(rows);
+    }
+
+    static Rows decode(ByteReader reader) {
+      return new Rows(
+          reader.readVarLong(), reader.readVarLong(), reader.readVarInt(), reader.readBytes());
+    }
+  }
+
+  /** The result of a write or a commit. Outside a transaction, the write survives a failover. */
+  record Written(long correlationId, long affectedRows, long lastInsertId)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarLong(affectedRows);
+      writer.writeVarLong(lastInsertId);
+    }
+
+    static Written decode(ByteReader reader) {
+      return new Written(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  /** The statement failed with an error for the client, such as a duplicate key. */
+  record Failed(long correlationId, SqlException error) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      error.encode(writer);
+    }
+
+    static Failed decode(ByteReader reader) {
+      return new Failed(reader.readVarLong(), SqlException.decode(reader));
+    }
+  }
+
+  /**
+   * A conflict, deadlock, lock timeout or schema change ended the statement and its transaction.
+   *
+   * @param error a retryable error that names the cause
+   */
+  record RolledBack(long correlationId, SqlException error) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      error.encode(writer);
+    }
+
+    static RolledBack decode(ByteReader reader) {
+      return new RolledBack(reader.readVarLong(), SqlException.decode(reader));
+    }
+  }
+
+  /** The table changed after the router's view. The router replans at {@code schemaIndex}. */
+  record RouterBehind(long correlationId, long schemaIndex) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarLong(schemaIndex);
+    }
+
+    static RouterBehind decode(ByteReader reader) {
+      return new RouterBehind(reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  /**
+   * This server cannot answer yet: it is recovering, or has not applied the table's version.
+   *
+   * @param fingerprint an older version of the same table that it can read now, if it has one
+   */
+  record ServerBehind(long correlationId, long schemaIndex, @Nullable Fingerprint fingerprint)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarLong(schemaIndex);
+      writer.writeNullable(fingerprint, Fingerprint::encode);
+    }
+
+    static ServerBehind decode(ByteReader reader) {
+      return new ServerBehind(
+          reader.readVarLong(), reader.readVarLong(), reader.readNullable(Fingerprint::decode));
+    }
+  }
+
+  /**
+   * This server is not the primary, or not in the request's term; then it names itself.
+   *
+   * @param primaryMember the member (0 to 2) that it believes to be the primary, or -1
+   * @param outcomeUnknown true if the write was logged and may still commit, so that it must be
+   *     sent again with {@link RequestId#retryInTerm}
+   */
+  record NotPrimary(long correlationId, long term, int primaryMember, boolean outcomeUnknown)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarLong(term);
+      writer.writeVarInt(primaryMember + 1);
+      writer.writeBoolean(outcomeUnknown);
+    }
+
+    static NotPrimary decode(ByteReader reader) {
+      return new NotPrimary(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarInt() - 1,
+          reader.readBoolean());
+    }
+  }
+
+  /** The server shed this attempt. It says nothing about an earlier attempt of the same write. */
+  record Overloaded(long correlationId) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+    }
+
+    static Overloaded decode(ByteReader reader) {
+      return new Overloaded(reader.readVarLong());
+    }
+  }
+
+  /** The server no longer remembers whether this write was applied, and did not execute it. */
+  record RequestTooOld(long correlationId) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+    }
+
+    static RequestTooOld decode(ByteReader reader) {
+      return new RequestTooOld(reader.readVarLong());
+    }
+  }
+
+  /** Answers {@link QueryRequest.GetTerm}. A recovering server reports 0, which matches no read. */
+  record Term(long correlationId, long term) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarLong(term);
+    }
+
+    static Term decode(ByteReader reader) {
+      return new Term(reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  /**
+   * Answers {@link QueryRequest.ConfirmSchema}.
+   *
+   * @param tableDropped whether the retained history has a removal of the table's name
+   * @param formerColumnNames the columns of retained versions that the current version lacks
+   */
+  record SchemaConfirmed(
+      long correlationId, long schemaIndex, boolean tableDropped, List<String> formerColumnNames)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarLong(schemaIndex);
+      writer.writeBoolean(tableDropped);
+      writer.writeList(formerColumnNames, (name, output) -> output.writeString(name));
+    }
+
+    static SchemaConfirmed decode(ByteReader reader) {
+      return new SchemaConfirmed(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readList(ByteReader::readString));
+    }
+  }
+}

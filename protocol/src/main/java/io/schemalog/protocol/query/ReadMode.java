@@ -1,0 +1,39 @@
+package io.schemalog.protocol.query;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+
+/** How current a read must be. Writes and statements in a transaction use {@link #READ_INDEX}. */
+public enum ReadMode {
+  /** Any server that is not recovering answers from the state it has applied. */
+  REPLICA(0),
+  /** The primary answers after a majority has confirmed that it still leads. */
+  READ_INDEX(1),
+  /**
+   * The primary returns rows at once, with its term. They are linearizable only if another server,
+   * asked after the statement arrived at the router, reports the same term. The primary confirms
+   * every outcome other than rows itself.
+   */
+  TERM_WITNESS(2);
+
+  private final int tag;
+
+  ReadMode(int tag) {
+    this.tag = tag;
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeByte(tag);
+  }
+
+  static ReadMode decode(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case 0 -> REPLICA;
+      case 1 -> READ_INDEX;
+      case 2 -> TERM_WITNESS;
+      default -> throw new MalformedDataException("unknown read mode " + tag);
+    };
+  }
+}

@@ -1,0 +1,49 @@
+package io.schemalog.protocol.query;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+
+/**
+ * Identifies a write across retries, so that it is applied at most once.
+ *
+ * <p>A server executes an attempt only in {@code term}, and only if it arrives on the session's
+ * newest connection. A delayed attempt therefore cannot take effect after a later one was answered.
+ * The sender must never lower {@code term} for a shard.
+ *
+ * @param sessionId a random number for each incarnation of a router's event loop
+ * @param sequence unique within the session and shard
+ * @param lowWatermark the lowest sequence that the session may still send to this shard
+ * @param term the term in which the sender believes the receiver to be the primary
+ * @param firstTerm the term of the earliest attempt with an unknown outcome, or 0 if there is none
+ */
+public record RequestId(
+    long sessionId, long sequence, long lowWatermark, long term, long firstTerm) {
+  public static RequestId create(long sessionId, long sequence, long lowWatermark, long term) {
+    return new RequestId(sessionId, sequence, lowWatermark, term, 0);
+  }
+
+  /** Returns the id for the attempt that follows one whose outcome is unknown. */
+  public RequestId retryInTerm(long newTerm) {
+    return new RequestId(
+        sessionId, sequence, lowWatermark, newTerm, firstTerm == 0 ? term : firstTerm);
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeLong(sessionId);
+    writer.writeVarLong(sequence);
+    writer.writeVarLong(sequence - lowWatermark);
+    writer.writeVarLong(term);
+    writer.writeVarLong(firstTerm);
+  }
+
+  static RequestId decode(ByteReader reader) {
+    long sessionId = reader.readLong();
+    long sequence = reader.readVarLong();
+    return new RequestId(
+        sessionId,
+        sequence,
+        sequence - reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
+  }
+}

@@ -1,0 +1,99 @@
+package io.schemalog.server.log;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import java.util.List;
+
+/** The payload of one log entry. A tag names one layout for ever; a new layout gets a new tag. */
+public sealed interface LogRecord {
+  Codec<LogRecord> CODEC =
+      TaggedCodec.builder(LogRecord.class)
+          .add(1, Transaction.class, Transaction::encode, Transaction::decode)
+          .add(
+              2,
+              SchemaChanged.class,
+              (record, writer) -> record.change().encode(writer),
+              reader -> new SchemaChanged(SchemaChange.decode(reader)))
+          .add(
+              3,
+              PruneFloor.class,
+              (record, writer) -> record.floor().encode(writer),
+              reader -> new PruneFloor(LogPosition.decode(reader)))
+          .add(
+              4,
+              RecordWrite.class,
+              (record, writer) -> record.write().encode(writer),
+              reader -> new RecordWrite(WriteRecord.decode(reader)))
+          .add(5, RolloutFence.class, RolloutFence::encode, RolloutFence::decode)
+          .build();
+
+  /** Decodes the payload of any entry. Thread-safe. */
+  static LogRecord decode(byte[] payload) {
+    return payload.length == 0 ? new NoOp() : CODEC.fromBytes(payload);
+  }
+
+  /** The first entry of a term, which the log itself appends with an empty payload. */
+  record NoOp() implements LogRecord {}
+
+  /**
+   * The row changes of one transaction, with the request id and the result to remember for retries.
+   *
+   * @param batches in execution order; a table can recur
+   */
+  record Transaction(
+      long sessionId,
+      long sequence,
+      long lowWatermark,
+      long affectedRows,
+      long lastInsertId,
+      List<RowBatch> batches)
+      implements LogRecord {
+    private void encode(ByteWriter writer) {
+      writer.writeLong(sessionId);
+      writer.writeVarLong(sequence);
+      writer.writeVarLong(sequence - lowWatermark);
+      writer.writeVarLong(affectedRows);
+      writer.writeVarLong(lastInsertId);
+      writer.writeList(batches, RowBatch::encode);
+    }
+
+    private static Transaction decode(ByteReader reader) {
+      long sessionId = reader.readLong();
+      long sequence = reader.readVarLong();
+      return new Transaction(
+          sessionId,
+          sequence,
+          sequence - reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readList(RowBatch::decode));
+    }
+  }
+
+  /** A schema change. The primary has checked it, so it always makes new table versions. */
+  record SchemaChanged(SchemaChange change) implements LogRecord {}
+
+  /** From here on, {@code floor} is the earliest position at which a reader can resume. */
+  record PruneFloor(LogPosition floor) implements LogRecord {}
+
+  /** A compare-and-set of a system record, which is evaluated when the entry is applied. */
+  record RecordWrite(WriteRecord write) implements LogRecord {}
+
+  /** From here on, changes of the rollout with an epoch below {@code epoch} are refused. */
+  record RolloutFence(String rolloutId, long epoch) implements LogRecord {
+    private void encode(ByteWriter writer) {
+      writer.writeString(rolloutId);
+      writer.writeVarLong(epoch);
+    }
+
+    private static RolloutFence decode(ByteReader reader) {
+      return new RolloutFence(reader.readString(), reader.readVarLong());
+    }
+  }
+}
