@@ -1,0 +1,163 @@
+package io.schemalog.mysql.server;
+
+import io.netty.channel.Channel;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.wire.Capability;
+import io.schemalog.mysql.wire.Marker;
+import io.schemalog.mysql.wire.PacketWriter;
+
+/**
+ * An authenticated connection as its session sees it: who is connected, and the ways to answer the
+ * current command. Each reply is one socket write. Owned by the channel's event loop.
+ */
+public final class ClientConnection {
+  private final Channel channel;
+  private final int id;
+  private final HandshakeResponse handshake;
+  private final CommandHandler commands;
+  private final PacketWriter writer = new PacketWriter();
+  private final RowTranscoder transcoder = new RowTranscoder(writer);
+  private final boolean deprecateEof;
+  private CharacterSet statementCharacterSet;
+  private CharacterSet resultCharacterSet;
+  private int firstSequence;
+  private boolean binaryRows;
+  private boolean replyPending;
+  private boolean statementTranscoded;
+
+  ClientConnection(Channel channel, int id, HandshakeResponse handshake, CommandHandler commands) {
+    this.channel = channel;
+    this.id = id;
+    this.handshake = handshake;
+    this.commands = commands;
+    this.deprecateEof = handshake.hasCapability(Capability.DEPRECATE_EOF);
+    this.statementCharacterSet = CharacterSet.forCollationId(handshake.collationId());
+    this.resultCharacterSet = statementCharacterSet;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public String getUser() {
+    return handshake.user();
+  }
+
+  /** Returns whether UPDATE reports the rows it matched rather than those it changed. */
+  public boolean countsFoundRows() {
+    return handshake.hasCapability(Capability.FOUND_ROWS);
+  }
+
+  public CharacterSet getStatementCharacterSet() {
+    return statementCharacterSet;
+  }
+
+  public void setStatementCharacterSet(CharacterSet characterSet) {
+    statementCharacterSet = characterSet;
+  }
+
+  public CharacterSet getResultCharacterSet() {
+    return resultCharacterSet;
+  }
+
+  public void setResultCharacterSet(CharacterSet characterSet) {
+    resultCharacterSet = characterSet;
+  }
+
+  /**
+   * Returns whether converting the current statement or its arguments to UTF-8 changed any byte.
+   * Its strings are then right as text, but not as binary data.
+   */
+  public boolean isStatementTranscoded() {
+    return statementTranscoded;
+  }
+
+  public void sendOk(long affectedRows, long lastInsertId) {
+    StatusPackets.writeOk(beginReply(), affectedRows, lastInsertId, getStatusFlags());
+    finishReply();
+  }
+
+  public void sendError(SqlException error) {
+    StatusPackets.writeError(beginReply(), error);
+    finishReply();
+  }
+
+  /**
+   * Sends a result set, in the text or binary format as the command requires.
+   *
+   * @param rows each row as a varint length and the row, in the row codec with the layout's types
+   */
+  public void sendRows(
+      ResultLayout layout, String databaseName, String tableName, int rowCount, byte[] rows) {
+    int status = getStatusFlags();
+    try {
+      layout.writeColumns(beginReply(), resultCharacterSet, databaseName, tableName);
+      StatusPackets.writeEndOfColumns(writer, deprecateEof, status);
+      transcoder.writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
+    } catch (SqlException e) {
+      sendError(e);
+      return;
+    }
+    StatusPackets.writeEndOfRows(writer, deprecateEof, status);
+    finishReply();
+  }
+
+  /**
+   * Declares no result columns: they may change before any execution, and Connector/J would apply
+   * the flags given here to the later columns by position.
+   */
+  void sendPrepared(int statementId, int parameterCount) {
+    beginReply().beginPacket().writeInt1(Marker.OK).writeInt4(statementId).writeInt2(0);
+    writer.writeInt2(parameterCount).writeZeros(3).endPacket();
+    if (parameterCount > 0) {
+      ResultLayout.writeParameters(writer, parameterCount);
+      StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
+    }
+    finishReply();
+  }
+
+  void beginCommand(int replySequence, boolean binary) {
+    firstSequence = replySequence;
+    binaryRows = binary;
+    replyPending = true;
+    statementTranscoded = false;
+  }
+
+  /** Ends a command to which the protocol defines no reply. */
+  void skipReply() {
+    replyPending = false;
+  }
+
+  boolean isReplyPending() {
+    return replyPending;
+  }
+
+  void markStatementTranscoded() {
+    statementTranscoded = true;
+  }
+
+  void resetCharacterSets() {
+    statementCharacterSet = CharacterSet.forCollationId(handshake.collationId());
+    resultCharacterSet = statementCharacterSet;
+  }
+
+  private int getStatusFlags() {
+    return commands.getSession().getStatusFlags();
+  }
+
+  private PacketWriter beginReply() {
+    if (!replyPending) {
+      throw new IllegalStateException("connection " + id + " has no command awaiting a reply");
+    }
+    writer.clear();
+    return writer.setSequence(firstSequence);
+  }
+
+  private void finishReply() {
+    replyPending = false;
+    if (channel.isActive()) {
+      channel.writeAndFlush(writer.drain(channel.alloc()), channel.voidPromise());
+      commands.scheduleQueuedCommands();
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.schemalog.mysql.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.mysql.wire.Command;
+import io.schemalog.mysql.wire.PacketAssembler;
+import io.schemalog.mysql.wire.PacketReader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decodes an authenticated client's commands and passes them to its session, one at a time. Reading
+ * stops while input waits behind a running command or an unread reply. Owned by the channel's event
+ * loop.
+ */
+final class CommandHandler extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(CommandHandler.class);
+
+  private final Channel channel;
+  private final int maxPacketLength;
+  private final ClientConnection connection;
+  private final SessionHandler session;
+  private final PreparedStatements statements;
+  private final PacketAssembler assembler = new PacketAssembler();
+  private final Queue<ByteBuf> input = new ArrayDeque<>(2);
+  private boolean dispatching;
+  private boolean reading = true;
+
+  CommandHandler(
+      Channel channel,
+      int connectionId,
+      HandshakeResponse handshake,
+      ServerLimits limits,
+      Function<ClientConnection, SessionHandler> sessionFactory) {
+    this.channel = channel;
+    this.maxPacketLength = limits.maxPacketLength();
+    this.connection = new ClientConnection(channel, connectionId, handshake, this);
+    this.statements = new PreparedStatements(connection, limits);
+    this.session = sessionFactory.apply(connection);
+  }
+
+  SessionHandler getSession() {
+    return session;
+  }
+
+  /** Continues with pipelined commands, but never inside the call that sent a reply. */
+  void scheduleQueuedCommands() {
+    if (!dispatching && !input.isEmpty()) {
+      channel.eventLoop().execute(this::dispatchCommands);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    input.add((ByteBuf) message);
+    dispatchCommands();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    scheduleQueuedCommands();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    while (!input.isEmpty()) {
+      input.remove().release();
+    }
+    session.close();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("Closing connection {}", connection.getId(), cause);
+    }
+    context.close();
+  }
+
+  private void dispatchCommands() {
+    dispatching = true;
+    try {
+      while (!input.isEmpty() && !connection.isReplyPending() && channel.isWritable()) {
+        PacketReader packet = assembler.readPacket(input.element(), maxPacketLength);
+        if (!input.element().isReadable()) {
+          input.remove().release();
+        }
+        if (packet != null) {
+          dispatchCommand(packet);
+        }
+      }
+    } catch (TooLongFrameException e) {
+      String message = "Got a packet bigger than max_allowed_packet (" + maxPacketLength + " bytes)";
+      connection.beginCommand(assembler.getNextSequence(), /* binary= */ false);
+      connection.sendError(new SqlException(SqlError.PACKET_TOO_LARGE, message));
+      channel.close();
+    } catch (RuntimeException e) {
+      // The session's state is unknown, so no error reply could say what took effect.
+      channel.pipeline().fireExceptionCaught(e);
+    } finally {
+      dispatching = false;
+    }
+    if (reading != input.isEmpty()) {
+      reading = input.isEmpty();
+      channel.config().setAutoRead(reading);
+    }
+  }
+
+  private void dispatchCommand(PacketReader packet) {
+    int command = packet.remaining() == 0 ? -1 : packet.readInt1();
+    connection.beginCommand(assembler.getNextSequence(), command == Command.STMT_EXECUTE);
+    try {
+      executeCommand(command, packet);
+    } catch (SqlException e) {
+      connection.sendError(e);
+    } catch (MalformedDataException e) {
+      if (connection.isReplyPending()) {
+        connection.sendError(
+            new SqlException(SqlError.MALFORMED_PACKET, "Malformed packet: " + e.getMessage()));
+      } else {
+        channel.close();
+      }
+    }
+  }
+
+  private void executeCommand(int command, PacketReader packet) {
+    switch (command) {
+      case Command.QUERY -> {
+        PacketReader sql = convertToUtf8(packet);
+        int length = sql.remaining();
+        session.execute(sql.array(), sql.skip(length), length);
+      }
+      case Command.STMT_EXECUTE -> statements.execute(packet);
+      case Command.STMT_PREPARE -> {
+        PacketReader sql = convertToUtf8(packet);
+        int length = sql.remaining();
+        statements.add(session.prepare(sql.array(), sql.skip(length), length), length);
+      }
+      case Command.STMT_SEND_LONG_DATA -> {
+        connection.skipReply();
+        statements.appendLongData(packet);
+      }
+      case Command.STMT_CLOSE -> {
+        connection.skipReply();
+        statements.remove(packet.readInt4());
+      }
+      case Command.STMT_RESET -> {
+        statements.reset(packet.readInt4());
+        connection.sendOk(0, 0);
+      }
+      case Command.PING -> connection.sendOk(0, 0);
+      case Command.INIT_DB -> {
+        session.useDatabase(packet.readString(packet.remaining()));
+        connection.sendOk(0, 0);
+      }
+      case Command.RESET_CONNECTION -> {
+        statements.clear();
+        connection.resetCharacterSets();
+        session.reset();
+        connection.sendOk(0, 0);
+      }
+      case Command.QUIT -> channel.close();
+      default ->
+          throw new SqlException(SqlError.UNKNOWN_COMMAND, "Unsupported command " + command);
+    }
+  }
+
+  private PacketReader convertToUtf8(PacketReader text) {
+    CharacterSet characterSet = connection.getStatementCharacterSet();
+    int offset = text.skip(0);
+    if (characterSet.isSameInUtf8(text.array(), offset, text.remaining())) {
+      return text;
+    }
+    connection.markStatementTranscoded();
+    byte[] utf8 = characterSet.decode(text.array(), offset, text.remaining()).getBytes(UTF_8);
+    return new PacketReader(utf8, utf8.length);
+  }
+}

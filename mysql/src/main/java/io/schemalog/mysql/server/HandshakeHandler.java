@@ -1,0 +1,213 @@
+package io.schemalog.mysql.server;
+
+import static io.schemalog.mysql.wire.CachingSha2Password.NONCE_LENGTH;
+import static io.schemalog.mysql.wire.CachingSha2Password.PLUGIN_NAME;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.SslContext;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.mysql.wire.CachingSha2Password;
+import io.schemalog.mysql.wire.Capability;
+import io.schemalog.mysql.wire.Marker;
+import io.schemalog.mysql.wire.PacketAssembler;
+import io.schemalog.mysql.wire.PacketReader;
+import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.mysql.wire.ServerStatus;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Greets and authenticates one client, then replaces itself with a {@link CommandHandler}. Owned by
+ * the channel's event loop.
+ *
+ * <p>The server knows every password, so the challenge-response of {@code caching_sha2_password}
+ * always decides: no client has to fetch an RSA key or send its password.
+ */
+final class HandshakeHandler extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(HandshakeHandler.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int PROTOCOL_VERSION = 10;
+  private static final int DEFAULT_COLLATION_ID = 255;
+  private static final int MAX_PACKET_LENGTH = 128 * 1024;
+
+  private static final int REQUIRED_CAPABILITIES =
+      Capability.PROTOCOL_41 | Capability.SECURE_CONNECTION | Capability.PLUGIN_AUTH;
+
+  /** Leaves out every capability that lets a client skip or cache result metadata. */
+  private static final int CAPABILITIES =
+      REQUIRED_CAPABILITIES
+          | Capability.LONG_PASSWORD
+          | Capability.FOUND_ROWS
+          | Capability.LONG_FLAG
+          | Capability.CONNECT_WITH_DB
+          | Capability.TRANSACTIONS
+          | Capability.MULTI_RESULTS
+          | Capability.PS_MULTI_RESULTS
+          | Capability.CONNECT_ATTRS
+          | Capability.PLUGIN_AUTH_LENENC_CLIENT_DATA
+          | Capability.DEPRECATE_EOF;
+
+  private final MysqlServer server;
+  private final int connectionId;
+  private final Function<ClientConnection, SessionHandler> sessionFactory;
+  private final PacketAssembler assembler = new PacketAssembler();
+  private final PacketWriter writer = new PacketWriter();
+  private final byte[] nonce = new byte[NONCE_LENGTH];
+  private @Nullable Future<?> timeout;
+  private @Nullable HandshakeResponse responseBeforeSwitch;
+  private boolean encrypted;
+  private boolean refused;
+
+  HandshakeHandler(
+      MysqlServer server,
+      int connectionId,
+      Function<ClientConnection, SessionHandler> sessionFactory) {
+    this.server = server;
+    this.connectionId = connectionId;
+    this.sessionFactory = sessionFactory;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    boolean admitted = server.addConnection();
+    context.channel().closeFuture().addListener(_ -> server.removeConnection());
+    ServerLimits limits = server.getLimits();
+    if (!admitted) {
+      String message = "Too many connections: the limit is " + limits.maxConnections();
+      refuse(context, new SqlException(SqlError.TOO_MANY_CONNECTIONS, message));
+      return;
+    }
+    timeout =
+        context
+            .executor()
+            .schedule(
+                () -> context.close(), limits.handshakeTimeout().toNanos(), TimeUnit.NANOSECONDS);
+    writeGreeting();
+    context.writeAndFlush(writer.drain(context.alloc()));
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      PacketReader packet = refused ? null : assembler.readPacket(input, MAX_PACKET_LENGTH);
+      if (packet != null) {
+        writer.setSequence(assembler.getNextSequence());
+        handlePacket(context, packet);
+        if (input.isReadable()) {
+          // From the head of the pipeline, since the rest may be for a handler added just now.
+          context.pipeline().fireChannelRead(input.retain());
+        }
+      }
+    } catch (SqlException e) {
+      refuse(context, e);
+    } catch (MalformedDataException | TooLongFrameException e) {
+      writer.setSequence(assembler.getNextSequence());
+      refuse(context, createHandshakeError(String.valueOf(e.getMessage())));
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.info("Handshake with {} failed: {}", context.channel().remoteAddress(), cause.toString());
+    context.close();
+  }
+
+  private void writeGreeting() {
+    for (int index = 0; index < NONCE_LENGTH; index++) {
+      // Clients read the nonce as NUL-terminated ASCII.
+      nonce[index] = (byte) RANDOM.nextInt('%', 127);
+    }
+    int capabilities = CAPABILITIES | (server.getSslContext() == null ? 0 : Capability.SSL);
+    writer.beginPacket().writeInt1(PROTOCOL_VERSION).writeNulTerminatedString(MysqlServer.VERSION);
+    writer.writeInt4(connectionId).writeBytes(nonce, 0, 8).writeInt1(0);
+    writer.writeInt2(capabilities).writeInt1(DEFAULT_COLLATION_ID);
+    writer.writeInt2(ServerStatus.AUTOCOMMIT).writeInt2(capabilities >>> 16);
+    writer.writeInt1(NONCE_LENGTH + 1).writeZeros(10);
+    writer.writeBytes(nonce, 8, NONCE_LENGTH - 8).writeInt1(0);
+    writer.writeNulTerminatedString(PLUGIN_NAME).endPacket();
+  }
+
+  private void handlePacket(ChannelHandlerContext context, PacketReader packet) {
+    if (responseBeforeSwitch != null) {
+      authenticate(context, responseBeforeSwitch, packet.readBytes(packet.remaining()));
+      return;
+    }
+    SslContext sslContext = server.getSslContext();
+    if (sslContext != null && !encrypted) {
+      if (packet.remaining() != HandshakeResponse.SSL_REQUEST_LENGTH) {
+        throw new SqlException(
+            SqlError.SECURE_TRANSPORT_REQUIRED, "This server accepts only connections over TLS");
+      }
+      encrypted = true;
+      context.pipeline().addFirst(sslContext.newHandler(context.alloc()));
+      return;
+    }
+    HandshakeResponse response = HandshakeResponse.decode(packet);
+    if (!response.hasCapability(REQUIRED_CAPABILITIES)) {
+      throw createHandshakeError("the client must support protocol 4.1 and " + PLUGIN_NAME);
+    }
+    if (response.pluginName().equals(PLUGIN_NAME)) {
+      authenticate(context, response, response.scramble());
+      return;
+    }
+    responseBeforeSwitch = response;
+    writer.beginPacket().writeInt1(Marker.AUTH_SWITCH).writeNulTerminatedString(PLUGIN_NAME);
+    writer.writeBytes(nonce).writeInt1(0).endPacket();
+    context.writeAndFlush(writer.drain(context.alloc()));
+  }
+
+  private void authenticate(
+      ChannelHandlerContext context, HandshakeResponse response, byte[] scramble) {
+    String password = server.findPassword(response.user());
+    byte[] expected = CachingSha2Password.computeScramble(password == null ? "" : password, nonce);
+    if (!MessageDigest.isEqual(expected, scramble) || password == null) {
+      throw new SqlException(
+          SqlError.ACCESS_DENIED,
+          "Access denied for user '%s' (using password: %s)"
+              .formatted(response.user(), scramble.length > 1 ? "YES" : "NO"));
+    }
+    CommandHandler commands =
+        new CommandHandler(
+            context.channel(), connectionId, response, server.getLimits(), sessionFactory);
+    if (!response.database().isEmpty()) {
+      commands.getSession().useDatabase(response.database());
+    }
+    writer.beginPacket().writeInt1(Marker.AUTH_MORE_DATA);
+    writer.writeInt1(CachingSha2Password.FAST_AUTH_SUCCESS).endPacket();
+    StatusPackets.writeOk(writer, 0, 0, ServerStatus.AUTOCOMMIT);
+    context.writeAndFlush(writer.drain(context.alloc()));
+    context.pipeline().replace(this, null, commands);
+  }
+
+  private void refuse(ChannelHandlerContext context, SqlException error) {
+    refused = true;
+    StatusPackets.writeError(writer, error);
+    context.writeAndFlush(writer.drain(context.alloc())).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static SqlException createHandshakeError(String reason) {
+    return new SqlException(SqlError.HANDSHAKE_ERROR, "Bad handshake: " + reason);
+  }
+}

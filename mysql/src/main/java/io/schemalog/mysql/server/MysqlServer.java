@@ -1,0 +1,68 @@
+package io.schemalog.mysql.server;
+
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The accounts, limits and connection count that a server's event loops share. Thread-safe. */
+public final class MysqlServer {
+  /** Drivers choose their behaviour by the number. */
+  public static final String VERSION = "8.4.0-schemalog";
+
+  private final Function<String, @Nullable String> passwordByUser;
+  private final @Nullable SslContext sslContext;
+  private final ServerLimits limits;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger lastConnectionId = new AtomicInteger();
+
+  /**
+   * Creates a server.
+   *
+   * @param passwordByUser returns null for an unknown user
+   * @param sslContext if present, every client must use TLS
+   */
+  public MysqlServer(
+      Function<String, @Nullable String> passwordByUser,
+      @Nullable SslContext sslContext,
+      ServerLimits limits) {
+    this.passwordByUser = passwordByUser;
+    this.sslContext = sslContext;
+    this.limits = limits;
+  }
+
+  /**
+   * Returns the handler for one accepted channel.
+   *
+   * @param sessionFactory called on the channel's event loop once the client is authenticated
+   */
+  public ChannelHandler createHandler(Function<ClientConnection, SessionHandler> sessionFactory) {
+    return new HandshakeHandler(this, lastConnectionId.incrementAndGet(), sessionFactory);
+  }
+
+  public int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  public ServerLimits getLimits() {
+    return limits;
+  }
+
+  @Nullable String findPassword(String user) {
+    return passwordByUser.apply(user);
+  }
+
+  @Nullable SslContext getSslContext() {
+    return sslContext;
+  }
+
+  /** Counts a new connection, and returns whether it is within the limit. */
+  boolean addConnection() {
+    return connectionCount.incrementAndGet() <= limits.maxConnections();
+  }
+
+  void removeConnection() {
+    connectionCount.decrementAndGet();
+  }
+}

@@ -1,0 +1,181 @@
+package io.schemalog.mysql.server;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.mysql.wire.PacketReader;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's prepared statements and their commands. Owned by the channel's event loop. */
+final class PreparedStatements {
+  /** The protocol counts parameters in 16 bits. */
+  private static final int MAX_PARAMETER_COUNT = 0xFFFF;
+
+  /** The cursor flags and the iteration count. A server may always decline to open a cursor. */
+  private static final int EXECUTE_OPTIONS_LENGTH = 5;
+
+  private static final class Entry {
+    final SessionHandler.Statement statement;
+    final int sqlLength;
+    final boolean transcoded;
+
+    /** Clients send the types only when they change. */
+    int @Nullable [] parameterTypes;
+
+    @Nullable IntObjectMap<ByteWriter> longData;
+
+    /** Sending long data has no reply, so its failure is reported by the next execution. */
+    @Nullable SqlException longDataError;
+
+    Entry(SessionHandler.Statement statement, int sqlLength, boolean transcoded) {
+      this.statement = statement;
+      this.sqlLength = sqlLength;
+      this.transcoded = transcoded;
+    }
+  }
+
+  private final ClientConnection connection;
+  private final ServerLimits limits;
+  private final IntObjectMap<Entry> entries = new IntObjectHashMap<>();
+  private int lastId;
+  private long totalSqlLength;
+  private long totalLongDataLength;
+
+  PreparedStatements(ClientConnection connection, ServerLimits limits) {
+    this.connection = connection;
+    this.limits = limits;
+  }
+
+  /** Registers {@code statement} and sends its id. */
+  void add(SessionHandler.Statement statement, int sqlLength) {
+    if (statement.getParameterCount() > MAX_PARAMETER_COUNT) {
+      throw new SqlException(
+          SqlError.TOO_MANY_PLACEHOLDERS,
+          "Prepared statement contains more than " + MAX_PARAMETER_COUNT + " placeholders");
+    }
+    if (entries.size() >= limits.maxPreparedStatements()
+        || totalSqlLength + sqlLength > limits.maxPacketLength()) {
+      throw new SqlException(
+          SqlError.TOO_MANY_PREPARED_STATEMENTS,
+          "A connection can hold %d prepared statements with %d bytes of SQL in total"
+              .formatted(limits.maxPreparedStatements(), limits.maxPacketLength()));
+    }
+    do {
+      lastId = lastId % Integer.MAX_VALUE + 1;
+    } while (entries.containsKey(lastId));
+    entries.put(lastId, new Entry(statement, sqlLength, connection.isStatementTranscoded()));
+    totalSqlLength += sqlLength;
+    connection.sendPrepared(lastId, statement.getParameterCount());
+  }
+
+  void execute(PacketReader packet) {
+    Entry entry = getEntry(packet.readInt4());
+    packet.skip(EXECUTE_OPTIONS_LENGTH);
+    if (entry.transcoded) {
+      connection.markStatementTranscoded();
+    }
+    @Nullable Object[] arguments;
+    try {
+      arguments = readArguments(entry, packet);
+    } finally {
+      discardLongData(entry);
+    }
+    entry.statement.execute(arguments);
+  }
+
+  void appendLongData(PacketReader packet) {
+    Entry entry = entries.get(packet.readInt4());
+    int parameterIndex = packet.readInt2();
+    int length = packet.remaining();
+    if (entry == null || entry.longDataError != null) {
+      return;
+    }
+    if (parameterIndex >= entry.statement.getParameterCount()) {
+      entry.longDataError =
+          new SqlException(
+              SqlError.WRONG_ARGUMENTS, "Long data for unknown parameter " + parameterIndex);
+    } else if (totalLongDataLength + length > limits.maxPacketLength()) {
+      entry.longDataError =
+          new SqlException(
+              SqlError.LIMIT_EXCEEDED,
+              "Long data exceeds max_allowed_packet (" + limits.maxPacketLength() + " bytes)");
+    } else {
+      if (entry.longData == null) {
+        entry.longData = new IntObjectHashMap<>();
+      }
+      ByteWriter data = entry.longData.computeIfAbsent(parameterIndex, _ -> new ByteWriter(0));
+      data.writeRaw(packet.array(), packet.skip(length), length);
+      totalLongDataLength += length;
+    }
+  }
+
+  void reset(int id) {
+    discardLongData(getEntry(id));
+  }
+
+  void remove(int id) {
+    Entry entry = entries.remove(id);
+    if (entry != null) {
+      discardLongData(entry);
+      totalSqlLength -= entry.sqlLength;
+    }
+  }
+
+  void clear() {
+    entries.clear();
+    totalSqlLength = 0;
+    totalLongDataLength = 0;
+  }
+
+  private @Nullable Object[] readArguments(Entry entry, PacketReader packet) {
+    int count = entry.statement.getParameterCount();
+    int nullBitmapOffset = packet.skip((count + 7) / 8);
+    if (count > 0 && packet.readInt1() != 0) {
+      int[] newTypes = new int[count];
+      for (int index = 0; index < count; index++) {
+        newTypes[index] = packet.readInt2();
+      }
+      entry.parameterTypes = newTypes;
+    }
+    if (entry.longDataError != null) {
+      throw entry.longDataError;
+    }
+    @Nullable Object[] arguments = new Object[count];
+    for (int index = 0; index < count; index++) {
+      if (entry.parameterTypes == null) {
+        throw new MalformedDataException("the first execution must give the parameter types");
+      }
+      int type = entry.parameterTypes[index];
+      ByteWriter data = entry.longData == null ? null : entry.longData.get(index);
+      if (data != null) {
+        arguments[index] =
+            ParameterDecoder.decodeString(type, data.array(), 0, data.size(), connection);
+      } else if ((packet.array()[nullBitmapOffset + index / 8] & (1 << (index % 8))) == 0) {
+        arguments[index] = ParameterDecoder.readValue(type, packet, connection);
+      }
+    }
+    return arguments;
+  }
+
+  private void discardLongData(Entry entry) {
+    if (entry.longData != null) {
+      for (ByteWriter data : entry.longData.values()) {
+        totalLongDataLength -= data.size();
+      }
+    }
+    entry.longData = null;
+    entry.longDataError = null;
+  }
+
+  private Entry getEntry(int id) {
+    Entry entry = entries.get(id);
+    if (entry == null) {
+      throw new SqlException(
+          SqlError.UNKNOWN_STATEMENT_HANDLER, "Unknown prepared statement handler (" + id + ")");
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,17 @@
+package io.schemalog.mysql.server;
+
+import java.time.Duration;
+
+/**
+ * Bounds on what clients can make a server hold.
+ *
+ * @param maxConnections open connections, authenticated or not
+ * @param maxPacketLength bytes of one command, and of one connection's pending long data
+ * @param maxPreparedStatements open prepared statements of one connection
+ * @param handshakeTimeout time from accepting a connection to authenticating it
+ */
+public record ServerLimits(
+    int maxConnections, int maxPacketLength, int maxPreparedStatements, Duration handshakeTimeout) {
+  public static final ServerLimits DEFAULT =
+      new ServerLimits(10_000, 16 * 1024 * 1024, 65_536, Duration.ofSeconds(10));
+}

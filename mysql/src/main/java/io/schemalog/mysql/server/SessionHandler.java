@@ -1,0 +1,38 @@
+package io.schemalog.mysql.server;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the commands of one connection, one at a time, on the connection's event loop. Any
+ * method may throw {@link io.schemalog.catalog.SqlException}, which becomes the reply. Statement
+ * text is UTF-8 and valid only during the call.
+ */
+public interface SessionHandler {
+  /** A prepared statement. */
+  interface Statement {
+    int getParameterCount();
+
+    /**
+     * Starts the statement, which must end in one reply through {@link ClientConnection}.
+     *
+     * @param arguments represented as in {@link io.schemalog.catalog.Values}
+     */
+    void execute(@Nullable Object[] arguments);
+  }
+
+  /** Starts a text statement, which must end in one reply through {@link ClientConnection}. */
+  void execute(byte[] sql, int offset, int length);
+
+  Statement prepare(byte[] sql, int offset, int length);
+
+  void useDatabase(String name);
+
+  /** Returns the session to its state after connecting, but keeps its database. */
+  void reset();
+
+  /** Returns the {@link io.schemalog.mysql.wire.ServerStatus} flags for the next reply. */
+  int getStatusFlags();
+
+  /** Called once the connection has closed. A statement may still be running. */
+  void close();
+}
