@@ -8,8 +8,6 @@ import java.util.HexFormat;
 
 /** The first 128 bits of a SHA-256 digest. Identifies a table definition or a whole catalog. */
 public record Fingerprint(long high, long low) {
-  public static final Fingerprint ZERO = new Fingerprint(0, 0);
-
   public static Fingerprint digest(byte[] bytes) {
     try {
       return decode(new ByteReader(MessageDigest.getInstance("SHA-256").digest(bytes)));
@@ -24,11 +22,6 @@ public record Fingerprint(long high, long low) {
       throw new IllegalArgumentException("expected 32 hexadecimal digits, found '" + text + "'");
     }
     return decode(new ByteReader(HexFormat.of().parseHex(text)));
-  }
-
-  /** Combines two hashes. Applying it twice with the same {@code other} undoes it. */
-  Fingerprint xor(Fingerprint other) {
-    return new Fingerprint(high ^ other.high, low ^ other.low);
   }
 
   public void encode(ByteWriter writer) {

@@ -1,0 +1,156 @@
+package io.schemalog.catalog.history;
+
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoint encoding of a history: its baseline, then its changes. A definition is written in
+ * full at its first use and as a number afterwards. An instance serves one encoding or decoding.
+ */
+final class HistoryFormat {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Map<TableDefinition, Integer> numbers = new HashMap<>();
+  private final List<TableDefinition> definitions = new ArrayList<>();
+
+  private HistoryFormat() {}
+
+  static void encode(SchemaHistory history, ByteWriter writer) {
+    HistoryFormat format = new HistoryFormat();
+    writer.writeByte(FORMAT_VERSION);
+    format.writeBaseline(history.computeBaseline(history.oldestIndex()), writer);
+    writer.writeList(history.getChangesAfter(history.oldestIndex()), format::writeChange);
+    writer.writeVarLong(history.knownIndex());
+  }
+
+  static SchemaHistory decode(ByteReader reader) {
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("unsupported schema history format " + version);
+    }
+    HistoryFormat format = new HistoryFormat();
+    SchemaHistory history = SchemaHistory.restore(format.readBaseline(reader));
+    for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+      history = history.append(format.readChange(history, reader));
+    }
+    return history.advanceTo(reader.readVarLong());
+  }
+
+  private void writeBaseline(HistoryBaseline baseline, ByteWriter writer) {
+    writer.writeVarLong(baseline.index());
+    baseline.schemaPosition().encode(writer);
+    writer.writeVarLong(baseline.lastReplacedIndex());
+    writer.writeVarLong(baseline.nextTableId());
+    writer.writeList(
+        baseline.versions().entrySet(),
+        (entry, output) -> {
+          output.writeString(entry.getKey());
+          entry.getValue().position().encode(output);
+          writeVersion(entry.getValue(), output);
+        });
+    writer.writeList(
+        baseline.changePositions().entrySet(),
+        (entry, output) -> {
+          output.writeString(entry.getKey());
+          entry.getValue().encode(output);
+        });
+  }
+
+  private HistoryBaseline readBaseline(ByteReader reader) {
+    return new HistoryBaseline(
+        reader.readVarLong(),
+        LogPosition.decode(reader),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        readMap(reader, input -> readVersion(LogPosition.decode(input), input)),
+        readMap(reader, LogPosition::decode));
+  }
+
+  private static <V> Map<String, V> readMap(
+      ByteReader reader, Function<ByteReader, V> valueDecoder) {
+    Map<String, V> map = new HashMap<>();
+    for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+      map.put(reader.readString().intern(), valueDecoder.apply(reader));
+    }
+    return map;
+  }
+
+  private void writeChange(SavedChange change, ByteWriter writer) {
+    change.position().encode(writer);
+    writer.writeString(change.changeId());
+    writer.writeString(change.ddl());
+    writer.writeNullable(change.rolloutId(), (id, output) -> output.writeString(id));
+    writer.writeList(
+        change.tables(),
+        (table, output) -> {
+          output.writeString(table.name());
+          output.writeNullable(table.after(), this::writeVersion);
+          output.writeNullable(table.sourceName(), (name, _) -> output.writeString(name));
+          output.writeList(table.fillValues(), FillValue::encode);
+        });
+  }
+
+  private SavedChange readChange(SchemaHistory history, ByteReader reader) {
+    LogPosition position = LogPosition.decode(reader);
+    if (position.index() <= history.knownIndex()) {
+      throw new MalformedDataException(
+          "change at " + position + " is not after index " + history.knownIndex());
+    }
+    return new SavedChange(
+        position,
+        reader.readString(),
+        reader.readString(),
+        readNullableName(reader),
+        reader.readList(input -> {
+          String name = input.readString().intern();
+          return new TableTransition(
+              name,
+              history.findCurrent(name),
+              input.readNullable(_ -> readVersion(position, input)),
+              readNullableName(input),
+              input.readList(FillValue::decode));
+        }));
+  }
+
+  private static @Nullable String readNullableName(ByteReader reader) {
+    return reader.readNullable(input -> input.readString().intern());
+  }
+
+  private void writeVersion(TableVersion version, ByteWriter writer) {
+    writer.writeVarLong(version.tableId());
+    writer.writeVarInt(version.nextColumnId());
+    Integer number = numbers.putIfAbsent(version.definition(), numbers.size() + 1);
+    writer.writeVarInt(number == null ? 0 : number);
+    if (number == null) {
+      version.definition().encode(writer);
+    }
+  }
+
+  private TableVersion readVersion(LogPosition position, ByteReader reader) {
+    return new TableVersion(
+        reader.readVarLong(), position, reader.readVarInt(), readDefinition(reader));
+  }
+
+  private TableDefinition readDefinition(ByteReader reader) {
+    int number = reader.readVarInt();
+    if (number > definitions.size()) {
+      throw new MalformedDataException("definition " + number + " is used before it is written");
+    }
+    if (number == 0) {
+      definitions.add(TableDefinition.decode(reader));
+      return definitions.getLast();
+    }
+    return definitions.get(number - 1);
+  }
+}
