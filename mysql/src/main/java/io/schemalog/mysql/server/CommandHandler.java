@@ -102,7 +102,8 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         }
       }
     } catch (TooLongFrameException e) {
-      String message = "Got a packet bigger than max_allowed_packet (" + maxPacketLength + " bytes)";
+      String message =
+          "Got a packet bigger than max_allowed_packet (" + maxPacketLength + " bytes)";
       connection.beginCommand(assembler.getNextSequence(), /* binary= */ false);
       connection.sendError(new SqlException(SqlError.PACKET_TOO_LARGE, message));
       channel.close();
@@ -172,8 +173,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         connection.sendOk(0, 0);
       }
       case Command.QUIT -> channel.close();
-      default ->
-          throw new SqlException(SqlError.UNKNOWN_COMMAND, "Unsupported command " + command);
+      default -> throw new SqlException(SqlError.UNKNOWN_COMMAND, "Unsupported command " + command);
     }
   }
 

@@ -35,7 +35,8 @@ final class ParameterDecoder {
       case FieldType.LONGLONG -> readInteger(type, 8, packet);
       case FieldType.FLOAT -> requireFinite(Float.intBitsToFloat(packet.readInt4()));
       case FieldType.DOUBLE -> requireFinite(Double.longBitsToDouble(packet.readInt8()));
-      case FieldType.DECIMAL, FieldType.NEWDECIMAL -> parseDecimal(packet.readLengthEncodedString());
+      case FieldType.DECIMAL, FieldType.NEWDECIMAL ->
+          parseDecimal(packet.readLengthEncodedString());
       case FieldType.DATE -> readDateTime(packet).toLocalDate();
       case FieldType.DATETIME, FieldType.TIMESTAMP -> readDateTime(packet);
       case FieldType.TIME -> readTime(packet);

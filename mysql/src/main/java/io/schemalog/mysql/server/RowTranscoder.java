@@ -28,7 +28,11 @@ final class RowTranscoder {
   }
 
   void writeRows(
-      List<ColumnType> types, CharacterSet characterSet, boolean binary, int rowCount, byte[] rows) {
+      List<ColumnType> types,
+      CharacterSet characterSet,
+      boolean binary,
+      int rowCount,
+      byte[] rows) {
     ByteReader reader = new ByteReader(rows);
     for (int row = 0; row < rowCount; row++) {
       int length = reader.readVarInt();
@@ -114,7 +118,7 @@ final class RowTranscoder {
 
   private void writeTime(Duration value) {
     Duration time = value.abs();
-    writer.writeInt1(time.getNano() == 0 ? 8 : 12).writeInt1(value.isNegative() ? 1 : 0);
+    writer.writeInt1(time.toNanosPart() == 0 ? 8 : 12).writeInt1(value.isNegative() ? 1 : 0);
     writer.writeInteger(time.toDays(), 4);
     writeTimeOfDay(
         time.toHoursPart(), time.toMinutesPart(), time.toSecondsPart(), time.toNanosPart());
