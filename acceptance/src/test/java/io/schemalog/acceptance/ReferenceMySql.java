@@ -1,0 +1,137 @@
+package io.schemalog.acceptance;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A real MySQL 8.4 server on loopback, which differential tests compare against. */
+public final class ReferenceMySql implements AutoCloseable {
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
+  private static final long POLL_INTERVAL_MILLIS = 50;
+
+  private final Process process;
+  private final int port;
+
+  private ReferenceMySql(Process process, int port) {
+    this.process = process;
+    this.port = port;
+  }
+
+  /**
+   * Starts {@code mysqld} from {@code PATH} with its files under the empty {@code directory}. Skips
+   * the calling test if there is no MySQL 8.4.
+   */
+  public static ReferenceMySql start(Path directory) throws IOException, InterruptedException {
+    Optional<Path> executable = findExecutable();
+    assumeTrue(executable.isPresent(), "mysqld 8.4 is not on PATH");
+    Path log = directory.resolve("mysqld.log");
+    if (startProcess(executable.get(), directory, log, "--initialize-insecure").waitFor() != 0) {
+      throw new IOException("mysqld --initialize-insecure failed:\n" + Files.readString(log));
+    }
+    int port = findFreePort();
+    ReferenceMySql server =
+        new ReferenceMySql(startProcess(executable.get(), directory, log, "--port=" + port), port);
+    server.waitUntilServing(log);
+    return server;
+  }
+
+  /**
+   * Recreates the database {@code orders}, empty and with a cluster's default collation, and
+   * connects to it.
+   */
+  public Connection connectToEmptyDatabase() throws SQLException {
+    try (Connection connection = connect("", "");
+        Statement statement = connection.createStatement()) {
+      statement.execute("DROP DATABASE IF EXISTS orders");
+      statement.execute("CREATE DATABASE orders COLLATE utf8mb4_0900_bin");
+    }
+    return connect("orders", "");
+  }
+
+  /** Connects as root; {@code properties} is empty or a Connector/J query string. */
+  public Connection connect(String database, String properties) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:mysql://127.0.0.1:%d/%s?sslMode=DISABLED&%s".formatted(port, database, properties),
+        "root",
+        "");
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  private void waitUntilServing(Path log) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        connect("", "").close();
+        return;
+      } catch (SQLException failure) {
+        if (process.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+            || System.nanoTime() - deadline > 0) {
+          close();
+          throw new IOException("mysqld did not start:\n" + Files.readString(log), failure);
+        }
+      }
+    }
+  }
+
+  private static Process startProcess(Path executable, Path directory, Path log, String option)
+      throws IOException {
+    List<String> command = new ArrayList<>(List.of(executable.toString(), "--no-defaults", option));
+    command.addAll(
+        List.of(
+            "--user=" + System.getProperty("user.name"),
+            "--datadir=" + directory.resolve("data"),
+            "--socket=mysqld.sock",
+            "--bind-address=127.0.0.1",
+            "--mysqlx=OFF",
+            "--default-time-zone=+00:00",
+            "--skip-log-bin",
+            "--performance-schema=OFF",
+            "--innodb-doublewrite=OFF",
+            "--innodb-flush-method=nosync",
+            "--innodb-flush-log-at-trx-commit=0"));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
+  }
+
+  private static Optional<Path> findExecutable() throws IOException {
+    List<Path> candidates =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .map(entry -> Path.of(entry, "mysqld"))
+            .filter(Files::isExecutable)
+            .toList();
+    for (Path candidate : candidates) {
+      Process version = new ProcessBuilder(candidate.toString(), "--version").start();
+      if (version.inputReader().lines().anyMatch(line -> line.contains("Ver 8.4."))) {
+        return Optional.of(candidate);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.schemalog.sql.ddl;
+
+/** A change that can break running applications or consumers, described for an operator. */
+public record BreakingChange(Kind kind, String description) {
+  /** The ways in which a change can break them. */
+  public enum Kind {
+    DROP,
+    RENAME,
+    NARROWING,
+    REQUIRED_COLUMN,
+    TRUNCATE
+  }
+}

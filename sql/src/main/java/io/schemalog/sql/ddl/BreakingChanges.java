@@ -1,0 +1,159 @@
+package io.schemalog.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.sql.ddl.BreakingChange.Kind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the parts of a resolved statement that an expand-then-contract rollout would not have. */
+public final class BreakingChanges {
+  private BreakingChanges() {}
+
+  /** {@code changes} were resolved against {@code tables}. */
+  public static List<BreakingChange> find(
+      Map<String, TableVersion> tables, List<TableChange> changes) {
+    List<BreakingChange> found = new ArrayList<>();
+    Set<String> sourceNames = listSourceNames(changes);
+    for (TableChange change : changes) {
+      String table = change.name();
+      switch (change) {
+        case TableChange.Create create -> {
+          if (create.expectedIndex() != TableChange.ABSENT) {
+            found.add(new BreakingChange(Kind.TRUNCATE, "truncates table " + table));
+          }
+        }
+        case TableChange.Drop _ -> {
+          if (!sourceNames.contains(table)) {
+            found.add(new BreakingChange(Kind.DROP, "drops table " + table));
+          }
+        }
+        case TableChange.Alter alter -> {
+          if (alter.isRename()) {
+            String description = "renames table " + alter.sourceName() + " to " + table;
+            found.add(new BreakingChange(Kind.RENAME, description));
+          }
+          TableDefinition old = requireNonNull(tables.get(alter.sourceName())).definition();
+          compareDefinitions(table, old, alter.definition(), found);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** The names whose rows live on, under the same name or another. */
+  static Set<String> listSourceNames(List<TableChange> changes) {
+    Set<String> names = new HashSet<>();
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.Alter alter) {
+        names.add(alter.sourceName());
+      }
+    }
+    return names;
+  }
+
+  /**
+   * Whether {@code target} holds every value of {@code source}, and reads it back as that value.
+   */
+  static boolean isWidening(ColumnType source, ColumnType target) {
+    if (TypeConversion.preservesEncoding(source, target)) {
+      return true;
+    }
+    boolean isExact =
+        source.family() == TypeKind.Family.INTEGER || source.kind() == TypeKind.DECIMAL;
+    boolean signFits = source.unsigned() || !target.unsigned();
+    if (isExact && target.kind() == TypeKind.DECIMAL) {
+      return signFits
+          && target.scale() >= source.scale()
+          && countIntegerDigits(target) >= countIntegerDigits(source);
+    }
+    return switch (source.kind()) {
+      case FLOAT -> signFits && target.kind() == TypeKind.DOUBLE && target.length() == 0;
+      case DATE -> target.kind() == TypeKind.DATETIME;
+      case SET -> target.kind() == TypeKind.SET && target.labels().containsAll(source.labels());
+      default -> false;
+    };
+  }
+
+  private static void compareDefinitions(
+      String table, TableDefinition old, TableDefinition current, List<BreakingChange> found) {
+    for (Column oldColumn : old.columns()) {
+      String name = table + "." + oldColumn.name();
+      Column column = current.findColumnById(oldColumn.id());
+      if (column == null) {
+        found.add(new BreakingChange(Kind.DROP, "drops column " + name));
+      } else if (!column.equals(oldColumn)) {
+        compareColumns(name, oldColumn, column, found);
+      }
+    }
+    for (Column column : current.columns()) {
+      if (isRequired(column) && old.findColumnById(column.id()) == null) {
+        String description =
+            "adds required column %s.%s (NOT NULL without a default)"
+                .formatted(table, column.name());
+        found.add(new BreakingChange(Kind.REQUIRED_COLUMN, description));
+      }
+    }
+  }
+
+  private static void compareColumns(
+      String name, Column old, Column current, List<BreakingChange> found) {
+    // Even a change of case renames the field in change events.
+    if (!old.name().equals(current.name())) {
+      found.add(
+          new BreakingChange(Kind.RENAME, "renames column " + name + " to " + current.name()));
+    }
+    if (!isWidening(old.type(), current.type())) {
+      String description =
+          "narrows column %s from %s to %s"
+              .formatted(name, describeType(old, current), describeType(current, old));
+      found.add(new BreakingChange(Kind.NARROWING, description));
+    } else if (isComparable(old) && !isComparable(current)) {
+      String description =
+          "gives column %s a collation in which queries cannot compare it".formatted(name);
+      found.add(new BreakingChange(Kind.NARROWING, description));
+    }
+    if (old.nullable() && !current.nullable()) {
+      found.add(new BreakingChange(Kind.NARROWING, "narrows column " + name + " to NOT NULL"));
+    } else if (isRequired(current) && !isRequired(old)) {
+      String description = "makes column " + name + " required by removing its default";
+      found.add(new BreakingChange(Kind.REQUIRED_COLUMN, description));
+    }
+  }
+
+  private static String describeType(Column column, Column other) {
+    Collation collation = column.type().collation();
+    return collation == null || collation.equals(other.type().collation())
+        ? column.type().toSql()
+        : column.type().toSql() + " COLLATE " + collation.name();
+  }
+
+  private static boolean isComparable(Column column) {
+    Collation collation = column.type().collation();
+    return collation == null || collation.isComparable();
+  }
+
+  private static boolean isRequired(Column column) {
+    return column.defaultValue().equals(ColumnDefault.NONE) && !column.autoIncrement();
+  }
+
+  private static int countIntegerDigits(ColumnType type) {
+    if (type.kind() == TypeKind.DECIMAL) {
+      return type.length() - type.scale();
+    }
+    int bitCount = type.kind().width() * Byte.SIZE - (type.unsigned() ? 0 : 1);
+    return (int) Math.ceil(bitCount * Math.log10(2));
+  }
+}

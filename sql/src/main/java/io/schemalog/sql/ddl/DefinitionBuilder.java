@@ -1,0 +1,195 @@
+package io.schemalog.sql.ddl;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.IndexDefinition.KeyPart;
+import io.schemalog.catalog.IndexDefinition.Kind;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.syntax.IndexSpec;
+import io.schemalog.sql.ddl.syntax.TableClause;
+import io.schemalog.sql.ddl.syntax.TableClause.SetCharacterSet;
+import io.schemalog.sql.ddl.syntax.TableClause.SetComment;
+import io.schemalog.sql.ddl.syntax.TableClause.SetEngine;
+import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Computes the definition that a statement's clauses give a table. Confined to one thread. */
+final class DefinitionBuilder {
+  private final String table;
+  private final DdlRules rules;
+  private final PendingClauses clauses;
+
+  DefinitionBuilder(String table, List<TableClause> clauses, DdlRules rules) {
+    if (clauses.size() > DdlLimits.MAX_CLAUSE_COUNT) {
+      throw DdlErrors.create(
+          SqlError.LIMIT_EXCEEDED,
+          "The statement has %d clauses; the limit is %d",
+          clauses.size(),
+          DdlLimits.MAX_CLAUSE_COUNT);
+    }
+    this.table = table;
+    this.rules = rules;
+    this.clauses = new PendingClauses(clauses);
+  }
+
+  /** What {@code CREATE TABLE} starts from. */
+  static TableDefinition createEmptyDefinition(DdlRules rules) {
+    return TableDefinition.of(List.of(), List.of(), List.of(), rules.getDefaultCollation(), "");
+  }
+
+  TableDefinition buildDefinition(TableDefinition old, int nextColumnId) {
+    refuseUnenforceableClauses();
+    ColumnResolver columnResolver = createColumnResolver(old);
+    ColumnListBuilder columnBuilder =
+        new ColumnListBuilder(table, columnResolver, clauses, nextColumnId);
+    List<Column> columns = columnBuilder.buildColumns(old.columns());
+    List<IndexSpec> specs = new IndexListBuilder(table, rules, clauses, old, columns).buildSpecs();
+    List<IndexDefinition> indexes =
+        new IndexResolver(mapColumnsByName(columns), rules).resolveIndexes(specs);
+    List<Column> finalColumns =
+        columns.stream()
+            .map(column ->
+                applyPrimaryKey(column, indexes, columnBuilder.getExplicitlyNullableIds()))
+            .toList();
+    checkAutoIncrement(finalColumns, indexes);
+    DdlLimits.checkColumns(finalColumns);
+    TableDefinition definition =
+        TableDefinition.of(
+            finalColumns,
+            sortIndexes(indexes, finalColumns),
+            List.of(),
+            columnResolver.tableCollation(),
+            resolveComment(old));
+    ClusterConstraints.checkDefinition(table, old, definition, rules);
+    return definition;
+  }
+
+  private void refuseUnenforceableClauses() {
+    for (Unenforceable clause : clauses.takeAll(Unenforceable.class)) {
+      rules.refuseOnCluster(clause.feature());
+    }
+    for (SetEngine clause : clauses.takeAll(SetEngine.class)) {
+      if (!clause.engine().equalsIgnoreCase("InnoDB")) {
+        rules.refuseOnCluster("the storage engine " + clause.engine());
+      }
+    }
+  }
+
+  private ColumnResolver createColumnResolver(TableDefinition old) {
+    String characterSet = null;
+    String collationName = null;
+    boolean convertsColumns = false;
+    Collation collation = old.collation();
+    for (SetCharacterSet clause : clauses.takeAll(SetCharacterSet.class)) {
+      boolean isDeclared = characterSet != null || collationName != null;
+      characterSet = clause.characterSet() == null ? characterSet : clause.characterSet();
+      collationName = clause.collation() == null ? collationName : clause.collation();
+      convertsColumns |= clause.convertsColumns();
+      Collation declared =
+          Collations.resolveCollation(
+              characterSet, collationName, rules.getDefaultCollation(), rules);
+      if (isDeclared && !declared.charset().equals(collation.charset())) {
+        throw DdlErrors.create(
+            SqlError.CONFLICTING_DECLARATIONS,
+            "Conflicting declarations: 'CHARACTER SET %s' and 'CHARACTER SET %s'",
+            collation.charset(),
+            declared.charset());
+      }
+      collation = declared;
+    }
+    return new ColumnResolver(rules, collation, convertsColumns);
+  }
+
+  private String resolveComment(TableDefinition old) {
+    List<SetComment> comments = clauses.takeAll(SetComment.class);
+    String comment = comments.isEmpty() ? old.comment() : comments.getLast().comment();
+    DdlLimits.checkComment(
+        comment, table, DdlLimits.MAX_TABLE_COMMENT_LENGTH, SqlError.TABLE_COMMENT_TOO_LONG);
+    return comment;
+  }
+
+  private static Map<String, Column> mapColumnsByName(List<Column> columns) {
+    Map<String, Column> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Column column : columns) {
+      if (columnsByName.put(column.name(), column) != null) {
+        throw DdlErrors.createDuplicateColumn(column.name());
+      }
+    }
+    return columnsByName;
+  }
+
+  /** A primary-key column is NOT NULL whether or not its definition says so. */
+  private static Column applyPrimaryKey(
+      Column column, List<IndexDefinition> indexes, Set<Integer> explicitlyNullableIds) {
+    if (!column.nullable()
+        || indexes.stream()
+            .noneMatch(index -> index.kind() == Kind.PRIMARY && containsColumn(index, column))) {
+      return column;
+    }
+    if (explicitlyNullableIds.contains(column.id())) {
+      throw DdlErrors.create(
+          SqlError.PRIMARY_KEY_CANNOT_BE_NULL,
+          "All parts of a PRIMARY KEY must be NOT NULL, but '%s' is declared NULL",
+          column.name());
+    }
+    boolean hasNullDefault = column.defaultValue().equals(ColumnDefault.NULL);
+    return column
+        .withNullable(false)
+        .withDefault(hasNullDefault ? ColumnDefault.NONE : column.defaultValue());
+  }
+
+  /** InnoDB needs the column first in a key. Offline the engine may be MyISAM, which does not. */
+  private void checkAutoIncrement(List<Column> columns, List<IndexDefinition> indexes) {
+    List<Column> automatic = columns.stream().filter(Column::autoIncrement).toList();
+    if (automatic.isEmpty()) {
+      return;
+    }
+    Column column = automatic.getFirst();
+    boolean isKey =
+        indexes.stream()
+            .anyMatch(index ->
+                rules.isOffline()
+                    ? containsColumn(index, column)
+                    : index.parts().getFirst().columnId() == column.id());
+    if (automatic.size() > 1 || !isKey) {
+      throw new SqlException(
+          SqlError.WRONG_AUTO_KEY,
+          "Incorrect table definition; there can be only one auto column and it must be defined"
+              + " as a key");
+    }
+  }
+
+  /** MySQL's order: primary, unique over NOT NULL columns, other unique, plain, full-text. */
+  private static List<IndexDefinition> sortIndexes(
+      List<IndexDefinition> indexes, List<Column> columns) {
+    Predicate<IndexDefinition> hasNullablePart =
+        index ->
+            columns.stream().anyMatch(column -> column.nullable() && containsColumn(index, column));
+    Predicate<IndexDefinition> hasPrefix =
+        index -> index.parts().stream().mapToInt(KeyPart::prefixLength).sum() > 0;
+    return indexes.stream()
+        .sorted(
+            Comparator.comparingInt(index ->
+                switch (index.kind()) {
+                  case PRIMARY -> 0;
+                  case UNIQUE ->
+                      1 + (hasNullablePart.test(index) ? 2 : 0) + (hasPrefix.test(index) ? 1 : 0);
+                  case NON_UNIQUE, SPATIAL -> 5;
+                  case FULLTEXT -> 6;
+                }))
+        .toList();
+  }
+
+  static boolean containsColumn(IndexDefinition index, Column column) {
+    return index.parts().stream().anyMatch(part -> part.columnId() == column.id());
+  }
+}

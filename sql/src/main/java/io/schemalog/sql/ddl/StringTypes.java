@@ -1,0 +1,126 @@
+package io.schemalog.sql.ddl;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.TypeKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The rules that tie string, ENUM and SET types to their character set. */
+final class StringTypes {
+  private static final int MAX_FIXED_LENGTH = 255;
+  private static final int MAX_VARIABLE_BYTES = 65_535;
+  private static final int MAX_LABEL_LENGTH = 255;
+  private static final int MAX_ENUM_LABEL_COUNT = 65_535;
+
+  private static final List<TypeKind> TEXT_KINDS =
+      List.of(TypeKind.TINYTEXT, TypeKind.TEXT, TypeKind.MEDIUMTEXT, TypeKind.LONGTEXT);
+  private static final Map<TypeKind, TypeKind> BINARY_KINDS =
+      Map.of(
+          TypeKind.CHAR, TypeKind.BINARY,
+          TypeKind.VARCHAR, TypeKind.VARBINARY,
+          TypeKind.TINYTEXT, TypeKind.TINYBLOB,
+          TypeKind.TEXT, TypeKind.BLOB,
+          TypeKind.MEDIUMTEXT, TypeKind.MEDIUMBLOB,
+          TypeKind.LONGTEXT, TypeKind.LONGBLOB);
+
+  private StringTypes() {}
+
+  static ColumnType createStringType(
+      TypeKind kind, long length, Collation collation, String column) {
+    int maxLength =
+        kind == TypeKind.CHAR || kind == TypeKind.BINARY
+            ? MAX_FIXED_LENGTH
+            : MAX_VARIABLE_BYTES / collation.maxBytesPerCharacter();
+    if (length > maxLength) {
+      throw DdlErrors.create(
+          SqlError.COLUMN_LENGTH_TOO_BIG,
+          "Column length too big for column '%s' (max = %d); use BLOB or TEXT instead",
+          column,
+          maxLength);
+    }
+    return applyCollation(kind, (int) length, collation);
+  }
+
+  /** The smallest TEXT or BLOB type that holds {@code characterCount} characters. */
+  static ColumnType createLargeObjectType(long characterCount, Collation collation) {
+    long byteCount = characterCount * collation.maxBytesPerCharacter();
+    TypeKind kind =
+        TEXT_KINDS.stream()
+            .filter(candidate -> ColumnType.of(candidate).maxByteLength() >= byteCount)
+            .findFirst()
+            .orElse(TypeKind.LONGTEXT);
+    return applyCollation(kind, 0, collation);
+  }
+
+  static ColumnType createLabeledType(
+      TypeKind kind, List<String> writtenLabels, Collation collation, String column) {
+    if (writtenLabels.size() > (kind == TypeKind.SET ? Long.SIZE : MAX_ENUM_LABEL_COUNT)) {
+      throw DdlErrors.create(
+          SqlError.TOO_BIG_SET, "Too many strings for column %s and %s", column, kind);
+    }
+    Set<String> distinctLabels =
+        collation.name().endsWith("_ci")
+            ? new TreeSet<>(String.CASE_INSENSITIVE_ORDER)
+            : new HashSet<>();
+    List<String> labels = new ArrayList<>();
+    for (String written : writtenLabels) {
+      String label = collation.equals(Collations.BINARY) ? written : stripTrailingSpaces(written);
+      checkLabel(kind, label, column);
+      if (!distinctLabels.add(label)) {
+        throw DdlErrors.create(
+            SqlError.DUPLICATE_VALUE_IN_TYPE,
+            "Column '%s' has duplicated value '%s' in %s",
+            column,
+            label,
+            kind);
+      }
+      labels.add(label);
+    }
+    return new ColumnType(kind, 0, 0, false, false, collation, labels);
+  }
+
+  /** Applies {@code CONVERT TO CHARACTER SET}, which keeps a column's capacity in characters. */
+  static ColumnType convertType(ColumnType type, Collation collation, String column) {
+    if (type.collation() == null) {
+      return type;
+    }
+    if (type.family() != TypeKind.Family.STRING) {
+      return createLabeledType(type.kind(), type.labels(), collation, column);
+    }
+    return type.kind().isLargeObject()
+        ? createLargeObjectType(
+            type.maxByteLength() / StorageSize.getBytesPerCharacter(type), collation)
+        : createStringType(type.kind(), type.length(), collation, column);
+  }
+
+  private static ColumnType applyCollation(TypeKind kind, int length, Collation collation) {
+    return collation.equals(Collations.BINARY)
+        ? ColumnType.of(BINARY_KINDS.getOrDefault(kind, kind), length, 0)
+        : ColumnType.of(kind, length, 0).withCollation(collation);
+  }
+
+  private static void checkLabel(TypeKind kind, String label, String column) {
+    if (label.codePointCount(0, label.length()) > MAX_LABEL_LENGTH) {
+      throw DdlErrors.create(
+          SqlError.LABEL_TOO_LONG, "Too long enumeration/set value for column %s", column);
+    }
+    if (kind == TypeKind.SET && label.contains(",")) {
+      throw DdlErrors.create(
+          SqlError.ILLEGAL_VALUE_FOR_TYPE, "Illegal set '%s' value found during parsing", label);
+    }
+  }
+
+  private static String stripTrailingSpaces(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
+}

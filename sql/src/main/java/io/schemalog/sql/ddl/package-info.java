@@ -1,0 +1,5 @@
+/** Resolves table DDL against table definitions by MySQL 8.4's rules, and analyses the changes. */
+@NullMarked
+package io.schemalog.sql.ddl;
+
+import org.jspecify.annotations.NullMarked;

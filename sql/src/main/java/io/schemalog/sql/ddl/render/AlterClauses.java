@@ -1,0 +1,63 @@
+package io.schemalog.sql.ddl.render;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The {@code ALTER TABLE} clauses that turn one version of a table into another. */
+public final class AlterClauses {
+  private AlterClauses() {}
+
+  /** Columns are matched by id. The list is empty if the definitions are equal. */
+  public static List<String> listClauses(TableDefinition from, TableDefinition to) {
+    ColumnMapping mapping = ColumnMapping.matchById(from, to);
+    List<String> clauses = new ArrayList<>();
+    for (IndexDefinition index : from.indexes()) {
+      if (!containsIndex(to, index)) {
+        clauses.add("DROP INDEX " + SqlText.quoteIdentifier(index.name()));
+      }
+    }
+    for (Column column : mapping.listDroppedColumns()) {
+      clauses.add("DROP COLUMN " + SqlText.quoteIdentifier(column.name()));
+    }
+    for (int ordinal = 0; ordinal < to.columns().size(); ordinal++) {
+      Column column = to.columns().get(ordinal);
+      Column source = mapping.findSource(ordinal);
+      String text = SqlText.formatColumn(column, to.collation());
+      String position = mapping.isMoved(ordinal) ? " " + mapping.formatPosition(ordinal) : "";
+      if (source == null) {
+        clauses.add("ADD COLUMN " + text + position);
+        continue;
+      }
+      String oldName = SqlText.quoteIdentifier(source.name());
+      if (!position.isEmpty() || !column.equals(source)) {
+        // Only DROP DEFAULT can leave a nullable column without a default.
+        boolean onlyDropsDefault =
+            position.isEmpty() && column.equals(source.withDefault(ColumnDefault.NONE));
+        clauses.add(
+            onlyDropsDefault
+                ? "ALTER COLUMN " + oldName + " DROP DEFAULT"
+                : "CHANGE COLUMN " + oldName + " " + text + position);
+      }
+    }
+    for (IndexDefinition index : to.indexes()) {
+      if (!containsIndex(from, index)) {
+        clauses.add("ADD " + SqlText.formatIndex(index, to));
+      }
+    }
+    if (!from.collation().equals(to.collation())) {
+      clauses.add(SqlText.formatTableCollation(to.collation()));
+    }
+    if (!from.comment().equals(to.comment())) {
+      clauses.add("COMMENT=" + SqlText.quoteString(to.comment()));
+    }
+    return clauses;
+  }
+
+  private static boolean containsIndex(TableDefinition definition, IndexDefinition index) {
+    return definition.indexes().contains(index);
+  }
+}

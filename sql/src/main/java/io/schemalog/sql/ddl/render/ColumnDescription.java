@@ -1,0 +1,100 @@
+package io.schemalog.sql.ddl.render;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.ValueText;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of {@code SHOW FULL COLUMNS}, in the words of {@code information_schema.columns}.
+ *
+ * @param nullable {@code YES} or {@code NO}
+ * @param key {@code PRI}, {@code UNI}, {@code MUL} or empty
+ */
+public record ColumnDescription(
+    String field,
+    String type,
+    @Nullable String collation,
+    String nullable,
+    String key,
+    @Nullable String defaultValue,
+    String extra,
+    String comment) {
+
+  public static List<ColumnDescription> describeColumns(TableDefinition definition) {
+    return definition.columns().stream().map(column -> describeColumn(column, definition)).toList();
+  }
+
+  private static ColumnDescription describeColumn(Column column, TableDefinition definition) {
+    Collation collation = column.type().collation();
+    return new ColumnDescription(
+        column.name(),
+        column.type().toSql(),
+        collation == null ? null : collation.name(),
+        column.nullable() ? "YES" : "NO",
+        describeKey(column, definition),
+        describeDefault(column),
+        describeExtra(column),
+        column.comment());
+  }
+
+  private static String describeKey(Column column, TableDefinition definition) {
+    if (definition.primaryKeyOrdinals().contains(definition.findOrdinalById(column.id()))) {
+      return "PRI";
+    }
+    String key = "";
+    for (IndexDefinition index : definition.indexes()) {
+      if (index.parts().getFirst().columnId() == column.id()) {
+        if (index.isUnique() && index.parts().size() == 1) {
+          return "UNI";
+        }
+        key = "MUL";
+      }
+    }
+    return key;
+  }
+
+  private static @Nullable String describeDefault(Column column) {
+    ColumnType type = column.type();
+    return switch (column.defaultValue()) {
+      case ColumnDefault.None _, ColumnDefault.Null _ -> null;
+      case ColumnDefault.CurrentTimestamp _ -> SqlText.formatCurrentTimestamp(type);
+      case ColumnDefault.Expression expression -> expression.sql();
+      case ColumnDefault.Literal(byte[] bytes) -> describeBytes(bytes);
+      case ColumnDefault.Literal(Object value) ->
+          type.kind() == TypeKind.BIT ? SqlText.formatBits(value) : ValueText.format(value, type);
+    };
+  }
+
+  /** MySQL shows a binary default only up to its first zero byte. */
+  private static String describeBytes(byte[] bytes) {
+    int length = 0;
+    while (length < bytes.length && bytes[length] != 0) {
+      length++;
+    }
+    return bytes.length == 0 ? "" : SqlText.formatHex(Arrays.copyOf(bytes, length));
+  }
+
+  private static String describeExtra(Column column) {
+    List<String> words = new ArrayList<>();
+    if (column.autoIncrement()) {
+      words.add("auto_increment");
+    }
+    if (column.defaultValue() instanceof ColumnDefault.CurrentTimestamp
+        || column.defaultValue() instanceof ColumnDefault.Expression) {
+      words.add("DEFAULT_GENERATED");
+    }
+    if (column.onUpdateCurrentTimestamp()) {
+      words.add("on update " + SqlText.formatCurrentTimestamp(column.type()));
+    }
+    return String.join(" ", words);
+  }
+}

@@ -1,0 +1,177 @@
+package io.schemalog.sql.ddl.syntax;
+
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
+import io.schemalog.sql.ddl.syntax.TableClause.AddColumn;
+import io.schemalog.sql.ddl.syntax.TableClause.AlterDefault;
+import io.schemalog.sql.ddl.syntax.TableClause.ChangeColumn;
+import io.schemalog.sql.ddl.syntax.TableClause.DropColumn;
+import io.schemalog.sql.ddl.syntax.TableClause.DropConstraint;
+import io.schemalog.sql.ddl.syntax.TableClause.DropIndex;
+import io.schemalog.sql.ddl.syntax.TableClause.Position;
+import io.schemalog.sql.ddl.syntax.TableClause.RenameColumn;
+import io.schemalog.sql.ddl.syntax.TableClause.RenameIndex;
+import io.schemalog.sql.ddl.syntax.TableClause.SetCharacterSet;
+import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The grammar of {@code ALTER TABLE}, after those two keywords. Confined to one thread. */
+final class AlterTableParser {
+  private final TokenCursor cursor;
+  private final List<TableClause> clauses = new ArrayList<>();
+  private final TableName table;
+  private TableName newName;
+
+  AlterTableParser(TokenCursor cursor) {
+    this.cursor = cursor;
+    this.table = cursor.readTableName();
+    this.newName = table;
+  }
+
+  AlterTable readStatement() {
+    if (!cursor.isAtEnd()) {
+      do {
+        readClause();
+      } while (cursor.accept(","));
+      TableOptionParser.acceptPartitioning(cursor, clauses);
+    }
+    return new AlterTable(table, newName, List.copyOf(clauses));
+  }
+
+  private void readClause() {
+    if (TableOptionParser.acceptPartitioning(cursor, clauses) || acceptClauseWithoutEffect()) {
+      return;
+    }
+    if (cursor.accept("ADD")) {
+      readAdd();
+    } else if (cursor.accept("DROP")) {
+      clauses.add(readDrop());
+    } else if (cursor.isAtAny("MODIFY", "CHANGE")) {
+      readChange();
+    } else if (cursor.accept("ALTER")) {
+      clauses.add(readAlter());
+    } else if (cursor.accept("RENAME")) {
+      readRename();
+    } else if (cursor.accept("CONVERT", "TO")) {
+      if (!cursor.acceptCharacterSetKeyword()) {
+        throw cursor.createError("expected CHARACTER SET");
+      }
+      String characterSet = cursor.accept("DEFAULT") ? null : cursor.readOptionName();
+      String collation = cursor.accept("COLLATE") ? cursor.readOptionName() : null;
+      clauses.add(new SetCharacterSet(characterSet, collation, true));
+    } else if (cursor.accept("DISCARD", "TABLESPACE") || cursor.accept("IMPORT", "TABLESPACE")) {
+      clauses.add(new Unenforceable("a tablespace"));
+    } else if (cursor.accept("ORDER", "BY")) {
+      cursor.skipToEnd();
+      clauses.add(new Unenforceable("ALTER TABLE ... ORDER BY"));
+    } else if (TableOptionParser.acceptOption(cursor, clauses)) {
+      while (TableOptionParser.acceptOption(cursor, clauses)) {
+        // Table options need no comma between them.
+      }
+    } else {
+      throw cursor.createError("expected an ALTER TABLE clause");
+    }
+  }
+
+  private boolean acceptClauseWithoutEffect() {
+    return TableOptionParser.acceptAlgorithmOrLock(cursor)
+        || cursor.accept("FORCE")
+        || cursor.accept("DISABLE", "KEYS")
+        || cursor.accept("ENABLE", "KEYS")
+        || cursor.accept("WITH", "VALIDATION")
+        || cursor.accept("WITHOUT", "VALIDATION");
+  }
+
+  private void readAdd() {
+    if (KeyParser.isAtKeyOrConstraint(cursor)) {
+      KeyParser.readKeyOrConstraint(cursor, clauses);
+      return;
+    }
+    cursor.accept("COLUMN");
+    if (cursor.isAt("(")) {
+      DdlParser.readTableElements(cursor, clauses);
+    } else {
+      ColumnSpec column = ColumnParser.readColumn(cursor, clauses);
+      clauses.add(new AddColumn(column, readPosition()));
+    }
+  }
+
+  private TableClause readDrop() {
+    if (cursor.accept("PRIMARY", "KEY")) {
+      return new DropIndex(IndexDefinition.PRIMARY_NAME);
+    }
+    if (cursor.acceptAny("INDEX", "KEY")) {
+      return new DropIndex(cursor.readIdentifier());
+    }
+    if (cursor.accept("CONSTRAINT")) {
+      return new DropConstraint(cursor.readIdentifier());
+    }
+    if (cursor.accept("FOREIGN", "KEY")) {
+      return new Unenforceable("the foreign key " + cursor.readIdentifier());
+    }
+    if (cursor.accept("CHECK")) {
+      return new Unenforceable("the CHECK constraint " + cursor.readIdentifier());
+    }
+    cursor.accept("COLUMN");
+    DropColumn drop = new DropColumn(cursor.readIdentifier());
+    cursor.acceptAny("RESTRICT", "CASCADE");
+    return drop;
+  }
+
+  private void readChange() {
+    boolean hasOldName = cursor.readToken().matches("CHANGE");
+    cursor.accept("COLUMN");
+    String oldName = hasOldName ? cursor.readIdentifier() : cursor.peekToken(0).value();
+    ColumnSpec column = ColumnParser.readColumn(cursor, clauses);
+    clauses.add(new ChangeColumn(oldName, column, readPosition()));
+  }
+
+  private TableClause readAlter() {
+    if (cursor.accept("INDEX")) {
+      String index = cursor.readIdentifier();
+      cursor.expectAny("VISIBLE", "INVISIBLE");
+      return new Unenforceable("the visibility of index " + index);
+    }
+    if (cursor.acceptAny("CHECK", "CONSTRAINT")) {
+      String constraint = cursor.readIdentifier();
+      cursor.accept("NOT");
+      cursor.expect("ENFORCED");
+      return new Unenforceable("the CHECK constraint " + constraint);
+    }
+    cursor.accept("COLUMN");
+    String column = cursor.readIdentifier();
+    if (cursor.accept("DROP", "DEFAULT")) {
+      return new AlterDefault(column, null);
+    }
+    if (cursor.accept("SET", "VISIBLE") || cursor.accept("SET", "INVISIBLE")) {
+      return new Unenforceable("the visibility of column " + column);
+    }
+    cursor.expect("SET", "DEFAULT");
+    if (cursor.isAtAny("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP")) {
+      throw cursor.createError("SET DEFAULT takes a literal; use MODIFY COLUMN");
+    }
+    return new AlterDefault(column, DefaultParser.readDefault(cursor));
+  }
+
+  private void readRename() {
+    if (cursor.isAtAny("COLUMN", "INDEX", "KEY")) {
+      boolean isColumn = cursor.readToken().matches("COLUMN");
+      String from = cursor.readIdentifier();
+      cursor.expect("TO");
+      String to = cursor.readIdentifier();
+      clauses.add(isColumn ? new RenameColumn(from, to) : new RenameIndex(from, to));
+    } else {
+      cursor.acceptAny("TO", "AS", "=");
+      newName = cursor.readTableName();
+    }
+  }
+
+  private @Nullable Position readPosition() {
+    if (cursor.accept("FIRST")) {
+      return new Position(null);
+    }
+    return cursor.accept("AFTER") ? new Position(cursor.readIdentifier()) : null;
+  }
+}

@@ -1,0 +1,129 @@
+package io.schemalog.sql.ddl.syntax;
+
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.sql.ddl.syntax.DefaultSpec.CurrentTimestamp;
+import io.schemalog.sql.ddl.syntax.TableClause.AddIndex;
+import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The grammar of one column definition. Confined to one thread. */
+final class ColumnParser {
+  private final TokenCursor cursor;
+  private final List<TableClause> clauses;
+  private @Nullable Boolean nullable;
+  private @Nullable DefaultSpec defaultValue;
+  private @Nullable Integer onUpdatePrecision;
+  private @Nullable String collation;
+  private boolean autoIncrement;
+  private boolean primaryKey;
+  private boolean uniqueKey;
+  private String comment = "";
+
+  private ColumnParser(TokenCursor cursor, List<TableClause> clauses) {
+    this.cursor = cursor;
+    this.clauses = clauses;
+  }
+
+  /** Reads a column, and appends the keys and constraints written on it to {@code clauses}. */
+  static ColumnSpec readColumn(TokenCursor cursor, List<TableClause> clauses) {
+    return new ColumnParser(cursor, clauses).readDefinition();
+  }
+
+  private ColumnSpec readDefinition() {
+    String name = cursor.readIdentifier();
+    if (cursor.isAt("SERIAL")) {
+      applySerial();
+    }
+    TypeSpec type = TypeParser.readType(cursor);
+    while (acceptAttribute() || acceptUnenforceableAttribute()) {
+      // Attributes come in any order, and the last of a kind wins.
+    }
+    if (primaryKey) {
+      nullable = nullable != null && nullable;
+      addKey(IndexDefinition.Kind.PRIMARY, name);
+    }
+    if (uniqueKey) {
+      addKey(IndexDefinition.Kind.UNIQUE, name);
+    }
+    return new ColumnSpec(
+        name,
+        collation == null ? type : type.withCollation(collation),
+        nullable,
+        defaultValue,
+        onUpdatePrecision,
+        autoIncrement,
+        comment);
+  }
+
+  private boolean acceptAttribute() {
+    if (cursor.accept("NOT", "NULL")) {
+      nullable = false;
+    } else if (cursor.accept("NULL")) {
+      nullable = true;
+    } else if (cursor.accept("DEFAULT")) {
+      defaultValue = DefaultParser.readDefault(cursor);
+    } else if (cursor.accept("ON", "UPDATE")) {
+      CurrentTimestamp timestamp = DefaultParser.acceptCurrentTimestamp(cursor);
+      if (timestamp == null) {
+        throw cursor.createError("expected CURRENT_TIMESTAMP");
+      }
+      onUpdatePrecision = timestamp.precision();
+    } else if (cursor.accept("AUTO_INCREMENT")) {
+      autoIncrement = true;
+      nullable = false;
+    } else if (cursor.accept("SERIAL", "DEFAULT", "VALUE")) {
+      applySerial();
+    } else if (cursor.accept("PRIMARY", "KEY") || cursor.accept("KEY")) {
+      primaryKey = true;
+    } else if (cursor.accept("UNIQUE", "KEY") || cursor.accept("UNIQUE")) {
+      uniqueKey = true;
+    } else if (cursor.accept("COMMENT")) {
+      comment = cursor.readString();
+    } else if (cursor.accept("COLLATE")) {
+      collation = cursor.readOptionName();
+    } else {
+      return cursor.accept("VISIBLE");
+    }
+    return true;
+  }
+
+  private boolean acceptUnenforceableAttribute() {
+    String feature;
+    if (cursor.accept("GENERATED", "ALWAYS", "AS") || cursor.accept("AS")) {
+      cursor.readParenthesizedTokens();
+      cursor.acceptAny("VIRTUAL", "STORED");
+      feature = "a generated column";
+    } else if (cursor.isAtAny("CONSTRAINT", "CHECK")) {
+      KeyParser.readConstraintName(cursor);
+      feature = KeyParser.readCheck(cursor).feature();
+    } else if (cursor.isAt("REFERENCES")) {
+      KeyParser.readReferences(cursor);
+      feature = "a foreign key";
+    } else if (cursor.accept("INVISIBLE")) {
+      feature = "an invisible column";
+    } else if (cursor.accept("NOT", "SECONDARY")) {
+      feature = "NOT SECONDARY";
+    } else if (cursor.isAtAny(
+        "SRID", "COLUMN_FORMAT", "STORAGE", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE")) {
+      feature = "the column attribute " + cursor.readToken().value();
+      cursor.accept("=");
+      cursor.readToken();
+    } else {
+      return false;
+    }
+    clauses.add(new Unenforceable(feature));
+    return true;
+  }
+
+  private void applySerial() {
+    nullable = false;
+    autoIncrement = true;
+    uniqueKey = true;
+  }
+
+  private void addKey(IndexDefinition.Kind kind, String column) {
+    List<IndexSpec.Part> parts = List.of(new IndexSpec.Part(column, 0, false));
+    clauses.add(new AddIndex(new IndexSpec(null, kind, parts, "")));
+  }
+}

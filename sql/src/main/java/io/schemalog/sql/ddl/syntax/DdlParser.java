@@ -1,0 +1,151 @@
+package io.schemalog.sql.ddl.syntax;
+
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
+import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTable;
+import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTableLike;
+import io.schemalog.sql.ddl.syntax.DdlStatement.DropTables;
+import io.schemalog.sql.ddl.syntax.DdlStatement.RenameTables;
+import io.schemalog.sql.ddl.syntax.DdlStatement.Temporary;
+import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
+import io.schemalog.sql.ddl.syntax.TableClause.AddColumn;
+import io.schemalog.sql.ddl.syntax.TableClause.DropIndex;
+import io.schemalog.sql.script.MigrationScript;
+import io.schemalog.sql.script.ScriptStatement;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A recursive-descent parser for table DDL. Every token must be consumed by a rule, so no attribute
+ * is dropped unnoticed. Druid is not used here: see journal/ddl-parser.md. Thread-safe.
+ */
+public final class DdlParser {
+  private DdlParser() {}
+
+  /**
+   * Parses one statement.
+   *
+   * @throws SqlException 1064 for invalid syntax; 1235 naming a statement that is not table DDL
+   */
+  public static DdlStatement parseStatement(String sql) {
+    TokenCursor cursor = new TokenCursor(sql);
+    DdlStatement statement;
+    if (cursor.accept("ALTER", "TABLE")) {
+      statement = new AlterTableParser(cursor).readStatement();
+    } else if (cursor.accept("CREATE", "TABLE")) {
+      statement = readCreateTable(cursor);
+    } else if (cursor.accept("CREATE", "TEMPORARY", "TABLE")) {
+      statement = new Temporary(readCreateTable(cursor));
+    } else if (cursor.accept("DROP", "TABLE") || cursor.accept("DROP", "TABLES")) {
+      statement = readDropTables(cursor);
+    } else if (cursor.accept("DROP", "TEMPORARY")) {
+      cursor.expectAny("TABLE", "TABLES");
+      statement = new Temporary(readDropTables(cursor));
+    } else if (cursor.accept("RENAME", "TABLE") || cursor.accept("RENAME", "TABLES")) {
+      statement = new RenameTables(cursor.readList(() -> readRenameStep(cursor)));
+    } else if (cursor.accept("TRUNCATE", "TABLE") || cursor.accept("TRUNCATE")) {
+      statement = new TruncateTable(cursor.readTableName());
+    } else if (cursor.accept("DROP", "INDEX")) {
+      statement = readDropIndex(cursor);
+    } else if (cursor.isAt("CREATE", "INDEX")
+        || (cursor.isAt("CREATE") && cursor.peekToken(2).matches("INDEX"))) {
+      statement = readCreateIndex(cursor);
+    } else {
+      throw createUnknownStatementError(sql, cursor);
+    }
+    if (!cursor.isAtEnd()) {
+      throw cursor.createError("expected the end of the statement");
+    }
+    return statement;
+  }
+
+  static void readTableElements(TokenCursor cursor, List<TableClause> clauses) {
+    cursor.expect("(");
+    do {
+      if (KeyParser.isAtKeyOrConstraint(cursor)) {
+        KeyParser.readKeyOrConstraint(cursor, clauses);
+      } else {
+        ColumnSpec column = ColumnParser.readColumn(cursor, clauses);
+        clauses.add(new AddColumn(column, null));
+      }
+    } while (cursor.accept(","));
+    if (!cursor.accept(")")) {
+      throw cursor.createError("expected a comma or a closing parenthesis");
+    }
+  }
+
+  private static DdlStatement readCreateTable(TokenCursor cursor) {
+    boolean ifNotExists = cursor.accept("IF", "NOT", "EXISTS");
+    TableName table = cursor.readTableName();
+    boolean isParenthesized = cursor.accept("(", "LIKE");
+    if (isParenthesized || cursor.accept("LIKE")) {
+      TableName source = cursor.readTableName();
+      if (isParenthesized) {
+        cursor.expect(")");
+      }
+      return new CreateTableLike(table, ifNotExists, source);
+    }
+    List<TableClause> clauses = new ArrayList<>();
+    if (cursor.isAt("(") && !cursor.isAt("(", "SELECT")) {
+      readTableElements(cursor, clauses);
+    }
+    while (TableOptionParser.acceptOption(cursor, clauses)) {
+      cursor.accept(",");
+    }
+    TableOptionParser.acceptPartitioning(cursor, clauses);
+    if (cursor.isAtAny("AS", "SELECT", "IGNORE", "REPLACE", "WITH") || cursor.isAt("(", "SELECT")) {
+      throw new SqlException(SqlError.NOT_SUPPORTED, "CREATE TABLE ... SELECT is not supported");
+    }
+    return new CreateTable(table, ifNotExists, List.copyOf(clauses));
+  }
+
+  private static DropTables readDropTables(TokenCursor cursor) {
+    boolean ifExists = cursor.accept("IF", "EXISTS");
+    List<TableName> tables = cursor.readList(cursor::readTableName);
+    cursor.acceptAny("RESTRICT", "CASCADE");
+    return new DropTables(tables, ifExists);
+  }
+
+  private static RenameTables.Step readRenameStep(TokenCursor cursor) {
+    TableName from = cursor.readTableName();
+    cursor.expect("TO");
+    return new RenameTables.Step(from, cursor.readTableName());
+  }
+
+  private static AlterTable readCreateIndex(TokenCursor cursor) {
+    cursor.expect("CREATE");
+    IndexDefinition.Kind kind = KeyParser.readIndexKind(cursor);
+    cursor.expect("INDEX");
+    String name = cursor.readIdentifier();
+    KeyParser.acceptIndexType(cursor);
+    cursor.expect("ON");
+    TableName table = cursor.readTableName();
+    List<TableClause> clauses = new ArrayList<>();
+    KeyParser.readIndexBody(cursor, name, kind, clauses);
+    return finishIndexStatement(cursor, table, clauses);
+  }
+
+  private static AlterTable readDropIndex(TokenCursor cursor) {
+    DropIndex drop = new DropIndex(cursor.readIdentifier());
+    cursor.expect("ON");
+    return finishIndexStatement(cursor, cursor.readTableName(), List.of(drop));
+  }
+
+  private static AlterTable finishIndexStatement(
+      TokenCursor cursor, TableName table, List<TableClause> clauses) {
+    while (TableOptionParser.acceptAlgorithmOrLock(cursor)) {
+      // ALGORITHM and LOCK come in either order.
+    }
+    return new AlterTable(table, table, List.copyOf(clauses));
+  }
+
+  private static SqlException createUnknownStatementError(String sql, TokenCursor cursor) {
+    return MigrationScript.parse(sql).statements().stream()
+        .filter(statement -> statement.kind() != ScriptStatement.Kind.TABLE_DDL)
+        .findFirst()
+        .map(other -> new SqlException(SqlError.NOT_SUPPORTED, other.name() + " is not supported"))
+        .orElseGet(() -> cursor.createError("expected table DDL"));
+  }
+}

@@ -1,0 +1,114 @@
+package io.schemalog.sql.ddl.syntax;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.sql.ddl.syntax.DefaultSpec.CurrentTimestamp;
+import io.schemalog.sql.ddl.syntax.DefaultSpec.Expression;
+import io.schemalog.sql.ddl.syntax.DefaultSpec.Literal;
+import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.parser.Token.Kind;
+import java.math.BigDecimal;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The grammar of column defaults. */
+final class DefaultParser {
+  /** Longer numbers exceed DECIMAL's 65 digits, and MySQL reads them as DOUBLE. */
+  private static final int MAX_EXACT_NUMBER_LENGTH = 81;
+
+  private DefaultParser() {}
+
+  static DefaultSpec readDefault(TokenCursor cursor) {
+    if (cursor.isAt("(")) {
+      return readExpression(cursor);
+    }
+    DefaultSpec constant = acceptConstant(cursor);
+    if (constant == null) {
+      throw cursor.createError("expected a literal, or an expression in parentheses");
+    }
+    return constant;
+  }
+
+  static @Nullable CurrentTimestamp acceptCurrentTimestamp(TokenCursor cursor) {
+    if (!(cursor.isAt("NOW", "(") && cursor.accept("NOW"))
+        && !cursor.acceptAny("CURRENT_TIMESTAMP", "LOCALTIME", "LOCALTIMESTAMP")) {
+      return null;
+    }
+    int precision = 0;
+    if (cursor.accept("(")) {
+      precision = cursor.isAt(")") ? 0 : cursor.readSmallInteger();
+      cursor.expect(")");
+    }
+    return new CurrentTimestamp(precision);
+  }
+
+  private static Expression readExpression(TokenCursor cursor) {
+    int start = cursor.getIndex();
+    cursor.expect("(");
+    DefaultSpec constant = acceptConstant(cursor);
+    boolean isConstant = cursor.isAt(")");
+    cursor.rewindTo(start);
+    List<Token> tokens = cursor.readParenthesizedTokens();
+    return new Expression(ExpressionText.formatTokens(tokens), isConstant ? constant : null);
+  }
+
+  private static @Nullable DefaultSpec acceptConstant(TokenCursor cursor) {
+    if (cursor.accept("NULL")) {
+      return new Literal(null);
+    }
+    if (cursor.isAtAny("TRUE", "FALSE")) {
+      return new Literal(cursor.readToken().matches("TRUE") ? BigDecimal.ONE : BigDecimal.ZERO);
+    }
+    if (cursor.isAtAny("-", "+") && cursor.peekToken(1).kind() == Kind.NUMBER) {
+      return createNumber(cursor, cursor.readToken().value() + cursor.readToken().value());
+    }
+    boolean hasIntroducer = cursor.isAt(Kind.WORD) && cursor.peekToken(0).value().startsWith("_");
+    boolean isBinary = cursor.isAt("_binary");
+    if (hasIntroducer
+        || (cursor.isAtAny("DATE", "TIME", "TIMESTAMP")
+            && cursor.peekToken(1).kind() == Kind.STRING)) {
+      cursor.readToken();
+    }
+    return switch (cursor.peekToken(0).kind()) {
+      case NUMBER -> createNumber(cursor, cursor.readToken().value());
+      case STRING -> readStrings(cursor, isBinary);
+      case HEX_DIGITS -> new Literal(parseHexDigits(cursor.readToken().value()));
+      case BINARY_DIGITS -> new Literal(parseBinaryDigits(cursor.readToken().value()));
+      case WORD, QUOTED_IDENTIFIER, SYMBOL, END -> acceptCurrentTimestamp(cursor);
+    };
+  }
+
+  private static Literal readStrings(TokenCursor cursor, boolean isBinary) {
+    StringBuilder text = new StringBuilder();
+    while (cursor.isAt(Kind.STRING)) {
+      text.append(cursor.readString());
+    }
+    return new Literal(isBinary ? text.toString().getBytes(UTF_8) : text.toString());
+  }
+
+  private static Literal createNumber(TokenCursor cursor, String text) {
+    if (text.length() <= MAX_EXACT_NUMBER_LENGTH && !text.contains("e") && !text.contains("E")) {
+      return new Literal(new BigDecimal(text));
+    }
+    double value = Double.parseDouble(text);
+    if (Double.isInfinite(value)) {
+      throw cursor.createError("the number before this is out of range");
+    }
+    return new Literal(value);
+  }
+
+  private static byte[] parseHexDigits(String digits) {
+    return HexFormat.of().parseHex("0".repeat(digits.length() % 2) + digits);
+  }
+
+  private static byte[] parseBinaryDigits(String digits) {
+    byte[] bytes = new byte[Math.ceilDiv(digits.length(), Byte.SIZE)];
+    for (int bit = 0; bit < digits.length(); bit++) {
+      if (digits.charAt(digits.length() - 1 - bit) == '1') {
+        bytes[bytes.length - 1 - bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
+      }
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,20 @@
+package io.schemalog.sql.ddl.syntax;
+
+import org.jspecify.annotations.Nullable;
+
+/** The operand of {@code DEFAULT}. */
+public sealed interface DefaultSpec {
+  /** A {@code String}, {@code BigDecimal}, {@code Double}, {@code byte[]} or null. */
+  record Literal(@Nullable Object value) implements DefaultSpec {}
+
+  /** {@code CURRENT_TIMESTAMP} or a synonym. */
+  record CurrentTimestamp(int precision) implements DefaultSpec {}
+
+  /**
+   * An expression in parentheses.
+   *
+   * @param text its tokens, spelled as {@code information_schema} spells simple expressions
+   * @param constant the value, if the expression is only a literal or the current timestamp
+   */
+  record Expression(String text, @Nullable DefaultSpec constant) implements DefaultSpec {}
+}

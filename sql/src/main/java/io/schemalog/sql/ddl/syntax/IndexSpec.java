@@ -1,0 +1,17 @@
+package io.schemalog.sql.ddl.syntax;
+
+import io.schemalog.catalog.IndexDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A key or index as written; {@code name} is null if MySQL is to generate it. */
+public record IndexSpec(
+    @Nullable String name, IndexDefinition.Kind kind, List<Part> parts, String comment) {
+  /**
+   * One key part.
+   *
+   * @param column null for an expression
+   * @param prefixLength 0 for the whole column
+   */
+  public record Part(@Nullable String column, int prefixLength, boolean descending) {}
+}

@@ -1,0 +1,6 @@
+package io.schemalog.sql.ddl.syntax;
+
+import org.jspecify.annotations.Nullable;
+
+/** A table name as written, with its database if it was qualified. */
+public record TableName(@Nullable String database, String name) {}

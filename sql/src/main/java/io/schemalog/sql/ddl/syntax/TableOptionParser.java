@@ -1,0 +1,105 @@
+package io.schemalog.sql.ddl.syntax;
+
+import io.schemalog.sql.ddl.syntax.TableClause.SetAutoIncrement;
+import io.schemalog.sql.ddl.syntax.TableClause.SetCharacterSet;
+import io.schemalog.sql.ddl.syntax.TableClause.SetComment;
+import io.schemalog.sql.ddl.syntax.TableClause.SetEngine;
+import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import java.util.List;
+
+/** The grammar of table options. */
+final class TableOptionParser {
+  /** Options that tune InnoDB's storage or statistics and cannot change any result. */
+  private static final String[] TUNING_OPTIONS =
+      """
+      AUTOEXTEND_SIZE AVG_ROW_LENGTH CHECKSUM COMPRESSION DELAY_KEY_WRITE KEY_BLOCK_SIZE MAX_ROWS
+      MIN_ROWS PACK_KEYS ROW_FORMAT STATS_AUTO_RECALC STATS_PERSISTENT STATS_SAMPLE_PAGES
+      TABLE_CHECKSUM\
+      """
+          .split("\\s+");
+
+  private static final String[] UNENFORCEABLE_OPTIONS =
+      """
+      CONNECTION ENCRYPTION ENGINE_ATTRIBUTE INSERT_METHOD PASSWORD SECONDARY_ENGINE
+      SECONDARY_ENGINE_ATTRIBUTE STORAGE TABLESPACE UNION\
+      """
+          .split("\\s+");
+
+  private TableOptionParser() {}
+
+  static boolean acceptOption(TokenCursor cursor, List<TableClause> clauses) {
+    boolean hasDefaultKeyword = cursor.accept("DEFAULT");
+    if (cursor.acceptCharacterSetKeyword()) {
+      clauses.add(new SetCharacterSet(skipEquals(cursor).readOptionName(), null, false));
+    } else if (cursor.accept("COLLATE")) {
+      clauses.add(new SetCharacterSet(null, skipEquals(cursor).readOptionName(), false));
+    } else if (hasDefaultKeyword) {
+      throw cursor.createError("expected CHARACTER SET or COLLATE");
+    } else if (cursor.accept("COMMENT")) {
+      clauses.add(new SetComment(skipEquals(cursor).readString()));
+    } else if (cursor.accept("AUTO_INCREMENT")) {
+      clauses.add(new SetAutoIncrement(skipEquals(cursor).readInteger()));
+    } else if (cursor.accept("ENGINE")) {
+      clauses.add(new SetEngine(skipEquals(cursor).readOptionName()));
+    } else if (cursor.acceptAny(TUNING_OPTIONS)) {
+      skipEquals(cursor).readToken();
+    } else if (cursor.accept("DATA", "DIRECTORY") || cursor.accept("INDEX", "DIRECTORY")) {
+      skipEquals(cursor).readString();
+      clauses.add(new Unenforceable("the table option DIRECTORY"));
+    } else if (cursor.isAtAny(UNENFORCEABLE_OPTIONS)) {
+      clauses.add(new Unenforceable("the table option " + cursor.readToken().value()));
+      if (skipEquals(cursor).isAt("(")) {
+        cursor.readParenthesizedTokens();
+      } else {
+        cursor.readToken();
+      }
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Partitioning ends a statement and never changes a column, so its details are not read. */
+  static boolean acceptPartitioning(TokenCursor cursor, List<TableClause> clauses) {
+    boolean found =
+        cursor.isAt("PARTITION", "BY")
+            || cursor.isAt("REMOVE", "PARTITIONING")
+            || (cursor.peekToken(1).matches("PARTITION")
+                && cursor.isAtAny(
+                    "ADD",
+                    "DROP",
+                    "DISCARD",
+                    "IMPORT",
+                    "TRUNCATE",
+                    "COALESCE",
+                    "REORGANIZE",
+                    "EXCHANGE",
+                    "ANALYZE",
+                    "CHECK",
+                    "OPTIMIZE",
+                    "REBUILD",
+                    "REPAIR"));
+    if (found) {
+      cursor.skipToEnd();
+      clauses.add(new Unenforceable("partitioning"));
+    }
+    return found;
+  }
+
+  /** No change blocks reads or other tables, so these requests have nothing to select. */
+  static boolean acceptAlgorithmOrLock(TokenCursor cursor) {
+    if (cursor.accept("ALGORITHM")) {
+      skipEquals(cursor).expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY");
+    } else if (cursor.accept("LOCK")) {
+      skipEquals(cursor).expectAny("DEFAULT", "NONE", "SHARED", "EXCLUSIVE");
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private static TokenCursor skipEquals(TokenCursor cursor) {
+    cursor.accept("=");
+    return cursor;
+  }
+}

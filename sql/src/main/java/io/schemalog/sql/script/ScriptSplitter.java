@@ -1,0 +1,128 @@
+package io.schemalog.sql.script;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.parser.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds statement boundaries as the {@code mysql} client does. Confined to one thread. */
+final class ScriptSplitter {
+  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
+  private final String text;
+  private final SqlLexer lexer;
+  private final List<ScriptStatement> statements = new ArrayList<>();
+  private String delimiter = ";";
+  private int line = 1;
+  private int lineOffset;
+
+  private ScriptSplitter(String text) {
+    this.text = text;
+    this.lexer = new SqlLexer(text);
+  }
+
+  static List<ScriptStatement> splitStatements(String script) {
+    // Concatenated files have a byte-order mark at the start of a later line.
+    String text = script.replaceAll("\r\n?", "\n").replaceAll("(?m)^\uFEFF", "");
+    ScriptSplitter splitter = new ScriptSplitter(text);
+    for (Token first = splitter.lexer.readToken();
+        first.kind() != Kind.END;
+        first = splitter.lexer.readToken()) {
+      splitter.readStatementOrCommand(first);
+    }
+    return splitter.statements;
+  }
+
+  private void readStatementOrCommand(Token first) {
+    int start =
+        lexer.isInVersionedComment() ? text.lastIndexOf("/*!", first.start()) : first.start();
+    for (; lineOffset < start; lineOffset++) {
+      line += text.charAt(lineOffset) == '\n' ? 1 : 0;
+    }
+    try {
+      if (first.matches("DELIMITER")) {
+        readDelimiterCommand(first);
+      } else {
+        readStatement(first, start);
+      }
+    } catch (SqlException failure) {
+      throw ScriptStatement.addLineTo(line, failure);
+    }
+  }
+
+  private void readDelimiterCommand(Token command) {
+    int lineEnd = findLineEnd(command.end());
+    String argument = text.substring(command.end(), lineEnd).strip();
+    delimiter = argument.replaceFirst("\\s.*", "").replaceFirst("^(['\"`])(.+)\\1$", "$2");
+    if (delimiter.isEmpty()) {
+      throw new SqlException(SqlError.SYNTAX_ERROR, "DELIMITER must be followed by a delimiter");
+    }
+    lexer.seekTo(lineEnd);
+  }
+
+  private void readStatement(Token first, int start) {
+    // The client accepts USE without a delimiter.
+    int endLimit = first.matches("USE") ? findLineEnd(first.end()) : text.length();
+    List<Token> leadingTokens = new ArrayList<>();
+    boolean hasInvalidBytes = false;
+    int end = endLimit;
+    int nextOffset = endLimit;
+    for (Token token = first; token.start() < endLimit; token = lexer.readToken()) {
+      int delimiterOffset = findDelimiter(token);
+      if (delimiterOffset == token.start()) {
+        end = delimiterOffset;
+        nextOffset = delimiterOffset + delimiter.length();
+        break;
+      }
+      hasInvalidBytes |= token.value().indexOf(REPLACEMENT_CHARACTER) >= 0;
+      if (leadingTokens.size() < StatementClassifier.LEADING_TOKEN_COUNT) {
+        leadingTokens.add(delimiterOffset < 0 ? token : truncateToken(token, delimiterOffset));
+      }
+      if (delimiterOffset >= 0) {
+        lexer.seekTo(delimiterOffset);
+      }
+    }
+    lexer.seekTo(nextOffset);
+    if (!leadingTokens.isEmpty()) {
+      addStatement(text.substring(start, end).strip(), leadingTokens, hasInvalidBytes);
+    }
+  }
+
+  /** Dumps hold binary row data, so invalid UTF-8 is an error only where it would be used. */
+  private void addStatement(String sql, List<Token> leadingTokens, boolean hasInvalidBytes) {
+    if (sql.charAt(0) != REPLACEMENT_CHARACTER) {
+      ScriptStatement statement = StatementClassifier.classifyStatement(line, sql, leadingTokens);
+      if (!hasInvalidBytes || statement.kind() != ScriptStatement.Kind.TABLE_DDL) {
+        statements.add(statement);
+        return;
+      }
+    }
+    throw new SqlException(
+        SqlError.SYNTAX_ERROR, "the statement is not valid UTF-8; save the file as UTF-8");
+  }
+
+  /** A delimiter such as {@code $$} can start inside a word, as in {@code END$$}. */
+  private int findDelimiter(Token token) {
+    boolean isQuoted = token.kind() == Kind.STRING || token.kind() == Kind.QUOTED_IDENTIFIER;
+    if (!isQuoted && !lexer.isInVersionedComment()) {
+      for (int offset = token.start(); offset < token.end(); offset++) {
+        if (text.startsWith(delimiter, offset)) {
+          return offset;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private Token truncateToken(Token token, int end) {
+    return new Token(token.kind(), text.substring(token.start(), end), token.start(), end);
+  }
+
+  private int findLineEnd(int offset) {
+    int lineEnd = text.indexOf('\n', offset);
+    return lineEnd < 0 ? text.length() : lineEnd;
+  }
+}

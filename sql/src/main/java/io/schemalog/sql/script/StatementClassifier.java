@@ -1,0 +1,79 @@
+package io.schemalog.sql.script;
+
+import io.schemalog.sql.parser.SyntaxErrors;
+import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.script.ScriptStatement.Kind;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Classifies a statement by its leading keywords, without parsing the rest. */
+final class StatementClassifier {
+  /** Enough for the longest prefix: {@code CREATE ALGORITHM=.. DEFINER=.. SQL SECURITY .. VIEW}. */
+  static final int LEADING_TOKEN_COUNT = 24;
+
+  private static final Set<String> DEFINITION_VERBS = splitWords("CREATE ALTER DROP RENAME");
+  private static final Set<String> TABLE_OBJECTS = splitWords("TABLE TABLES INDEX");
+  private static final Set<String> OTHER_OBJECTS =
+      splitWords(
+          """
+          DATABASE SCHEMA VIEW TRIGGER PROCEDURE FUNCTION EVENT USER ROLE SERVER TABLESPACE
+          LOGFILE INSTANCE RESOURCE REFERENCE PREPARE\
+          """);
+  private static final Set<String> BOILERPLATE_VERBS = splitWords("SET LOCK UNLOCK");
+  private static final Set<String> OTHER_VERBS =
+      splitWords(
+          """
+          ( ANALYZE BEGIN BINLOG CACHE CALL CHANGE CHECK CHECKSUM COMMIT DEALLOCATE DELETE DESC
+          DESCRIBE DO EXECUTE EXPLAIN FLUSH GRANT HANDLER INSERT INSTALL LOAD OPTIMIZE PREPARE
+          PURGE RELEASE REPAIR REPLACE RESET REVOKE ROLLBACK SAVEPOINT SELECT SHOW SIGNAL START
+          STOP TABLE UNINSTALL UPDATE USE VALUES WITH XA\
+          """);
+
+  private StatementClassifier() {}
+
+  /** An unknown keyword is an error, so that a misspelled DDL statement is never skipped. */
+  static ScriptStatement classifyStatement(int line, String sql, List<Token> leadingTokens) {
+    List<String> words =
+        leadingTokens.stream()
+            .map(
+                token -> token.matches(token.value()) ? token.value().toUpperCase(Locale.ROOT) : "")
+            .toList();
+    String verb = words.getFirst();
+    if (verb.equals("TRUNCATE")) {
+      return new ScriptStatement(line, sql, Kind.TABLE_DDL, "TRUNCATE TABLE");
+    }
+    if (BOILERPLATE_VERBS.contains(verb)) {
+      String name = verb.equals("SET") ? verb : verb + " TABLES";
+      return new ScriptStatement(line, sql, Kind.DUMP_BOILERPLATE, name);
+    }
+    if (OTHER_VERBS.contains(verb)) {
+      return new ScriptStatement(line, sql, Kind.OTHER, verb.equals("(") ? "SELECT" : verb);
+    }
+    if (verb.equals("ALTER") && togglesKeys(words)) {
+      String name = words.get(words.size() - 2) + " KEYS";
+      return new ScriptStatement(line, sql, Kind.DUMP_BOILERPLATE, name);
+    }
+    if (DEFINITION_VERBS.contains(verb)) {
+      for (String word : words) {
+        if (TABLE_OBJECTS.contains(word) || OTHER_OBJECTS.contains(word)) {
+          Kind kind = TABLE_OBJECTS.contains(word) ? Kind.TABLE_DDL : Kind.OTHER;
+          return new ScriptStatement(line, sql, kind, verb + " " + word);
+        }
+      }
+    }
+    throw SyntaxErrors.create(sql, 0, "unknown statement");
+  }
+
+  private static boolean togglesKeys(List<String> words) {
+    return words.size() >= 5
+        && words.size() < LEADING_TOKEN_COUNT
+        && !words.contains(",")
+        && words.getLast().equals("KEYS")
+        && words.get(words.size() - 2).matches("DISABLE|ENABLE");
+  }
+
+  private static Set<String> splitWords(String text) {
+    return Set.of(text.split("\\s+"));
+  }
+}
