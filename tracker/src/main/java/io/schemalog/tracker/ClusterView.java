@@ -1,0 +1,78 @@
+package io.schemalog.tracker;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router's knowledge of all shards. Written by the subscriber's loop; any thread reads it without
+ * locks.
+ */
+public final class ClusterView {
+  private final AtomicReferenceArray<@Nullable ShardView> views;
+  private final AtomicReferenceArray<ShardStatus> statuses;
+  private final Map<Fingerprint, TableDefinition> definitions;
+  private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicInteger loadedShardCount = new AtomicInteger();
+
+  ClusterView(int shardCount, Map<Fingerprint, TableDefinition> definitions) {
+    this.views = new AtomicReferenceArray<>(shardCount);
+    this.statuses = new AtomicReferenceArray<>(shardCount);
+    this.definitions = definitions;
+  }
+
+  public int getShardCount() {
+    return views.length();
+  }
+
+  public int getLoadedShardCount() {
+    return loadedShardCount.get();
+  }
+
+  /**
+   * Returns null until the shard's primary has confirmed a first view. Later results never go back.
+   */
+  public @Nullable ShardView getShardView(int shard) {
+    return views.get(shard);
+  }
+
+  public ShardStatus getShardStatus(int shard) {
+    return statuses.get(shard);
+  }
+
+  /** Returns a definition that a view has, recently had, or that was fetched by itself. */
+  public @Nullable TableDefinition findDefinition(Fingerprint fingerprint) {
+    return definitions.get(fingerprint);
+  }
+
+  /**
+   * Adds a listener that receives the shard number, on the subscriber's loop, after each change of
+   * a view or of a server's reachability, role or term.
+   */
+  public void addListener(IntConsumer listener) {
+    listeners.add(listener);
+  }
+
+  void setShardView(int shard, ShardView view) {
+    if (views.getAndSet(shard, view) == null) {
+      loadedShardCount.incrementAndGet();
+    }
+    notifyListeners(shard);
+  }
+
+  void setShardStatus(int shard, ShardStatus status) {
+    statuses.set(shard, status);
+  }
+
+  void notifyListeners(int shard) {
+    for (IntConsumer listener : listeners) {
+      listener.accept(shard);
+    }
+  }
+}

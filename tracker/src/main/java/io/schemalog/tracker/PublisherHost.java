@@ -1,0 +1,18 @@
+package io.schemalog.tracker;
+
+import io.schemalog.catalog.history.SchemaHistory;
+import java.util.function.Consumer;
+
+/** The server that a {@link SchemaPublisher} speaks for. Called on the publisher's event loop. */
+public interface PublisherHost {
+  /** Returns the history of the committed entries that the server has applied. */
+  SchemaHistory getHistory();
+
+  Heartbeat getHeartbeat();
+
+  /**
+   * Runs a read barrier. Passes true once this server is confirmed as the primary and has applied
+   * everything committed before the call, or false if it is not the primary.
+   */
+  void confirmLeadership(Consumer<Boolean> callback);
+}

@@ -1,0 +1,163 @@
+package io.schemalog.tracker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.CatalogManifest;
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.tracker.TrackerMessage.Confirm;
+import io.schemalog.tracker.TrackerMessage.Confirmed;
+import io.schemalog.tracker.TrackerMessage.Fetch;
+import io.schemalog.tracker.TrackerMessage.Fetched;
+import io.schemalog.tracker.TrackerMessage.Snapshot;
+import io.schemalog.tracker.TrackerMessage.Subscribe;
+import io.schemalog.tracker.TrackerMessage.Update;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server's side of one subscriber's connection. It holds at most one subscription and stops
+ * reading while its replies are not being taken, so a slow subscriber costs constant memory.
+ */
+final class PublisherSession implements ConnectionHandler<TrackerMessage> {
+  /** A reply to a fetch ends with the object that takes it past this size. */
+  static final int CHUNK_BYTES = 128 << 10;
+
+  private static final int MAX_PENDING_CONFIRMATIONS = 4096;
+
+  private final PublisherHost host;
+  private final UpdateBuilder updates;
+  private final Set<PublisherSession> openSessions;
+  private @Nullable Connection<TrackerMessage> connection;
+  private @Nullable Subscribe subscription;
+
+  /** The catalog of the last snapshot, which stays fetchable while the history moves on. */
+  private Catalog announcedCatalog = Catalog.EMPTY;
+
+  private int pendingConfirmationCount;
+
+  PublisherSession(PublisherHost host, UpdateBuilder updates, Set<PublisherSession> openSessions) {
+    this.host = host;
+    this.updates = updates;
+    this.openSessions = openSessions;
+  }
+
+  @Override
+  public void onOpen(Connection<TrackerMessage> opened) {
+    connection = opened;
+    openSessions.add(this);
+    opened.send(host.getHeartbeat());
+  }
+
+  @Override
+  public void onMessage(Connection<TrackerMessage> source, TrackerMessage message) {
+    switch (message) {
+      case Subscribe subscribe -> {
+        subscription = subscribe;
+        announcedCatalog = Catalog.EMPTY;
+        publish();
+      }
+      case Fetch fetch -> source.send(readChunk(fetch));
+      case Confirm confirm -> confirm(source, confirm);
+      case Heartbeat _, Update _, Fetched _, Confirmed _ -> source.close();
+    }
+    if (!source.isWritable()) {
+      source.setReading(false);
+    }
+  }
+
+  @Override
+  public void onWritable(Connection<TrackerMessage> source) {
+    source.setReading(true);
+  }
+
+  @Override
+  public void onClose(Connection<TrackerMessage> closed, @Nullable Throwable cause) {
+    openSessions.remove(this);
+  }
+
+  /** Answers the subscription if the history has reached it. */
+  void publish() {
+    SchemaHistory history = host.getHistory();
+    if (subscription == null || history.schemaPosition().index() < subscription.minimumIndex()) {
+      return;
+    }
+    Update update = updates.build(history, subscription);
+    subscription = null;
+    if (update instanceof Snapshot) {
+      announcedCatalog = history.catalog();
+    }
+    requireNonNull(connection).send(update);
+  }
+
+  void sendHeartbeat(Heartbeat heartbeat) {
+    // An update that is due goes first, or the subscriber would take it for lost.
+    publish();
+    if (requireNonNull(connection).isWritable()) {
+      connection.send(heartbeat);
+    }
+  }
+
+  void close() {
+    requireNonNull(connection).close();
+  }
+
+  /** Sends no refusal: the subscriber repeats the request to whichever server then leads. */
+  private void confirm(Connection<TrackerMessage> source, Confirm request) {
+    if (pendingConfirmationCount == MAX_PENDING_CONFIRMATIONS) {
+      return;
+    }
+    pendingConfirmationCount++;
+    host.confirmLeadership(confirmed -> {
+      pendingConfirmationCount--;
+      if (confirmed) {
+        SchemaHistory history = host.getHistory();
+        source.send(
+            new Confirmed(
+                request.requestId(),
+                history.schemaPosition().index(),
+                TablePast.of(history, request.table())));
+      }
+    });
+  }
+
+  private Fetched readChunk(Fetch fetch) {
+    ByteWriter encoded = new ByteWriter();
+    List<TableDefinition> definitions = new ArrayList<>();
+    for (Fingerprint fingerprint : fetch.definitions()) {
+      TableDefinition definition = host.getHistory().findDefinition(fingerprint);
+      if (definition != null && encoded.size() < CHUNK_BYTES) {
+        definition.encode(encoded);
+        definitions.add(definition);
+      }
+    }
+    List<CatalogManifest> manifests = new ArrayList<>();
+    collectManifests(announcedCatalog, new HashSet<>(fetch.subtrees()), manifests, encoded);
+    return new Fetched(fetch.requestId(), manifests, definitions);
+  }
+
+  private static void collectManifests(
+      Catalog node,
+      Set<Fingerprint> requested,
+      List<CatalogManifest> manifests,
+      ByteWriter encoded) {
+    if (requested.isEmpty() || encoded.size() >= CHUNK_BYTES) {
+      return;
+    }
+    if (requested.remove(node.hash())) {
+      manifests.add(node.toManifest());
+      manifests.getLast().encode(encoded);
+    }
+    for (Catalog child : node.children()) {
+      collectManifests(child, requested, manifests, encoded);
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.schemalog.tracker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Maintains a router's {@link ClusterView}. Its state belongs to one event loop, and its methods
+ * may be called from any thread. Futures complete on that loop, or fail within about five seconds
+ * with a retryable {@link SqlException}.
+ */
+public final class SchemaSubscriber {
+  /** The unit of every timeout in the subscriber. */
+  static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+
+  private final EventLoop loop;
+  private final ObjectStore store = new ObjectStore();
+  private final ObjectFetcher fetcher = new ObjectFetcher(store);
+  private final ClusterView view;
+  private final List<ShardSubscription> shards;
+  private boolean closed;
+
+  public SchemaSubscriber(EventLoop loop, int shardCount) {
+    this(loop, shardCount, SubscriptionMode.ONE_SERVER);
+  }
+
+  public SchemaSubscriber(EventLoop loop, int shardCount, SubscriptionMode mode) {
+    this.loop = loop;
+    this.view = new ClusterView(shardCount, store.getDefinitions());
+    this.shards =
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> new ShardSubscription(shard, loop, mode, view, store, fetcher))
+            .toList();
+  }
+
+  public ClusterView view() {
+    return view;
+  }
+
+  public void start() {
+    loop.execute(() -> {
+      shards.forEach(ShardSubscription::start);
+      loop.schedule(TICK_INTERVAL, this::onTick);
+    });
+  }
+
+  /**
+   * Returns the shard's view once it includes {@code schemaIndex}, which must be a saved change or
+   * 0.
+   */
+  public CompletableFuture<ShardView> catchUp(int shard, long schemaIndex) {
+    ShardSubscription subscription = shards.get(shard);
+    CompletableFuture<ShardView> result = new CompletableFuture<>();
+    loop.execute(() -> subscription.catchUp(schemaIndex, result));
+    return result;
+  }
+
+  /**
+   * Returns a view with every change that was saved before this call, and the past of {@code
+   * table}.
+   */
+  public CompletableFuture<ConfirmedTable> confirmTable(int shard, String table) {
+    ShardSubscription subscription = shards.get(shard);
+    CompletableFuture<ConfirmedTable> result = new CompletableFuture<>();
+    loop.execute(() ->
+        subscription
+            .confirm(table)
+            .thenCompose(reply ->
+                catchUp(shard, reply.schemaIndex())
+                    .thenAccept(
+                        shardView -> result.complete(new ConfirmedTable(shardView, reply.past()))))
+            .exceptionally(wrapper -> {
+              result.completeExceptionally(requireNonNull(wrapper.getCause()));
+              return null;
+            }));
+    return result;
+  }
+
+  /**
+   * Returns a definition that {@code server} has named, fetching it from there if it is unknown.
+   */
+  public CompletableFuture<TableDefinition> fetchDefinition(
+      NodeName server, Fingerprint fingerprint) {
+    ServerLink link = shards.get(server.shard()).getLink(server.member());
+    CompletableFuture<TableDefinition> result = new CompletableFuture<>();
+    loop.execute(() ->
+        fetcher.run(
+            link,
+            missing -> {
+              TableDefinition definition = store.resolveDefinition(fingerprint, missing);
+              if (definition != null) {
+                result.complete(definition);
+              }
+              return definition != null;
+            },
+            () ->
+                result.completeExceptionally(
+                    new SqlException(
+                        SqlError.SCHEMA_MISMATCH,
+                        server + " did not supply definition " + fingerprint))));
+    return result;
+  }
+
+  /** Closes the connections. The view keeps its last state, and pending futures never complete. */
+  public void close() {
+    loop.execute(() -> {
+      closed = true;
+      shards.forEach(ShardSubscription::close);
+    });
+  }
+
+  private void onTick() {
+    if (closed) {
+      return;
+    }
+    loop.schedule(TICK_INTERVAL, this::onTick);
+    fetcher.onTick();
+    shards.forEach(ShardSubscription::onTick);
+    store.sweep(view, fetcher.isFetching());
+  }
+}

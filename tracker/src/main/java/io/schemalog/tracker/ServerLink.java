@@ -1,0 +1,136 @@
+package io.schemalog.tracker;
+
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.HandshakeException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A subscriber's connection to one server: it reconnects with backoff and judges reachability by
+ * heartbeats. Silence is counted in ticks rather than in elapsed time, so that a router which was
+ * itself paused does not give up on every server when it resumes.
+ */
+final class ServerLink implements ConnectionHandler<TrackerMessage> {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
+  private static final int UNREACHABLE_TICKS = 6;
+  private static final int RECONNECT_TICKS = 12;
+  private static final int SUSPICION_TICKS = 10;
+  private static final long MIN_BACKOFF_MILLIS = 25;
+  private static final long MAX_BACKOFF_MILLIS = 500;
+
+  /** Receives a link's events. */
+  interface Listener {
+    void onHeartbeat(ServerLink link, boolean roleChanged);
+
+    void onUnreachable(ServerLink link);
+
+    void onMessage(ServerLink link, TrackerMessage message);
+  }
+
+  private final EventLoop loop;
+  private final NodeName node;
+  private final Listener listener;
+  private Heartbeat heartbeat = new Heartbeat(0, ServerRole.RECOVERING, 0, 0, 0);
+  private ServerStatus status;
+  private @Nullable Connection<TrackerMessage> connection;
+  private long backoffMillis = MIN_BACKOFF_MILLIS;
+  private int silentTickCount;
+  private int suspicionTickCount;
+  private boolean refusalLogged;
+  private boolean closed;
+
+  ServerLink(EventLoop loop, NodeName node, Listener listener) {
+    this.loop = loop;
+    this.node = node;
+    this.listener = listener;
+    this.status = ServerStatus.of(node, false, heartbeat);
+  }
+
+  ServerStatus getStatus() {
+    return status;
+  }
+
+  /** Makes the other servers preferable for a while, after this one failed to deliver. */
+  void suspect() {
+    suspicionTickCount = SUSPICION_TICKS;
+  }
+
+  /** Returns 0 for a trusted server, and more the more recently it failed to deliver. */
+  int getSuspicion() {
+    return suspicionTickCount;
+  }
+
+  void connect() {
+    if (!closed) {
+      silentTickCount = 0;
+      connection = loop.connect(node, TrackerMessage.PROTOCOL, this);
+    }
+  }
+
+  void send(TrackerMessage message) {
+    if (connection != null) {
+      connection.send(message);
+    }
+  }
+
+  void onTick() {
+    suspicionTickCount = Math.max(0, suspicionTickCount - 1);
+    silentTickCount++;
+    if (silentTickCount == UNREACHABLE_TICKS) {
+      markUnreachable();
+    } else if (silentTickCount == RECONNECT_TICKS && connection != null) {
+      connection.close();
+    }
+  }
+
+  void close() {
+    closed = true;
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onMessage(Connection<TrackerMessage> source, TrackerMessage message) {
+    if (!(message instanceof Heartbeat next)) {
+      listener.onMessage(this, message);
+      return;
+    }
+    boolean roleChanged =
+        !status.reachable() || next.role() != heartbeat.role() || next.term() != heartbeat.term();
+    heartbeat = next;
+    status = ServerStatus.of(node, true, next);
+    silentTickCount = 0;
+    backoffMillis = MIN_BACKOFF_MILLIS;
+    refusalLogged = false;
+    listener.onHeartbeat(this, roleChanged);
+  }
+
+  @Override
+  public void onClose(Connection<TrackerMessage> source, @Nullable Throwable cause) {
+    connection = null;
+    if (closed) {
+      return;
+    }
+    if (cause instanceof HandshakeException && !refusalLogged) {
+      refusalLogged = true;
+      LOG.warn("cannot subscribe to {}: {}", node, cause.getMessage());
+    }
+    loop.schedule(Duration.ofMillis(backoffMillis), this::connect);
+    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+    markUnreachable();
+  }
+
+  private void markUnreachable() {
+    if (status.reachable()) {
+      status = ServerStatus.of(node, false, heartbeat);
+      listener.onUnreachable(this);
+    }
+  }
+}

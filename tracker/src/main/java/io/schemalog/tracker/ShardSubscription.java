@@ -1,0 +1,285 @@
+package io.schemalog.tracker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Catalog;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.tracker.TrackerMessage.Confirm;
+import io.schemalog.tracker.TrackerMessage.Confirmed;
+import io.schemalog.tracker.TrackerMessage.Delta;
+import io.schemalog.tracker.TrackerMessage.Fetch;
+import io.schemalog.tracker.TrackerMessage.Fetched;
+import io.schemalog.tracker.TrackerMessage.Snapshot;
+import io.schemalog.tracker.TrackerMessage.Subscribe;
+import io.schemalog.tracker.TrackerMessage.Update;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one shard's view current. Owned by the subscriber's event loop.
+ *
+ * <p>It first has the primary confirm a schema index, and from then on alternates between waiting
+ * for one update and loading the objects that the update names. {@link #minimumIndex} only grows
+ * and no update below it is accepted, so duplicates, reordering and stale servers cannot move the
+ * view back. A heartbeat that is ahead of the view renews the subscription, which heals every loss.
+ */
+final class ShardSubscription implements ServerLink.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardSubscription.class);
+  private static final long UNCONFIRMED = Long.MAX_VALUE;
+  private static final long MAX_SOURCE_LAG_MILLIS = 1000;
+
+  private final int shard;
+  private final SubscriptionMode mode;
+  private final ClusterView cluster;
+  private final ObjectStore store;
+  private final ObjectFetcher fetcher;
+  private final List<ServerLink> links;
+  private final PendingRequests pending;
+  private final Comparator<ServerLink> sourceOrder =
+      Comparator.<ServerLink, Boolean>comparing(link -> !isAhead(link))
+          .thenComparing(ShardSubscription::isLagging)
+          .thenComparingInt(ServerLink::getSuspicion)
+          .thenComparing(link -> !link.equals(findPrimary()));
+
+  /** The lowest schema index that the next view may have. */
+  private long minimumIndex = UNCONFIRMED;
+
+  private boolean acceptsDelta;
+  private boolean loading;
+  private boolean behindAtLastTick;
+
+  /** The server that holds the subscription, if any does. */
+  private @Nullable ServerLink source;
+
+  ShardSubscription(
+      int shard,
+      EventLoop loop,
+      SubscriptionMode mode,
+      ClusterView cluster,
+      ObjectStore store,
+      ObjectFetcher fetcher) {
+    this.shard = shard;
+    this.mode = mode;
+    this.cluster = cluster;
+    this.store = store;
+    this.fetcher = fetcher;
+    this.pending = new PendingRequests(shard);
+    this.links =
+        NodeName.serversOf(shard).stream().map(node -> new ServerLink(loop, node, this)).toList();
+    publishStatus();
+  }
+
+  void start() {
+    links.forEach(ServerLink::connect);
+    confirmFirstIndex();
+  }
+
+  void close() {
+    links.forEach(ServerLink::close);
+  }
+
+  ServerLink getLink(int member) {
+    return links.get(member);
+  }
+
+  void catchUp(long index, CompletableFuture<ShardView> result) {
+    ShardView view = cluster.getShardView(shard);
+    if (view != null && view.schemaIndex() >= index) {
+      result.complete(view);
+      return;
+    }
+    boolean alreadyRenewed = pending.hasWaiters();
+    pending.addWaiter(index, result);
+    subscribe(!alreadyRenewed);
+  }
+
+  CompletableFuture<Confirmed> confirm(String table) {
+    CompletableFuture<Confirmed> result = new CompletableFuture<>();
+    pending.addConfirmation(table, result, findPrimary());
+    return result;
+  }
+
+  void onTick() {
+    links.forEach(ServerLink::onTick);
+    pending.onTick(findPrimary());
+    boolean behind = !loading && (pending.hasWaiters() || links.stream().anyMatch(this::isAhead));
+    if (behind && behindAtLastTick && source != null) {
+      source.suspect();
+    }
+    subscribe(behind && behindAtLastTick);
+    behindAtLastTick = behind;
+  }
+
+  @Override
+  public void onHeartbeat(ServerLink link, boolean roleChanged) {
+    publishStatus();
+    if (roleChanged) {
+      onRolesChanged();
+    }
+    subscribe(
+        (roleChanged && mode == SubscriptionMode.ALL_SERVERS)
+            || (link.equals(source) && isAhead(link)));
+  }
+
+  @Override
+  public void onUnreachable(ServerLink link) {
+    publishStatus();
+    if (link.equals(source)) {
+      source = null;
+    }
+    fetcher.onDisconnected(link);
+    onRolesChanged();
+    subscribe(false);
+  }
+
+  @Override
+  public void onMessage(ServerLink link, TrackerMessage message) {
+    switch (message) {
+      case Update update -> onUpdate(link, update);
+      case Fetched reply -> fetcher.onFetched(reply);
+      case Confirmed reply -> pending.onConfirmed(reply);
+      case Heartbeat _, Subscribe _, Fetch _, Confirm _ ->
+          LOG.warn(
+              "{} sent an unexpected {}",
+              link.getStatus().node(),
+              message.getClass().getSimpleName());
+    }
+  }
+
+  /** A server's own position could predate a change that was saved before this router started. */
+  private void confirmFirstIndex() {
+    confirm("")
+        .whenComplete((reply, failure) -> {
+          if (failure != null) {
+            confirmFirstIndex();
+          } else {
+            minimumIndex = reply.schemaIndex();
+            subscribe(true);
+          }
+        });
+  }
+
+  /**
+   * Subscribes to the best server if it does not hold the subscription, or if {@code renew} is set.
+   */
+  private void subscribe(boolean renew) {
+    if (loading || minimumIndex == UNCONFIRMED) {
+      return;
+    }
+    ServerLink best = selectSource();
+    if (best != null && (renew || !best.equals(source))) {
+      for (ServerLink link : links) {
+        if (link.equals(best) || (mode == SubscriptionMode.ALL_SERVERS && isEligible(link))) {
+          link.send(new Subscribe(minimumIndex, acceptsDelta));
+        }
+      }
+    }
+    source = best;
+  }
+
+  private @Nullable ServerLink selectSource() {
+    ServerLink best = null;
+    for (ServerLink link : links) {
+      if (isEligible(link) && (best == null || sourceOrder.compare(link, best) < 0)) {
+        best = link;
+      }
+    }
+    return best;
+  }
+
+  /** A lagging server is asked only for a change that it already has, never waited on. */
+  private boolean isEligible(ServerLink link) {
+    return link.getStatus().isServing() && (!isLagging(link) || isAhead(link));
+  }
+
+  private static boolean isLagging(ServerLink link) {
+    return link.getStatus().role() != ServerRole.PRIMARY
+        && link.getStatus().lagMillis() > MAX_SOURCE_LAG_MILLIS;
+  }
+
+  private boolean isAhead(ServerLink link) {
+    return link.getStatus().isServing() && link.getStatus().schemaIndex() >= minimumIndex;
+  }
+
+  private void onUpdate(ServerLink link, Update update) {
+    boolean isNewer = update.position().index() >= minimumIndex;
+    if (loading
+        || !isNewer
+        || (update instanceof Delta delta
+            && (!acceptsDelta || delta.previousIndex() >= minimumIndex))) {
+      return;
+    }
+    loading = true;
+    fetcher.run(link, missing -> tryInstall(link, update, missing), () -> abandonUpdate(link));
+  }
+
+  /** Returns false if objects are missing, and true once the update is dealt with. */
+  private boolean tryInstall(ServerLink link, Update update, MissingObjects missing) {
+    ShardView next = buildView(update, missing);
+    if (next == null) {
+      return false;
+    }
+    if (!next.catalog().hash().equals(update.catalogHash())) {
+      LOG.error(
+          "the delta to {} from {} does not give the announced catalog; requesting a snapshot",
+          update.position(),
+          link.getStatus().node());
+      acceptsDelta = false;
+      abandonUpdate(link);
+      return true;
+    }
+    minimumIndex = next.schemaIndex() + 1;
+    acceptsDelta = true;
+    loading = false;
+    behindAtLastTick = false;
+    subscribe(true);
+    cluster.setShardView(shard, next);
+    pending.onView(next);
+    return true;
+  }
+
+  private @Nullable ShardView buildView(Update update, MissingObjects missing) {
+    return switch (update) {
+      case Snapshot snapshot -> {
+        Catalog catalog = store.resolveSubtree(snapshot.catalogHash(), missing);
+        yield catalog == null ? null : ShardView.of(snapshot, catalog);
+      }
+      case Delta delta -> {
+        ShardView view = requireNonNull(cluster.getShardView(shard));
+        Catalog catalog = store.resolveDelta(view.catalog(), delta, missing);
+        yield catalog == null ? null : view.advance(delta, catalog);
+      }
+    };
+  }
+
+  /** Leaves the retry to the next heartbeat or tick, so that a persistent failure cannot spin. */
+  private void abandonUpdate(ServerLink link) {
+    link.suspect();
+    loading = false;
+    source = null;
+  }
+
+  private void onRolesChanged() {
+    ServerLink primary = findPrimary();
+    if (primary != null) {
+      pending.onPrimaryChanged(primary);
+    }
+    cluster.notifyListeners(shard);
+  }
+
+  private @Nullable ServerLink findPrimary() {
+    ServerStatus primary = cluster.getShardStatus(shard).primary();
+    return primary == null ? null : links.get(primary.node().member());
+  }
+
+  private void publishStatus() {
+    cluster.setShardStatus(
+        shard, ShardStatus.of(links.stream().map(ServerLink::getStatus).toList()));
+  }
+}

@@ -1,0 +1,69 @@
+package io.schemalog.tracker;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What one table name has been on one shard, as far as its history is retained. When another shard
+ * has a table or column that this one lacks, it tells "dropped here" from "yet to arrive here".
+ */
+public record TablePast(List<Fingerprint> fingerprints, List<ColumnName> columns) {
+  /** Only the newest versions count: an older one is not part of a rollout that is under way. */
+  private static final int MAX_VERSION_COUNT = 64;
+
+  /** A column id with one of the names that it has had, in lower case. */
+  public record ColumnName(int id, String name) {
+    static ColumnName of(Column column) {
+      return new ColumnName(column.id(), column.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  static TablePast of(SchemaHistory history, String table) {
+    List<TableDefinition> definitions =
+        history.getVersions(table).stream()
+            .limit(MAX_VERSION_COUNT)
+            .map(TableVersion::definition)
+            .distinct()
+            .toList();
+    return new TablePast(
+        definitions.stream().map(TableDefinition::fingerprint).toList(),
+        definitions.stream()
+            .flatMap(definition -> definition.columns().stream())
+            .map(ColumnName::of)
+            .distinct()
+            .toList());
+  }
+
+  /** Returns whether the name has or had {@code definition} on this shard. */
+  public boolean hadDefinition(TableDefinition definition) {
+    return fingerprints.contains(definition.fingerprint());
+  }
+
+  /** Returns whether the table has or had a column with this id and name on this shard. */
+  public boolean hadColumn(Column column) {
+    return columns.contains(ColumnName.of(column));
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeList(fingerprints, Fingerprint::encode);
+    writer.writeList(
+        columns,
+        (column, output) -> {
+          output.writeVarInt(column.id());
+          output.writeString(column.name());
+        });
+  }
+
+  static TablePast decode(ByteReader reader) {
+    return new TablePast(
+        reader.readList(Fingerprint::decode),
+        reader.readList(input -> new ColumnName(input.readVarInt(), input.readString())));
+  }
+}

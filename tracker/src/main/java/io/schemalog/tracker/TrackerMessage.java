@@ -1,0 +1,167 @@
+package io.schemalog.tracker;
+
+import io.schemalog.catalog.CatalogManifest;
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.transport.Protocol;
+import io.schemalog.protocol.transport.Service;
+import java.util.List;
+
+/** The messages between a {@link SchemaSubscriber} and a {@link SchemaPublisher}. */
+public sealed interface TrackerMessage
+    permits Heartbeat,
+        TrackerMessage.Subscribe,
+        TrackerMessage.Update,
+        TrackerMessage.Fetch,
+        TrackerMessage.Fetched,
+        TrackerMessage.Confirm,
+        TrackerMessage.Confirmed {
+  Protocol<TrackerMessage> PROTOCOL =
+      new Protocol<>(
+          Service.TRACKER,
+          TaggedCodec.builder(TrackerMessage.class)
+              .add(1, Heartbeat.class, Heartbeat::encode, Heartbeat::decode)
+              .add(2, Subscribe.class, Subscribe::encode, Subscribe::decode)
+              .add(3, Delta.class, Delta::encode, Delta::decode)
+              .add(4, Snapshot.class, Snapshot::encode, Snapshot::decode)
+              .add(5, Fetch.class, Fetch::encode, Fetch::decode)
+              .add(6, Fetched.class, Fetched::encode, Fetched::decode)
+              .add(7, Confirm.class, Confirm::encode, Confirm::decode)
+              .add(8, Confirmed.class, Confirmed::encode, Confirmed::decode)
+              .build());
+
+  /**
+   * Asks for one {@link Update} as soon as the server's schema index reaches {@code minimumIndex}.
+   * The subscriber repeats it after each update, so a slow one gets fewer, coalesced updates and no
+   * server queues anything for it.
+   *
+   * @param acceptsDelta whether the subscriber holds the catalog at {@code minimumIndex - 1}
+   */
+  record Subscribe(long minimumIndex, boolean acceptsDelta) implements TrackerMessage {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(minimumIndex);
+      writer.writeBoolean(acceptsDelta);
+    }
+
+    private static Subscribe decode(ByteReader reader) {
+      return new Subscribe(reader.readVarLong(), reader.readBoolean());
+    }
+  }
+
+  /** Announces the catalog at a saved schema position. */
+  sealed interface Update extends TrackerMessage {
+    LogPosition position();
+
+    Fingerprint catalogHash();
+  }
+
+  /** Lists every name that a change after {@code previousIndex} touched, with its final state. */
+  record Delta(
+      long previousIndex, LogPosition position, Fingerprint catalogHash, List<TableDelta> tables)
+      implements Update {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(previousIndex);
+      position.encode(writer);
+      catalogHash.encode(writer);
+      writer.writeList(tables, TableDelta::encode);
+    }
+
+    private static Delta decode(ByteReader reader) {
+      return new Delta(
+          reader.readVarLong(),
+          LogPosition.decode(reader),
+          Fingerprint.decode(reader),
+          reader.readList(TableDelta::decode));
+    }
+  }
+
+  /** Names a catalog by hash alone. The subscriber fetches the subtrees that it does not hold. */
+  record Snapshot(LogPosition position, Fingerprint catalogHash, long lastReplacedIndex)
+      implements Update {
+    private void encode(ByteWriter writer) {
+      position.encode(writer);
+      catalogHash.encode(writer);
+      writer.writeVarLong(lastReplacedIndex);
+    }
+
+    private static Snapshot decode(ByteReader reader) {
+      return new Snapshot(
+          LogPosition.decode(reader), Fingerprint.decode(reader), reader.readVarLong());
+    }
+  }
+
+  /** Asks for subtrees of the last snapshot sent on this connection, and for definitions. */
+  record Fetch(long requestId, List<Fingerprint> subtrees, List<Fingerprint> definitions)
+      implements TrackerMessage {
+    static final int MAX_HASH_COUNT = 512;
+
+    public Fetch {
+      if (subtrees.size() + definitions.size() > MAX_HASH_COUNT) {
+        throw new IllegalArgumentException("more than " + MAX_HASH_COUNT + " hashes in one fetch");
+      }
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+      writer.writeList(subtrees, Fingerprint::encode);
+      writer.writeList(definitions, Fingerprint::encode);
+    }
+
+    private static Fetch decode(ByteReader reader) {
+      return new Fetch(
+          reader.readVarLong(),
+          reader.readList(Fingerprint::decode),
+          reader.readList(Fingerprint::decode));
+    }
+  }
+
+  /** One chunk of the requested objects. It is empty if the server has none of them. */
+  record Fetched(long requestId, List<CatalogManifest> manifests, List<TableDefinition> definitions)
+      implements TrackerMessage {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+      writer.writeList(manifests, CatalogManifest::encode);
+      writer.writeList(definitions, TableDefinition::encode);
+    }
+
+    private static Fetched decode(ByteReader reader) {
+      return new Fetched(
+          reader.readVarLong(),
+          reader.readList(CatalogManifest::decode),
+          reader.readList(TableDefinition::decode));
+    }
+  }
+
+  /**
+   * A linearizable read of the schema index, which only a confirmed primary answers.
+   *
+   * @param table the name whose past to report, or the empty string
+   */
+  record Confirm(long requestId, String table) implements TrackerMessage {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+      writer.writeString(table);
+    }
+
+    private static Confirm decode(ByteReader reader) {
+      return new Confirm(reader.readVarLong(), reader.readString());
+    }
+  }
+
+  /** Every change saved before the {@link Confirm} was sent is at or before {@code schemaIndex}. */
+  record Confirmed(long requestId, long schemaIndex, TablePast past) implements TrackerMessage {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+      writer.writeVarLong(schemaIndex);
+      past.encode(writer);
+    }
+
+    private static Confirmed decode(ByteReader reader) {
+      return new Confirmed(reader.readVarLong(), reader.readVarLong(), TablePast.decode(reader));
+    }
+  }
+}
