@@ -13,5 +13,10 @@
       <groupId>io.schemalog</groupId>
       <artifactId>schemalog-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
   </dependencies>
 </project>

@@ -7,7 +7,9 @@ import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,24 @@ public final class RpcClient<Q, R> {
       }
     });
     return response;
+  }
+
+  /**
+   * Calls all {@code nodes} at once and blocks; those that do not answer are absent from the
+   * result.
+   */
+  public Map<NodeName, R> callAll(Collection<NodeName> nodes, Q request, Duration timeout) {
+    Map<NodeName, CompletableFuture<R>> calls = new HashMap<>();
+    nodes.forEach(node -> calls.put(node, call(node, request, timeout)));
+    Map<NodeName, R> responses = new HashMap<>();
+    calls.forEach((node, call) -> {
+      try {
+        responses.put(node, Futures.await(call));
+      } catch (UncheckedIOException _) {
+        // The node is down or paused, which its absence reports.
+      }
+    });
+    return responses;
   }
 
   private record Call<R>(CompletableFuture<R> response, EventLoop.Timer timer) {}

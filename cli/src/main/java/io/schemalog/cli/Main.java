@@ -1,0 +1,77 @@
+package io.schemalog.cli;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.cli.cluster.ClusterCommand;
+import io.schemalog.cli.cluster.NodeCommands;
+import io.schemalog.cli.cluster.ReplicaCommand;
+import io.schemalog.launcher.LaunchException;
+import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfigException;
+import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.HandshakeException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine;
+
+/** The entry point of {@code bin/schemalog}. */
+@Command(
+    name = "schemalog",
+    description = "A position-versioned schema tracker for a sharded database.",
+    footer = "%nExample:%n  schemalog demo",
+    version = "schemalog 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommands.Server.class,
+      NodeCommands.Router.class,
+      ReplicaCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Duration.class, createConverter(Durations::parse))
+        .registerConverter(NodeName.class, createConverter(NodeName::parse))
+        .registerConverter(Address.class, createConverter(Address::parse))
+        .registerConverter(LogPosition.class, createConverter(LogPosition::parse))
+        .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure));
+  }
+
+  private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  /** Prints the message of an expected failure; anything else is a bug and keeps its stack trace. */
+  private static int reportFailure(Exception failure) throws Exception {
+    int status = switch (failure) {
+      case CommandException e -> e.getExitStatus();
+      case IllegalArgumentException _ -> ExitStatus.USAGE;
+      case ClusterConfigException _, LaunchException _, HandshakeException _, RolloutException _, SqlException _, UncheckedIOException _ -> ExitStatus.FAILURE;
+      default -> throw failure;
+    };
+    System.err.println("schemalog: " + failure.getMessage());
+    return status;
+  }
+}

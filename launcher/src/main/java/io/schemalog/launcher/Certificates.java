@@ -1,0 +1,76 @@
+package io.schemalog.launcher;
+
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.ContentSigner;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** Generates a cluster's certificate authority and the one certificate that its nodes share. */
+final class Certificates {
+  private static final Duration VALIDITY = Duration.ofDays(3650);
+
+  private Certificates() {}
+
+  /** The authority's key is not kept, so nothing else can ever be signed in its name. */
+  static void generate(Path directory, ClusterConfig config) throws IOException {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(256);
+      KeyPair authorityKeys = generator.generateKeyPair();
+      KeyPair nodeKeys = generator.generateKeyPair();
+      ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
+      X500Name authorityName = new X500Name("CN=Schemalog " + config.clusterId());
+      GeneralName[] hosts = config.nodes().stream().map(node -> node.address().host()).distinct()
+          .map(host -> new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+          .toArray(GeneralName[]::new);
+      writePem(ClusterDirectory.getAuthorityCertificateFile(directory),
+          createBuilder(authorityName, authorityName, authorityKeys)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+              .build(signer));
+      writePem(ClusterDirectory.getNodeCertificateFile(directory),
+          createBuilder(authorityName, new X500Name("CN=Schemalog node"), nodeKeys)
+              .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts))
+              .build(signer));
+      writePem(ClusterDirectory.getNodeKeyFile(directory), new JcaPKCS8Generator(nodeKeys.getPrivate(), null));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot generate certificates", e);
+    }
+  }
+
+  private static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, KeyPair keys) {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(issuer, new BigInteger(63, new SecureRandom()).add(BigInteger.ONE), Date.from(now.minus(Duration.ofDays(1))), Date.from(now.plus(VALIDITY)), subject, keys.getPublic());
+  }
+
+  private static void writePem(Path file, Object content) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+      writer.writeObject(content);
+    }
+    PrivateFiles.write(file, text.toString());
+  }
+}

@@ -1,0 +1,265 @@
+package io.schemalog.launcher;
+
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * The node processes of a cluster on this machine. Keeps no state of its own: each process is
+ * found through {@code run/NODE.pid}, so separate commands can start and stop it.
+ */
+public final class LocalCluster {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private final ClusterDirectory directory;
+  private final String classPath;
+
+  /** Nodes run on this JVM's class path. */
+  public LocalCluster(ClusterDirectory directory) {
+    this(directory, System.getProperty("java.class.path"));
+  }
+
+  public LocalCluster(ClusterDirectory directory, String classPath) {
+    this.directory = directory;
+    this.classPath = classPath;
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public Path getLogFile(NodeName node) {
+    return directory.path().resolve("logs").resolve(node + ".log");
+  }
+
+  /** Starts every node that is not running, and returns once all listen. */
+  public void startAll() {
+    startNodes(directory.config().nodes().stream().map(NodeConfig::name).toList(), _ -> {});
+  }
+
+  /**
+   * Starts those of {@code nodes} that are not running, and returns once they listen. Only as many
+   * JVMs start at once as there are cores, so that those already up keep their heartbeats.
+   *
+   * @param progressListener gets the number of nodes that listen so far
+   */
+  public void startNodes(List<NodeName> nodes, IntConsumer progressListener) {
+    List<NodeName> stopped = nodes.stream().filter(node -> findProcess(node).isEmpty()).toList();
+    AtomicInteger listeningCount = new AtomicInteger(nodes.size() - stopped.size());
+    var _ = Futures.mapConcurrently(groupIntoProcesses(stopped), Runtime.getRuntime().availableProcessors() + 1, group -> {
+      Process process = launch(group);
+      group.forEach(node -> waitUntilListening(node, process));
+      progressListener.accept(listeningCount.addAndGet(group.size()));
+      return process;
+    });
+  }
+
+  /** Starts {@code node} unless it is running, and returns at once. */
+  public ProcessHandle start(NodeName node) {
+    return findProcess(node).orElseGet(() -> launch(List.of(node)).toHandle());
+  }
+
+  /** Runs {@code node} on this process's standard streams, and returns its exit status. */
+  public int runInForeground(NodeName node) throws IOException, InterruptedException {
+    requirePortsFree(node);
+    Process process = NodeCommand.createBuilder(directory, List.of(node), classPath).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> terminate(List.of(process.toHandle()))));
+    writePidFile(node, process);
+    return process.waitFor();
+  }
+
+  /** Sends SIGTERM and waits for the exit. Like all signals, it reaches every server of a packed process. */
+  public void stop(NodeName node) {
+    terminate(findProcess(node).stream().toList());
+  }
+
+  /** Stops the routers, then the servers, and returns the number of processes stopped. */
+  public int stopAll() {
+    List<ProcessHandle> routers = findProcesses(directory.config().routers());
+    List<ProcessHandle> servers = findProcesses(directory.config().servers());
+    terminate(routers);
+    terminate(servers);
+    return routers.size() + servers.size();
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void kill(NodeName node) {
+    killProcesses(findProcess(node).stream().toList());
+  }
+
+  public void killAll() {
+    killProcesses(findProcesses(directory.config().nodes()));
+  }
+
+  public void pause(NodeName node) {
+    sendSignal(node, "STOP");
+  }
+
+  public void resume(NodeName node) {
+    sendSignal(node, "CONT");
+  }
+
+  /** Returns the running process of {@code node}; never another program that reuses its pid. */
+  public Optional<ProcessHandle> findProcess(NodeName node) {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile(node)).strip()))
+          .filter(process -> {
+            String commandLine = process.info().commandLine().orElse("") + " ";
+            return commandLine.contains(" " + node + " ") && commandLine.contains("Main " + directory.path() + " ");
+          });
+    } catch (NoSuchFileException | NumberFormatException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<ProcessHandle> findProcesses(List<NodeConfig> nodes) {
+    return nodes.stream().flatMap(node -> findProcess(node.name()).stream()).distinct().toList();
+  }
+
+  /** Servers first, in shard order, so that shards serve early; a process never has two of a shard. */
+  private List<List<NodeName>> groupIntoProcesses(List<NodeName> nodes) {
+    int serversPerProcess = directory.config().settings().get(Settings.SERVERS_PER_PROCESS);
+    Map<NodeName, List<NodeName>> groups = new TreeMap<>();
+    for (NodeName node : nodes) {
+      NodeName key = node.isServer() ? NodeName.server(node.shard() / serversPerProcess, node.member()) : node;
+      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(node);
+    }
+    return groups.values().stream().sorted(Comparator.comparing(group -> !group.getFirst().isServer())).toList();
+  }
+
+  private Process launch(List<NodeName> nodes) {
+    nodes.forEach(this::requirePortsFree);
+    try {
+      Path log = getLogFile(nodes.getFirst());
+      PrivateFiles.createDirectories(requireNonNull(log.getParent()));
+      ProcessBuilder builder = NodeCommand.createBuilder(directory, nodes, classPath)
+          .redirectInput(new File("/dev/null")).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile()));
+      if (Files.isExecutable(SETSID)) {
+        // Detaches the node from the terminal, whose signals would otherwise stop it.
+        builder.command().addFirst(SETSID.toString());
+      }
+      Process process = builder.start();
+      for (NodeName node : nodes) {
+        writePidFile(node, process);
+      }
+      return process;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start " + nodes + ": " + e, e);
+    }
+  }
+
+  private void requirePortsFree(NodeName node) {
+    Address address = directory.reloadConfig().getNode(node).address();
+    for (int offset = 0; offset < NodeConfig.getPortCount(node); offset++) {
+      Address port = new Address(address.host(), address.port() + offset);
+      try (ServerSocket socket = new ServerSocket()) {
+        socket.bind(port.resolve());
+      } catch (IOException e) {
+        throw new LaunchException(node + " cannot listen on " + port + ": " + e.getMessage());
+      }
+    }
+  }
+
+  private void waitUntilListening(NodeName node, Process process) {
+    Address address = directory.config().getNode(node).transportAddress();
+    while (process.isAlive()) {
+      try (Socket socket = new Socket()) {
+        socket.connect(address.resolve());
+        return;
+      } catch (IOException _) {
+        Futures.sleep(POLL_INTERVAL.multipliedBy(2));
+      }
+    }
+    throw new LaunchException(node + " exited with status " + process.exitValue() + "; see " + getLogFile(node));
+  }
+
+  private Path getPidFile(NodeName node) {
+    return directory.path().resolve("run").resolve(node + ".pid");
+  }
+
+  private void writePidFile(NodeName node, Process process) throws IOException {
+    PrivateFiles.createDirectories(requireNonNull(getPidFile(node).getParent()));
+    Files.writeString(getPidFile(node), process.pid() + "\n");
+  }
+
+  private void sendSignal(NodeName node, String signal) {
+    ProcessHandle process = findProcess(node).orElseThrow(() -> new LaunchException(node + " is not running"));
+    try {
+      Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start();
+      if (Futures.await(kill.onExit()).exitValue() != 0) {
+        throw new LaunchException("cannot send SIG" + signal + " to " + node);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void terminate(List<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroy);
+    killProcesses(waitForExit(processes));
+  }
+
+  private static void killProcesses(List<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroyForcibly);
+    List<ProcessHandle> survivors = waitForExit(processes);
+    if (!survivors.isEmpty()) {
+      throw new LaunchException("processes " + survivors + " did not exit after SIGKILL");
+    }
+  }
+
+  /** Returns the processes that are still running after {@link #STOP_TIMEOUT}. */
+  private static List<ProcessHandle> waitForExit(List<ProcessHandle> processes) {
+    long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    List<ProcessHandle> running = new ArrayList<>(processes);
+    while (!running.isEmpty() && System.nanoTime() - deadline < 0) {
+      Futures.sleep(POLL_INTERVAL);
+      running.removeIf(process -> !isRunning(process));
+    }
+    return running;
+  }
+
+  /** A process that has exited stays "alive" until it is reaped, which in a container may be never. */
+  private static boolean isRunning(ProcessHandle process) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(process.pid()), "task"))) {
+      return threads.count() > 1 || process.info().command().isPresent();
+    } catch (IOException | UncheckedIOException _) {
+      return process.isAlive();
+    }
+  }
+
+  /** Waits until every shard has a primary and no recovering server, and every router serves. */
+  public void waitUntilServing(Duration timeout) {
+    try (NettyEventLoop loop = NettyEventLoop.start(directory, Credential.ADMIN, "launcher")) {
+      new ReadinessProbe(loop).waitUntilServing(timeout, _ -> {});
+    }
+  }
+}

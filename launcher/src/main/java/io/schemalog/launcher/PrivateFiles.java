@@ -1,0 +1,31 @@
+package io.schemalog.launcher;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import static java.util.Objects.requireNonNull;
+
+/** Writes files that only their owner can read. */
+final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Replaces {@code file} atomically and durably. */
+  static void write(Path file, String content) throws IOException {
+    Path directory = createDirectories(requireNonNull(file.getParent()));
+    Path temporary = Files.createTempFile(directory, ".writing", null);
+    Files.writeString(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  static Path createDirectories(Path directory) throws IOException {
+    return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+}

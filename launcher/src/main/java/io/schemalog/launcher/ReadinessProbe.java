@@ -1,0 +1,93 @@
+package io.schemalog.launcher;
+
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Polls all nodes, on whichever machine, until the cluster serves. */
+public final class ReadinessProbe {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_PROBLEMS_SHOWN = 5;
+
+  private final ClusterConfig config;
+  private final ControlClient servers;
+  private final RolloutClient routers;
+
+  public ReadinessProbe(NettyEventLoop loop) {
+    config = loop.getDirectory().config();
+    servers = new ControlClient(loop);
+    routers = new RolloutClient(loop, config);
+  }
+
+  /**
+   * Waits until every shard has a primary and no recovering server, and every router serves.
+   *
+   * @param progressListener gets a description of what is still missing
+   */
+  public void waitUntilServing(Duration timeout, Consumer<String> progressListener) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    Set<Integer> waitingShards = new TreeSet<>(IntStream.range(0, config.shardCount()).boxed().toList());
+    while (true) {
+      List<String> problems = findShardProblems(waitingShards);
+      if (problems.isEmpty()) {
+        problems = findRouterProblems();
+      }
+      if (problems.isEmpty()) {
+        return;
+      }
+      String description = problems.stream().limit(MAX_PROBLEMS_SHOWN).collect(Collectors.joining("; "))
+          + (problems.size() > MAX_PROBLEMS_SHOWN ? "; and " + (problems.size() - MAX_PROBLEMS_SHOWN) + " more" : "");
+      if (System.nanoTime() - deadline > 0) {
+        throw new LaunchException("the cluster does not serve after " + Durations.format(timeout) + ": " + description);
+      }
+      progressListener.accept(description);
+      Futures.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Removes the shards that serve from {@code waitingShards}, and describes the others. */
+  private List<String> findShardProblems(Set<Integer> waitingShards) {
+    Map<NodeName, ControlResponse.Status> statuses = servers.getStatuses(waitingShards.stream().flatMap(shard -> NodeName.serversOf(shard).stream()).toList());
+    List<String> problems = new ArrayList<>();
+    for (int shard : List.copyOf(waitingShards)) {
+      List<ServerRole> roles = NodeName.serversOf(shard).stream().map(statuses::get).filter(Objects::nonNull).map(ControlResponse.Status::role).toList();
+      if (roles.contains(ServerRole.PRIMARY) && !roles.contains(ServerRole.RECOVERING)) {
+        waitingShards.remove(shard);
+      } else {
+        problems.add("shard " + shard + (roles.contains(ServerRole.PRIMARY) ? " has a recovering server" : " has no primary (" + roles.size() + " of 3 servers answer)"));
+      }
+    }
+    return problems;
+  }
+
+  private List<String> findRouterProblems() {
+    List<NodeName> names = config.routers().stream().map(NodeConfig::name).toList();
+    Map<NodeName, RouterResponse.Status> statuses = routers.getRouterStatuses(names);
+    List<String> problems = new ArrayList<>();
+    for (NodeName router : names) {
+      RouterResponse.Status status = statuses.get(router);
+      if (status == null || status.problem() != null) {
+        problems.add(router + ": " + (status == null ? "no answer" : status.problem()));
+      }
+    }
+    return problems;
+  }
+}

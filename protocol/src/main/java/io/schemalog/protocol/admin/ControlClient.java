@@ -1,0 +1,111 @@
+package io.schemalog.protocol.admin;
+
+import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.protocol.rpc.RpcClient;
+import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.Service;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Blocking calls to servers' control service. Thread-safe; never called on the event loop. */
+public final class ControlClient {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final RpcClient<ControlRequest, ControlResponse> rpc;
+  private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
+
+  public ControlClient(EventLoop loop) {
+    rpc =
+        new RpcClient<>(
+            loop, new RpcProtocol<>(Service.CONTROL, ControlRequest.CODEC, ControlResponse.CODEC));
+  }
+
+  /**
+   * Sends {@code request} to one server, once.
+   *
+   * @throws SqlException if the server refuses it
+   * @throws UncheckedIOException if the server does not answer
+   */
+  public ControlResponse call(NodeName server, ControlRequest request) {
+    return call(server, request, DEFAULT_TIMEOUT);
+  }
+
+  /** Like {@link #call}, but finds the shard's primary and follows it through failovers. */
+  public ControlResponse callPrimary(int shard, ControlRequest request) {
+    long deadline = System.nanoTime() + DEFAULT_TIMEOUT.toNanos();
+    Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
+    int member = primaryMembers.getOrDefault(shard, 0);
+    for (int attempt = 1; ; attempt++) {
+      String problem = "no server is primary";
+      int nextMember = (member + 1) % NodeName.MEMBER_COUNT;
+      long started = System.nanoTime();
+      try {
+        ControlResponse response = call(NodeName.server(shard, member), request, attemptTimeout);
+        if (!(response instanceof ControlResponse.NotPrimary redirect)) {
+          primaryMembers.put(shard, member);
+          return response;
+        }
+        nextMember = redirect.primaryMember() < 0 ? nextMember : redirect.primaryMember();
+      } catch (UncheckedIOException e) {
+        problem = String.valueOf(e.getMessage());
+        if (System.nanoTime() - started >= attemptTimeout.toNanos()) {
+          attemptTimeout = attemptTimeout.multipliedBy(2);
+        }
+      }
+      if (System.nanoTime() - deadline > 0) {
+        String message =
+            "the primary of shard "
+                + shard
+                + " did not answer within "
+                + Durations.format(DEFAULT_TIMEOUT)
+                + " ("
+                + problem
+                + ")";
+        throw new UncheckedIOException(message, new IOException(message));
+      }
+      if (attempt > 1) {
+        Futures.sleep(RETRY_DELAY);
+      }
+      member = nextMember;
+    }
+  }
+
+  /** Like {@link #callPrimary(int, ControlRequest)}, for a request with one kind of response. */
+  public <R extends ControlResponse> R callPrimary(
+      int shard, ControlRequest request, Class<R> responseType) {
+    return responseType.cast(callPrimary(shard, request));
+  }
+
+  /** Asks all {@code servers} at once; those that do not answer are absent from the result. */
+  public Map<NodeName, ControlResponse.Status> getStatuses(Collection<NodeName> servers) {
+    Map<NodeName, ControlResponse.Status> statuses = new TreeMap<>();
+    rpc.callAll(servers, new ControlRequest.GetStatus(), STATUS_TIMEOUT)
+        .forEach((server, response) -> {
+          if (response instanceof ControlResponse.Status status) {
+            statuses.put(server, status);
+          }
+        });
+    return statuses;
+  }
+
+  private ControlResponse call(NodeName server, ControlRequest request, Duration timeout) {
+    ControlResponse response = Futures.await(rpc.call(server, request, timeout));
+    if (response instanceof ControlResponse.Failed failed) {
+      throw failed.error();
+    }
+    return response;
+  }
+}

@@ -1,0 +1,98 @@
+package io.schemalog.protocol.admin;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.protocol.transport.Service;
+import java.time.Duration;
+
+/** A request to a router. Any can get {@link RouterResponse.Failed}. */
+public sealed interface RouterRequest {
+  Codec<RouterRequest> CODEC =
+      TaggedCodec.builder(RouterRequest.class)
+          .add(1, GetStatus.class, (_, _) -> {}, _ -> new GetStatus())
+          .add(2, StartRollout.class, StartRollout::encode, StartRollout::decode)
+          .add(3, ListRollouts.class, (_, _) -> {}, _ -> new ListRollouts())
+          .add(
+              4,
+              GetRollout.class,
+              (request, writer) -> writer.writeString(request.id()),
+              reader -> new GetRollout(reader.readString()))
+          .add(
+              5,
+              PauseRollout.class,
+              (request, writer) -> writer.writeString(request.id()),
+              reader -> new PauseRollout(reader.readString()))
+          .add(
+              6,
+              ResumeRollout.class,
+              (request, writer) -> writer.writeString(request.id()),
+              reader -> new ResumeRollout(reader.readString()))
+          .add(
+              7,
+              CancelRollout.class,
+              (request, writer) -> writer.writeString(request.id()),
+              reader -> new CancelRollout(reader.readString()))
+          .add(8, RevertRollout.class, RevertRollout::encode, RevertRollout::decode)
+          .build();
+
+  RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
+      new RpcProtocol<>(Service.ROLLOUT, CODEC, RouterResponse.CODEC);
+
+  /** Gets {@link RouterResponse.Status}; all other requests get {@link RouterResponse.Rollouts}. */
+  record GetStatus() implements RouterRequest {}
+
+  /**
+   * Checks a script of DDL statements and, unless {@code dryRun}, starts or queues it.
+   *
+   * @param duration the time over which the shards are spread; zero changes all at once
+   * @param pauseAfter the number of canary shards, or 0
+   */
+  record StartRollout(
+      String script, Duration duration, int pauseAfter, boolean allowBreaking, boolean dryRun)
+      implements RouterRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeString(script);
+      writer.writeVarLong(duration.toMillis());
+      writer.writeVarInt(pauseAfter);
+      writer.writeBoolean(allowBreaking);
+      writer.writeBoolean(dryRun);
+    }
+
+    private static StartRollout decode(ByteReader reader) {
+      return new StartRollout(
+          reader.readString(),
+          Duration.ofMillis(reader.readVarLong()),
+          reader.readVarInt(),
+          reader.readBoolean(),
+          reader.readBoolean());
+    }
+  }
+
+  /** Gets the unfinished rollouts and the most recent finished ones, oldest first. */
+  record ListRollouts() implements RouterRequest {}
+
+  record GetRollout(String id) implements RouterRequest {}
+
+  /** Answered once no further shard can save the change. */
+  record PauseRollout(String id) implements RouterRequest {}
+
+  record ResumeRollout(String id) implements RouterRequest {}
+
+  /** Answered once no further shard can save the change. */
+  record CancelRollout(String id) implements RouterRequest {}
+
+  /** Cancels the rollout, and gets a new one that undoes what it has saved. */
+  record RevertRollout(String id, Duration duration) implements RouterRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeString(id);
+      writer.writeVarLong(duration.toMillis());
+    }
+
+    private static RevertRollout decode(ByteReader reader) {
+      return new RevertRollout(reader.readString(), Duration.ofMillis(reader.readVarLong()));
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.schemalog.protocol.rpc;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
+/** Blocking helpers for callers that run on a thread of their own. */
+public final class Futures {
+  private Futures() {}
+
+  /** Waits for {@code future}; an {@link IOException} becomes an {@link UncheckedIOException}. */
+  public static <T> T await(Future<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      throw toCancellation(e);
+    } catch (ExecutionException e) {
+      throw switch (e.getCause()) {
+        case RuntimeException cause -> cause;
+        case IOException cause -> new UncheckedIOException(cause.getMessage(), cause);
+        case null, default -> new CompletionException(e.getCause());
+      };
+    }
+  }
+
+  public static void sleep(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      throw toCancellation(e);
+    }
+  }
+
+  /** Applies {@code function} to all inputs on virtual threads, and returns results in order. */
+  public static <T, R> List<R> mapConcurrently(
+      Collection<T> inputs, int maxConcurrency, Function<T, R> function) {
+    return inputs.stream().gather(Gatherers.mapConcurrent(maxConcurrency, function)).toList();
+  }
+
+  private static CancellationException toCancellation(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    CancellationException cancellation = new CancellationException("interrupted");
+    cancellation.initCause(cause);
+    return cancellation;
+  }
+}
