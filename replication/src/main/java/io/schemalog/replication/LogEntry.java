@@ -10,6 +10,14 @@ package io.schemalog.replication;
 public record LogEntry(long term, long index, long timestampMillis, byte[] payload) {
   public static final int MAX_PAYLOAD_BYTES = 48 << 20;
 
+  /** The approximate heap size of an entry apart from its payload. */
+  public static final int OVERHEAD_BYTES = 56;
+
+  /** Returns the size that this entry counts for in caches, batches and other limits. */
+  public int footprintBytes() {
+    return OVERHEAD_BYTES + payload.length;
+  }
+
   /** Returns whether this is the entry that a leader appends when it is elected. */
   public boolean isNoOp() {
     return payload.length == 0;

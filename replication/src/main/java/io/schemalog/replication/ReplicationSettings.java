@@ -1,0 +1,64 @@
+package io.schemalog.replication;
+
+import java.time.Duration;
+
+/**
+ * Timeouts and sizes of one member. No safety property depends on them.
+ *
+ * @param electionTimeoutMillis a follower starts an election after 1 to 1.5 times this long without
+ *     a message from its leader; the other timeouts are fractions of it
+ * @param segmentBytes the size at which a log segment is sealed
+ * @param indexIntervalBytes the distance between the points of a segment's sparse index
+ * @param cacheBytes the memory for the most recent entries
+ * @param batchBytes the target size of a message that carries entries or checkpoint bytes
+ * @param checkpointIntervalBytes a checkpoint is written after this many bytes of entries, or after
+ *     the previous checkpoint's size if that is larger
+ * @param scrubPeriodMillis the pause between two verifications of all stored data
+ */
+public record ReplicationSettings(
+    int electionTimeoutMillis,
+    int segmentBytes,
+    int indexIntervalBytes,
+    int cacheBytes,
+    int batchBytes,
+    int checkpointIntervalBytes,
+    int scrubPeriodMillis) {
+  public static final int MIN_ELECTION_TIMEOUT_MILLIS = 100;
+
+  public ReplicationSettings {
+    if (electionTimeoutMillis < MIN_ELECTION_TIMEOUT_MILLIS) {
+      throw new IllegalArgumentException(
+          "electionTimeoutMillis must be at least "
+              + MIN_ELECTION_TIMEOUT_MILLIS
+              + ": "
+              + electionTimeoutMillis);
+    }
+  }
+
+  /** Returns the production sizes with the given election timeout. */
+  public static ReplicationSettings withElectionTimeout(Duration timeout) {
+    return new ReplicationSettings(
+        Math.toIntExact(timeout.toMillis()),
+        16 << 20,
+        16 << 10,
+        1 << 20,
+        128 << 10,
+        16 << 20,
+        3_600_000);
+  }
+
+  /** Returns the interval of heartbeats, and of retries of unanswered requests. */
+  public int heartbeatMillis() {
+    return electionTimeoutMillis / 4;
+  }
+
+  /** Returns how long a leader waits for an entry to carry a new commit index. */
+  public int commitDelayMillis() {
+    return Math.min(40, heartbeatMillis());
+  }
+
+  /** Returns how many unacknowledged bytes a leader sends to one follower. */
+  public int maxInFlightBytes() {
+    return 8 * batchBytes;
+  }
+}

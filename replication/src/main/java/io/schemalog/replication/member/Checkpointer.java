@@ -1,0 +1,152 @@
+package io.schemalog.replication.member;
+
+import io.schemalog.replication.ReplicationSettings;
+import io.schemalog.replication.StateMachine;
+import io.schemalog.replication.storage.CheckpointStore;
+import io.schemalog.replication.storage.SegmentLog;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when to write or restore a checkpoint, and prunes the segments that it covers. Owned by
+ * the event loop. The log's prefix is deleted only under a durable checkpoint, and a checkpoint
+ * that is lost afterwards is written again or, if the state is lost too, downloaded.
+ */
+final class Checkpointer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+
+  private final MemberRuntime runtime;
+  private final CheckpointStore store;
+  private final SegmentLog log;
+  private final Applier applier;
+  private final ReplicationSettings settings;
+  private CheckpointStore.Info current;
+  private boolean busy;
+  private long requiredIndex;
+  private long requestedIndex;
+  private long pruneIndex;
+  private long appliedBytesAtCheckpoint;
+
+  Checkpointer(
+      MemberRuntime runtime,
+      CheckpointStore store,
+      SegmentLog log,
+      Applier applier,
+      ReplicationSettings settings) {
+    this.runtime = runtime;
+    this.store = store;
+    this.log = log;
+    this.applier = applier;
+    this.settings = settings;
+    current = store.current();
+  }
+
+  CheckpointStore.Info current() {
+    return current;
+  }
+
+  /** Returns whether the checkpoint covers {@code index}, and obtains one by any means if not. */
+  boolean requireCheckpoint(long index) {
+    requiredIndex = Math.max(requiredIndex, index);
+    return current.index() >= index;
+  }
+
+  /** Writes a checkpoint once {@code index} is applied, unless the current one covers it. */
+  void requestCheckpoint(long index) {
+    requestedIndex = Math.max(requestedIndex, index);
+  }
+
+  void pruneThrough(long index) {
+    pruneIndex = Math.max(pruneIndex, index);
+  }
+
+  /** Returns whether the checkpoint is ahead of the state, which it is then about to replace. */
+  boolean isRestorePending() {
+    return current.index() > applier.appliedIndex();
+  }
+
+  /**
+   * Returns the lowest index of a checkpoint that only a peer can supply, or 0 if none is needed.
+   */
+  long getMissingIndex() {
+    long index = Math.max(requiredIndex, log.baseIndex());
+    return index > Math.max(current.index(), applier.appliedIndex()) ? index : 0;
+  }
+
+  /**
+   * Runs {@code task} on the background thread, and its action once {@link #current} is updated.
+   */
+  void accessStore(StoreTask task) {
+    runtime.submitToBackground(() -> {
+      Runnable action = task.run(store);
+      CheckpointStore.Info info = store.current();
+      return () -> {
+        current = info;
+        action.run();
+      };
+    });
+  }
+
+  void advance(StateMachine stateMachine, long commitIndex) {
+    if (busy) {
+      return;
+    }
+    if (isRestorePending()) {
+      restore(stateMachine);
+      return;
+    }
+    // While the log is being copied, its uncommitted suffix may conflict with the checkpoint.
+    long prunableIndex = Math.min(pruneIndex, commitIndex);
+    if (log.findBaseAfterPruning(Math.min(prunableIndex, current.index())) > log.baseIndex()) {
+      Runnable deletion = log.detachThrough(Math.min(prunableIndex, current.index()));
+      runtime.submitToBackground(() -> {
+        deletion.run();
+        return () -> {};
+      });
+    }
+    if (isWorthWriting(log.findBaseAfterPruning(prunableIndex))
+        || isWorthWriting(requiredIndex)
+        || isWorthWriting(requestedIndex)
+        || applier.appliedBytes() - appliedBytesAtCheckpoint
+            >= Math.max(settings.checkpointIntervalBytes(), current.fileSize())) {
+      write(stateMachine);
+    }
+  }
+
+  private boolean isWorthWriting(long index) {
+    return current.index() < index && index <= applier.appliedIndex();
+  }
+
+  private void write(StateMachine stateMachine) {
+    busy = true;
+    appliedBytesAtCheckpoint = applier.appliedBytes();
+    long index = applier.appliedIndex();
+    long term = applier.appliedTerm();
+    StateMachine.Snapshot snapshot = stateMachine.takeSnapshot();
+    accessStore(checkpoints -> {
+      checkpoints.write(index, term, snapshot);
+      return () -> busy = false;
+    });
+  }
+
+  private void restore(StateMachine stateMachine) {
+    busy = true;
+    accessStore(checkpoints -> {
+      Runnable installation = checkpoints.read(stateMachine);
+      return () -> {
+        busy = false;
+        if (installation != null && isRestorePending()) {
+          applier.onRestored(current.index(), current.term());
+          installation.run();
+          LOGGER.info("Restored the checkpoint at entry {}", current.index());
+        }
+      };
+    });
+  }
+
+  /** Work on the background thread that returns its continuation on the event loop. */
+  interface StoreTask {
+    Runnable run(CheckpointStore store) throws IOException;
+  }
+}

@@ -1,0 +1,170 @@
+package io.schemalog.replication.member;
+
+import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
+
+import io.schemalog.replication.Role;
+import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.message.Generations;
+import io.schemalog.replication.message.PeerMessage;
+import io.schemalog.replication.message.PeerMessage.Hello;
+import io.schemalog.replication.raft.Leader;
+import io.schemalog.replication.raft.RaftHost;
+import io.schemalog.replication.raft.RaftNode;
+import io.schemalog.replication.storage.CheckpointStore;
+import io.schemalog.replication.storage.MemberFile;
+import io.schemalog.replication.storage.SegmentLog;
+
+/** Connects a {@link RaftNode} to the member's files and peers, and fences. Event loop only. */
+final class Consensus implements RaftHost, Peers {
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final MemberConfig config;
+  private final MemberEnvironment environment;
+  private final MemberFile memberFile;
+  private final SegmentLog log;
+  private final Checkpointer checkpointer;
+  private RaftNode raft;
+
+  /** The last index when Raft's recovery ended. Clients are answered once it is applied. */
+  private long recoveredIndex = UNKNOWN;
+
+  Consensus(
+      MemberConfig config,
+      MemberEnvironment environment,
+      MemberFile memberFile,
+      SegmentLog log,
+      Checkpointer checkpointer) {
+    this.config = config;
+    this.environment = environment;
+    this.memberFile = memberFile;
+    this.log = log;
+    this.checkpointer = checkpointer;
+    raft = createRaftNode();
+  }
+
+  RaftNode raft() {
+    return raft;
+  }
+
+  /** Lets Raft send, then writes what it has appended and publishes what it has committed. */
+  void advance() {
+    raft.advance();
+    log.write();
+    log.publishCommitIndex(raft.commitIndex());
+    if (raft.commitIndex() > 0 && memberFile.hasCreationFlag()) {
+      memberFile.deleteCreationFlag();
+    }
+  }
+
+  Role computeRole(Role currentRole, long appliedIndex) {
+    if (raft.isRecovering()) {
+      return Role.RECOVERING;
+    }
+    recoveredIndex = Math.min(recoveredIndex, log.lastIndex());
+    Leader leader = raft.asLeader();
+    if (leader != null && appliedIndex >= leader.firstIndex()) {
+      return Role.PRIMARY;
+    }
+    return currentRole == Role.RECOVERING && appliedIndex < recoveredIndex
+        ? Role.RECOVERING
+        : Role.REPLICA;
+  }
+
+  /** Gives up the log from a damaged entry onward, which is like restarting with an old disk. */
+  void discardLogAndRecover(long index) {
+    log.discardFromDamage(index);
+    recoveredIndex = UNKNOWN;
+    raft = createRaftNode();
+  }
+
+  /**
+   * Learns the sender's generations durably, and returns whether the sender is not fenced. A
+   * replacement cannot finish probing before both peers have done so.
+   */
+  boolean admit(Envelope envelope) {
+    Generations known = memberFile.generations();
+    if (envelope.generations().equals(known)) {
+      return true;
+    }
+    Generations merged = known.merge(envelope.generations());
+    int self = config.member();
+    if (merged.get(self) > known.get(self)) {
+      throw new IllegalStateException(
+          "generation "
+              + known.get(self)
+              + " of this member has been replaced by generation "
+              + merged.get(self));
+    }
+    if (!merged.equals(known)) {
+      memberFile.saveGenerations(merged);
+    }
+    for (int peer = 0; peer < MEMBER_COUNT; peer++) {
+      if (merged.get(peer) > known.get(peer)) {
+        raft.onPeerFenced(peer);
+      }
+    }
+    if (envelope.senderGeneration() < merged.get(envelope.sender())) {
+      send(envelope.sender(), new Hello());
+      return false;
+    }
+    return true;
+  }
+
+  Envelope createEnvelope(PeerMessage message) {
+    return new Envelope(
+        config.logId(), config.member(), raft.incarnation(), memberFile.generations(), message);
+  }
+
+  @Override
+  public void send(int member, PeerMessage message) {
+    environment.send(member, createEnvelope(message));
+  }
+
+  @Override
+  public int getNextPeer(int member) {
+    int next = (member + 1) % MEMBER_COUNT;
+    return next == config.member() ? (next + 1) % MEMBER_COUNT : next;
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return environment.monotonicMillis();
+  }
+
+  @Override
+  public long wallClockMillis() {
+    return environment.wallClockMillis();
+  }
+
+  @Override
+  public void saveTerm(long term) {
+    memberFile.saveTerm(term);
+  }
+
+  @Override
+  public boolean mayCreateLog() {
+    return memberFile.hasCreationFlag();
+  }
+
+  @Override
+  public boolean requireCheckpoint(long index) {
+    return checkpointer.requireCheckpoint(index);
+  }
+
+  private RaftNode createRaftNode() {
+    CheckpointStore.Info checkpoint = checkpointer.current();
+    boolean checkpointInLog =
+        checkpoint.index() > log.baseIndex()
+            && checkpoint.index() <= log.lastIndex()
+            && log.getTerm(checkpoint.index()) == checkpoint.term();
+    long commitIndex = checkpointInLog ? checkpoint.index() : log.baseIndex();
+    return new RaftNode(
+        config.member(),
+        memberFile.term(),
+        commitIndex,
+        config.settings(),
+        log,
+        this,
+        environment.random());
+  }
+}

@@ -1,0 +1,319 @@
+package io.schemalog.replication.member;
+
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.LogReader;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.ReplicationSettings;
+import io.schemalog.replication.Role;
+import io.schemalog.replication.StateMachine;
+import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
+import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
+import io.schemalog.replication.message.PeerMessage.Hello;
+import io.schemalog.replication.message.PeerMessage.RaftMessage;
+import io.schemalog.replication.message.PeerMessage.RepairReply;
+import io.schemalog.replication.message.PeerMessage.RepairRequest;
+import io.schemalog.replication.raft.Leader;
+import io.schemalog.replication.raft.RaftNode;
+import io.schemalog.replication.storage.CheckpointStore;
+import io.schemalog.replication.storage.Disk;
+import io.schemalog.replication.storage.MemberFile;
+import io.schemalog.replication.storage.SegmentLog;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a replicated log. Owned by the event loop. It has no threads, clock or sockets of
+ * its own, so the same code runs in a server and in the simulator.
+ */
+public final class Member implements ReplicatedLog {
+  /** Proposals that may be logged but unapplied before {@link #isOverloaded}. */
+  public static final int MAX_UNAPPLIED_BYTES = 16 << 20;
+
+  private final MemberConfig config;
+  private final MemberRuntime runtime;
+  private final SegmentLog log;
+  private final Applier applier;
+  private final Checkpointer checkpointer;
+  private final Consensus consensus;
+  private final CheckpointTransfer transfer;
+  private final LogRepair repair;
+  private final Scrubber scrubber;
+  private final PrimaryRequests requests;
+  private @Nullable StateMachine stateMachine;
+  private Role role = Role.RECOVERING;
+  private long term;
+  private int leader = NO_MEMBER;
+  private long applyDelayMillis;
+
+  /** The value of {@link Applier#appliedBytes} once every proposal is applied. */
+  private long proposedBytes;
+
+  /**
+   * Opens the files of {@code disk}. Nothing else happens before {@link #start}.
+   *
+   * @throws IllegalStateException if the files belong to another member or an unknown format
+   */
+  @SuppressWarnings("NullAway") // The callbacks run only after construction.
+  public Member(MemberConfig config, Disk disk, MemberEnvironment environment) {
+    this.config = config;
+    ReplicationSettings settings = config.settings();
+    runtime = new MemberRuntime(environment, this::runStep, this::onFailure);
+    MemberFile memberFile =
+        new MemberFile(disk, config.logId(), config.member(), config.generations());
+    log = new SegmentLog(disk, settings, environment.syncExecutor(), this::onDamageFound);
+    applier = new Applier(runtime, log, settings.batchBytes());
+    checkpointer =
+        new Checkpointer(
+            runtime, new CheckpointStore(disk, settings.batchBytes()), log, applier, settings);
+    consensus = new Consensus(config, environment, memberFile, log, checkpointer);
+    transfer = new CheckpointTransfer(runtime, consensus, checkpointer, settings);
+    repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);
+    scrubber = new Scrubber(runtime, log.reader(), checkpointer, settings);
+    requests = new PrimaryRequests(runtime);
+  }
+
+  public void start(StateMachine newStateMachine) {
+    stateMachine = newStateMachine;
+    runtime.requestStep();
+  }
+
+  /** Stops without further callbacks. Like a crash, this needs no flush. */
+  public void close() {
+    runtime.stop();
+    role = Role.RECOVERING;
+    log.close();
+  }
+
+  /** Returns a message that identifies this member, for the start of a connection. */
+  public Envelope createHello() {
+    return consensus.createEnvelope(new Hello());
+  }
+
+  /** Handles a message from a peer of the same log. */
+  public void receive(Envelope envelope) {
+    runtime.handleInput(() -> {
+      if (consensus.admit(envelope)) {
+        dispatch(envelope);
+      }
+    });
+  }
+
+  public void onPeerConnected(int peer) {
+    runtime.handleInput(() -> consensus.raft().onPeerConnected(peer));
+  }
+
+  public void onPeerDisconnected(int peer) {
+    runtime.handleInput(() -> consensus.raft().onPeerDisconnected(peer));
+  }
+
+  @Override
+  public Role role() {
+    return role;
+  }
+
+  @Override
+  public long term() {
+    return term;
+  }
+
+  @Override
+  public int leader() {
+    return leader;
+  }
+
+  @Override
+  public long lastIndex() {
+    return log.lastIndex();
+  }
+
+  @Override
+  public long commitIndex() {
+    return Math.max(consensus.raft().commitIndex(), applier.appliedIndex());
+  }
+
+  @Override
+  public long appliedIndex() {
+    return applier.appliedIndex();
+  }
+
+  @Override
+  public boolean canPropose() {
+    Leader primary = findPrimary();
+    return primary != null && !requests.isTransferring(primary);
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return proposedBytes - applier.appliedBytes() > MAX_UNAPPLIED_BYTES;
+  }
+
+  @Override
+  public long propose(byte[] payload) {
+    if (payload.length == 0 || payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "payload must have 1 to " + LogEntry.MAX_PAYLOAD_BYTES + " bytes: " + payload.length);
+    }
+    Leader primary = findPrimary();
+    if (primary == null || requests.isTransferring(primary)) {
+      throw new IllegalStateException("member " + config.member() + " does not accept proposals");
+    }
+    proposedBytes += LogEntry.OVERHEAD_BYTES + payload.length;
+    runtime.requestStep();
+    return primary.propose(payload);
+  }
+
+  @Override
+  public void announceCommit() {
+    Leader raftLeader = consensus.raft().asLeader();
+    if (raftLeader != null) {
+      raftLeader.announceCommit();
+      runtime.requestStep();
+    }
+  }
+
+  @Override
+  public void confirmLeadership(Completion completion) {
+    requests.addRead(findPrimary(), commitIndex(), completion);
+    runtime.requestStep();
+  }
+
+  @Override
+  public long witnessTerm() {
+    return role == Role.RECOVERING ? NO_TERM : consensus.raft().witnessTerm();
+  }
+
+  @Override
+  public void resumeApply() {
+    applier.resume();
+    runtime.requestStep();
+  }
+
+  @Override
+  public void setApplyDelay(Duration delay) {
+    applyDelayMillis = delay.toMillis();
+    runtime.requestStep();
+  }
+
+  @Override
+  public long lagMillis() {
+    RaftNode raft = consensus.raft();
+    boolean behind = applier.appliedIndex() < raft.leaderCommitIndex();
+    long applyLagMillis =
+        behind ? runtime.environment.wallClockMillis() - applier.oldestUnappliedMillis() : 0;
+    return Math.max(applyLagMillis, raft.millisWithoutLeader());
+  }
+
+  @Override
+  public void pruneThrough(long index) {
+    checkpointer.pruneThrough(index);
+    runtime.requestStep();
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    checkpointer.requestCheckpoint(applier.appliedIndex());
+    runtime.requestStep();
+  }
+
+  @Override
+  public void transferLeadership(int target, Completion completion) {
+    Leader primary = findPrimary();
+    if (primary == null || target == config.member()) {
+      runtime.post(() -> completion.complete(false));
+    } else {
+      requests.addTransfer(primary, target, config.settings().electionTimeoutMillis(), completion);
+      runtime.requestStep();
+    }
+  }
+
+  @Override
+  public @Nullable LogEntry findRecentEntry(long index) {
+    return index <= consensus.raft().commitIndex() ? log.findCachedEntry(index) : null;
+  }
+
+  @Override
+  public LogReader reader() {
+    return log.reader();
+  }
+
+  private void dispatch(Envelope envelope) {
+    int sender = envelope.sender();
+    switch (envelope.message()) {
+      case RaftMessage message -> consensus.raft().receive(sender, envelope.incarnation(), message);
+      case CheckpointRequest request -> transfer.onRequest(sender, request);
+      case CheckpointChunk chunk -> transfer.onChunk(sender, chunk);
+      case RepairRequest request -> repair.onRequest(sender, request);
+      case RepairReply reply -> repair.onReply(sender, reply);
+      case Hello _ -> {}
+    }
+    // Other handlers of this event loop iteration must not see a role that has just ended.
+    if (stateMachine != null && role == Role.PRIMARY && findPrimary() == null) {
+      updateRole(stateMachine);
+    }
+  }
+
+  private long runStep() {
+    if (stateMachine == null) {
+      return MemberRuntime.NO_DEADLINE;
+    }
+    RaftNode raft = consensus.raft();
+    consensus.advance();
+    startSync();
+    updateRole(stateMachine);
+    long deadlineMillis = MemberRuntime.NO_DEADLINE;
+    if (!checkpointer.isRestorePending()) {
+      boolean delayed = role == Role.REPLICA && raft.asLeader() == null;
+      deadlineMillis =
+          applier.applySlice(stateMachine, raft.commitIndex(), delayed ? applyDelayMillis : 0);
+    }
+    updateRole(stateMachine);
+    checkpointer.advance(stateMachine, raft.commitIndex());
+    deadlineMillis = Math.min(deadlineMillis, requests.advance(raft, applier.appliedIndex()));
+    deadlineMillis = Math.min(deadlineMillis, transfer.advance(raft.leaderMember()));
+    deadlineMillis = Math.min(deadlineMillis, repair.advance());
+    if (role != Role.RECOVERING) {
+      deadlineMillis = Math.min(deadlineMillis, scrubber.advance());
+    }
+    return Math.min(deadlineMillis, raft.nextDeadlineMillis());
+  }
+
+  private void startSync() {
+    SegmentLog.Sync sync = log.beginSync();
+    if (sync != null) {
+      runtime.submit(
+          runtime.environment.syncExecutor(),
+          () -> {
+            sync.perform();
+            return sync::complete;
+          });
+    }
+  }
+
+  private void updateRole(StateMachine listener) {
+    RaftNode raft = consensus.raft();
+    Role newRole = consensus.computeRole(role, applier.appliedIndex());
+    if (newRole != role || raft.term() != term || raft.leaderMember() != leader) {
+      role = newRole;
+      term = raft.term();
+      leader = raft.leaderMember();
+      proposedBytes = applier.appliedBytes();
+      listener.onRoleChanged(role, term, leader);
+    }
+  }
+
+  private @Nullable Leader findPrimary() {
+    RaftNode raft = consensus.raft();
+    return role == Role.PRIMARY && raft.term() == term ? raft.asLeader() : null;
+  }
+
+  private void onDamageFound(long index) {
+    runtime.post(() -> repair.onDamageFound(index));
+  }
+
+  private void onFailure(Exception cause) {
+    role = Role.RECOVERING;
+    Objects.requireNonNull(stateMachine).onFailure(cause);
+  }
+}

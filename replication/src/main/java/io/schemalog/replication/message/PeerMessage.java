@@ -1,0 +1,85 @@
+package io.schemalog.replication.message;
+
+import io.schemalog.replication.LogEntry;
+import java.util.List;
+
+/** A message between two members. Any message may be lost, delayed, duplicated or reordered. */
+public sealed interface PeerMessage {
+  /** Has no effect beyond the fields of its {@link Envelope}. */
+  record Hello() implements PeerMessage {}
+
+  /** A message of the consensus protocol. */
+  sealed interface RaftMessage extends PeerMessage {}
+
+  /** Asks for the recipient's term, after a start. */
+  record Probe() implements RaftMessage {}
+
+  record ProbeReply(long recipientIncarnation, long term) implements RaftMessage {}
+
+  /** Asks for a vote in {@code term}. A pre-vote changes no member's term. */
+  record VoteRequest(long term, boolean preVote, long lastIndex, long lastTerm)
+      implements RaftMessage {}
+
+  record VoteReply(
+      long recipientIncarnation,
+      long term,
+      long requestedTerm,
+      boolean preVote,
+      boolean granted,
+      boolean recovering)
+      implements RaftMessage {}
+
+  /**
+   * Replicates entries, or is a heartbeat if it has none.
+   *
+   * @param baseTimestampMillis {@link #NOT_BASE} unless the leader has deleted the entries through
+   *     {@code previousIndex}; then an upper bound of their timestamps
+   * @param readRound the leader's latest read index round, which replies echo
+   */
+  record Append(
+      long recipientIncarnation,
+      long term,
+      long previousIndex,
+      long previousTerm,
+      long baseTimestampMillis,
+      long leaderLastIndex,
+      long commitIndex,
+      long readRound,
+      List<LogEntry> entries)
+      implements RaftMessage {
+    public static final long NOT_BASE = -1;
+  }
+
+  /**
+   * Reports a follower's progress.
+   *
+   * @param matchIndex the follower's log equals the leader's through this index
+   * @param durableIndex the part of that prefix that is synced
+   */
+  record AppendAccepted(
+      long term, long matchIndex, long durableIndex, long readRound, boolean recovering)
+      implements RaftMessage {}
+
+  /** Reports a mismatch at {@code previousIndex}, and the last entry that could match. */
+  record AppendRejected(long term, long previousIndex, long hintIndex, long hintTerm)
+      implements RaftMessage {}
+
+  /** Tells the target of a leadership transfer to start an election without a pre-vote. */
+  record TimeoutNow(long term) implements RaftMessage {}
+
+  /**
+   * Asks for a chunk of a checkpoint whose index is at least {@code minimumIndex}. The reply starts
+   * at {@code offset} if the recipient's checkpoint is {@code checkpointIndex}, and otherwise at 0.
+   */
+  record CheckpointRequest(long minimumIndex, long checkpointIndex, long offset)
+      implements PeerMessage {}
+
+  record CheckpointChunk(long checkpointIndex, long fileSize, long offset, byte[] bytes)
+      implements PeerMessage {}
+
+  /** Asks for a copy of a damaged entry and the ones after it. */
+  record RepairRequest(long index, long term) implements PeerMessage {}
+
+  /** Answers a {@link RepairRequest}; {@code entries} is empty if the sender lacks that entry. */
+  record RepairReply(long index, long term, List<LogEntry> entries) implements PeerMessage {}
+}

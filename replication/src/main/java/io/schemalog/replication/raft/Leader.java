@@ -1,0 +1,231 @@
+package io.schemalog.replication.raft;
+
+import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
+import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
+
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.message.PeerMessage.Append;
+import io.schemalog.replication.message.PeerMessage.AppendAccepted;
+import io.schemalog.replication.message.PeerMessage.AppendRejected;
+import io.schemalog.replication.message.PeerMessage.TimeoutNow;
+import java.util.Arrays;
+import java.util.List;
+
+/** Replicates and commits entries, and confirms reads, for one term. */
+public final class Leader {
+  /**
+   * Check-quorum counts unanswered heartbeats rather than time, so a leader that was itself paused
+   * or starved of CPU does not blame its followers.
+   */
+  private static final int MAX_SILENT_HEARTBEAT_COUNT = 5;
+
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+  private static final byte[] NO_OP_PAYLOAD = {};
+
+  private final RaftContext context;
+  private final RaftLog log;
+  private final FollowerProgress[] followers = new FollowerProgress[MEMBER_COUNT];
+  private final long firstIndex;
+  private long heartbeatDeadlineMillis;
+  private long commitDeadlineMillis = NO_DEADLINE;
+  private long requestedReadRound;
+  private long startedReadRound;
+  private long confirmedReadRound;
+  private int transferTarget = NO_MEMBER;
+  private boolean transferring;
+  private boolean timeoutNowSent;
+
+  Leader(RaftContext context) {
+    this.context = context;
+    this.log = context.log;
+    firstIndex = propose(NO_OP_PAYLOAD);
+    Arrays.setAll(followers, _ -> new FollowerProgress(firstIndex, true));
+    heartbeatDeadlineMillis = context.nowMillis() + context.settings.heartbeatMillis();
+  }
+
+  /** Returns the index of this term's no-op. */
+  public long firstIndex() {
+    return firstIndex;
+  }
+
+  /** Appends an entry, which the next {@link RaftNode#advance} sends, and returns its index. */
+  public long propose(byte[] payload) {
+    long index = log.lastIndex() + 1;
+    long timestampMillis = Math.max(context.host.wallClockMillis(), log.lastTimestampMillis());
+    log.append(new LogEntry(context.term, index, timestampMillis, payload));
+    return index;
+  }
+
+  /** Returns the number of a confirmation round that starts after this call. */
+  public long requestReadRound() {
+    requestedReadRound = startedReadRound + 1;
+    return requestedReadRound;
+  }
+
+  public long confirmedReadRound() {
+    return confirmedReadRound;
+  }
+
+  /** Makes the next {@link RaftNode#advance} send the commit index. */
+  public void announceCommit() {
+    commitDeadlineMillis = context.nowMillis();
+  }
+
+  /**
+   * Hands over to {@code target}, or to any follower, once it holds the whole log. The caller stops
+   * proposing.
+   */
+  public void startTransfer(int target) {
+    transferTarget = target;
+    transferring = true;
+    timeoutNowSent = false;
+  }
+
+  public void cancelTransfer() {
+    transferring = false;
+  }
+
+  /** Sends what is due, and returns false if this leader has lost its quorum. */
+  boolean advance() {
+    advanceCommitIndex();
+    if (requestedReadRound > startedReadRound && confirmedReadRound == startedReadRound) {
+      startedReadRound++;
+    }
+    long nowMillis = context.nowMillis();
+    boolean heartbeatDue = nowMillis >= heartbeatDeadlineMillis;
+    if (heartbeatDue) {
+      heartbeatDeadlineMillis = nowMillis + context.settings.heartbeatMillis();
+    }
+    boolean hasQuorum = false;
+    boolean commitUnsent = false;
+    for (int peer : context.peers) {
+      FollowerProgress follower = followers[peer];
+      sendEntries(peer);
+      if (heartbeatDue) {
+        follower.silentHeartbeatCount++;
+      }
+      if (heartbeatDue || (follower.pipelining && hasUnsentState(follower, nowMillis))) {
+        sendHeartbeat(peer);
+      }
+      hasQuorum |= follower.silentHeartbeatCount <= MAX_SILENT_HEARTBEAT_COUNT;
+      commitUnsent |= follower.pipelining && follower.sentCommitIndex < context.commitIndex;
+    }
+    commitDeadlineMillis =
+        commitUnsent
+            ? Math.min(commitDeadlineMillis, nowMillis + context.settings.commitDelayMillis())
+            : NO_DEADLINE;
+    continueTransfer();
+    return hasQuorum;
+  }
+
+  long nextDeadlineMillis() {
+    return Math.min(heartbeatDeadlineMillis, commitDeadlineMillis);
+  }
+
+  /** Discards what another incarnation of {@code peer} acknowledged. */
+  void forgetFollower(int peer) {
+    followers[peer] = new FollowerProgress(log.lastIndex() + 1, false);
+  }
+
+  void onAccepted(int peer, AppendAccepted reply) {
+    followers[peer].silentHeartbeatCount = 0;
+    followers[peer].recordAccepted(reply);
+    if (!reply.recovering()) {
+      confirmedReadRound = Math.max(confirmedReadRound, reply.readRound());
+    }
+  }
+
+  void onRejected(int peer, AppendRejected reply) {
+    FollowerProgress follower = followers[peer];
+    follower.silentHeartbeatCount = 0;
+    boolean outdated =
+        follower.pipelining
+            ? reply.previousIndex() <= follower.matchIndex
+            : reply.previousIndex() != follower.nextIndex - 1;
+    if (outdated) {
+      return;
+    }
+    long candidateIndex = log.findLastIndexWithin(reply.hintIndex(), reply.hintTerm());
+    follower.restartSearchAfter(Math.max(candidateIndex, follower.matchIndex));
+    // Without a lower index to try, the follower is fetching a checkpoint; heartbeats retry.
+    if (follower.nextIndex <= reply.previousIndex()) {
+      sendHeartbeat(peer);
+    }
+  }
+
+  void sendHeartbeat(int peer) {
+    skipDeletedEntries(followers[peer]);
+    sendAppend(peer, List.of());
+  }
+
+  private boolean hasUnsentState(FollowerProgress follower, long nowMillis) {
+    return follower.sentReadRound < startedReadRound
+        || (nowMillis >= commitDeadlineMillis && follower.sentCommitIndex < context.commitIndex);
+  }
+
+  /** The leader's own sync runs in parallel with its followers', and is just one of three. */
+  private void advanceCommitIndex() {
+    long first = followers[context.peers[0]].acknowledgedIndex;
+    long second = followers[context.peers[1]].acknowledgedIndex;
+    long median = Math.clamp(log.durableIndex(), Math.min(first, second), Math.max(first, second));
+    if (median >= firstIndex && median > context.commitIndex) {
+      context.commitIndex = median;
+    }
+  }
+
+  private void sendEntries(int peer) {
+    FollowerProgress follower = followers[peer];
+    skipDeletedEntries(follower);
+    while (follower.pipelining
+        && follower.nextIndex <= log.lastIndex()
+        && follower.inFlightBytes() < context.settings.maxInFlightBytes()) {
+      List<LogEntry> entries = log.readEntries(follower.nextIndex, context.settings.batchBytes());
+      if (entries.isEmpty()) {
+        return;
+      }
+      sendAppend(peer, entries);
+      follower.recordSent(entries);
+    }
+  }
+
+  private void skipDeletedEntries(FollowerProgress follower) {
+    if (follower.nextIndex <= log.baseIndex()) {
+      follower.restartSearchAfter(log.baseIndex());
+    }
+  }
+
+  private void sendAppend(int peer, List<LogEntry> entries) {
+    FollowerProgress follower = followers[peer];
+    long previousIndex = follower.nextIndex - 1;
+    follower.sentCommitIndex = context.commitIndex;
+    follower.sentReadRound = startedReadRound;
+    context.host.send(
+        peer,
+        new Append(
+            context.peerIncarnations[peer],
+            context.term,
+            previousIndex,
+            log.getTerm(previousIndex),
+            previousIndex == log.baseIndex() ? log.baseTimestampMillis() : Append.NOT_BASE,
+            log.lastIndex(),
+            context.commitIndex,
+            startedReadRound,
+            entries));
+  }
+
+  private void continueTransfer() {
+    if (!transferring || timeoutNowSent || context.commitIndex < log.lastIndex()) {
+      return;
+    }
+    for (int peer : context.peers) {
+      FollowerProgress follower = followers[peer];
+      boolean acceptable =
+          transferTarget == NO_MEMBER ? follower.silentHeartbeatCount <= 1 : transferTarget == peer;
+      if (acceptable && follower.acknowledgedIndex == log.lastIndex()) {
+        timeoutNowSent = true;
+        context.host.send(peer, new TimeoutNow(context.term));
+        return;
+      }
+    }
+  }
+}

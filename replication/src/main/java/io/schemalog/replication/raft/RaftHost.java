@@ -1,0 +1,23 @@
+package io.schemalog.replication.raft;
+
+import io.schemalog.replication.message.PeerMessage;
+
+/** What a {@link RaftNode} needs from its surroundings, besides the log. */
+public interface RaftHost {
+  /** Returns the time for timeouts. Only liveness depends on it. */
+  long monotonicMillis();
+
+  /** Returns the time for entry timestamps. */
+  long wallClockMillis();
+
+  void send(int member, PeerMessage message);
+
+  /** Returns once {@code term} is durable. */
+  void saveTerm(long term);
+
+  /** Returns whether the creation flag permits this member to help start an empty log. */
+  boolean mayCreateLog();
+
+  /** Returns whether a durable checkpoint covers {@code index}, and begins to obtain one if not. */
+  boolean requireCheckpoint(long index);
+}

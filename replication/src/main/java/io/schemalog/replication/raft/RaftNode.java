@@ -1,0 +1,301 @@
+package io.schemalog.replication.raft;
+
+import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
+import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
+import static io.schemalog.replication.ReplicatedLog.NO_TERM;
+
+import io.schemalog.replication.ReplicationSettings;
+import io.schemalog.replication.message.PeerMessage.Append;
+import io.schemalog.replication.message.PeerMessage.AppendAccepted;
+import io.schemalog.replication.message.PeerMessage.AppendRejected;
+import io.schemalog.replication.message.PeerMessage.Probe;
+import io.schemalog.replication.message.PeerMessage.ProbeReply;
+import io.schemalog.replication.message.PeerMessage.RaftMessage;
+import io.schemalog.replication.message.PeerMessage.TimeoutNow;
+import io.schemalog.replication.message.PeerMessage.VoteReply;
+import io.schemalog.replication.message.PeerMessage.VoteRequest;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's consensus state. Owned by one thread, which calls {@link #advance} after each batch
+ * of inputs and at {@link #nextDeadlineMillis}.
+ *
+ * <pre>
+ * probing   -> follower   both peers have told this incarnation their terms
+ * follower  -> candidate  election timeout, lost leader, or leadership transfer
+ * candidate -> leader     two votes of recovered members, or all three votes
+ * any       -> follower   a higher term; a leader also on losing its quorum or fencing a peer
+ * </pre>
+ *
+ * <p>A disk cannot show that it is old, so every node starts as <em>recovering</em>. Probing
+ * restores what it may have forgotten about terms and votes. It stays recovering until it holds
+ * everything it may have acknowledged: see {@link Follower} and {@link Election}.
+ */
+public final class RaftNode {
+  private final RaftContext context;
+  private final Election election;
+  private final boolean[] probeAnswered = new boolean[MEMBER_COUNT];
+  private boolean probing = true;
+  private long probeDeadlineMillis;
+
+  /** Exists once a leader of the current term has been heard. */
+  private @Nullable Follower follower;
+
+  private @Nullable Leader leader;
+  private long lastLeaderContactMillis;
+
+  /**
+   * Creates a recovering node.
+   *
+   * @param savedTerm the last term passed to {@link RaftHost#saveTerm}, possibly outdated
+   * @param commitIndex an index of {@code log} that is known to be committed
+   */
+  public RaftNode(
+      int self,
+      long savedTerm,
+      long commitIndex,
+      ReplicationSettings settings,
+      RaftLog log,
+      RaftHost host,
+      RandomGenerator random) {
+    context = new RaftContext(self, random.nextLong(1, Long.MAX_VALUE), settings, log, host);
+    context.term = savedTerm;
+    context.commitIndex = commitIndex;
+    election = new Election(context, random);
+    probeDeadlineMillis = context.nowMillis();
+    lastLeaderContactMillis = context.nowMillis();
+  }
+
+  public long incarnation() {
+    return context.incarnation;
+  }
+
+  public long term() {
+    return context.term;
+  }
+
+  public long commitIndex() {
+    return context.commitIndex;
+  }
+
+  public boolean isRecovering() {
+    return context.recovering;
+  }
+
+  /** Returns the leader's state while this node leads, and otherwise null. */
+  public @Nullable Leader asLeader() {
+    return leader;
+  }
+
+  public int leaderMember() {
+    if (leader != null) {
+      return context.self;
+    }
+    return follower != null && election.hasLiveLeader() ? follower.leaderMember() : NO_MEMBER;
+  }
+
+  /** Returns the highest commit index heard of, which may be beyond the local log. */
+  public long leaderCommitIndex() {
+    return Math.max(context.commitIndex, follower == null ? 0 : follower.leaderCommitIndex());
+  }
+
+  public long millisWithoutLeader() {
+    return leaderMember() == NO_MEMBER ? context.nowMillis() - lastLeaderContactMillis : 0;
+  }
+
+  /**
+   * Implements {@link ReplicatedLog#witnessTerm}. A term counts only once its leader was heard, so
+   * that a replaced member cannot vouch for a leader elected after it was fenced.
+   */
+  public long witnessTerm() {
+    return !context.recovering && (leader != null || follower != null) ? context.term : NO_TERM;
+  }
+
+  public void receive(int sender, long incarnation, RaftMessage message) {
+    if (context.peerIncarnations[sender] != incarnation) {
+      context.peerIncarnations[sender] = incarnation;
+      if (leader != null) {
+        leader.forgetFollower(sender);
+      }
+    }
+    if (probing && !(message instanceof Probe || message instanceof ProbeReply)) {
+      return;
+    }
+    switch (message) {
+      case Probe _ -> {
+        context.host.send(sender, new ProbeReply(incarnation, context.term));
+        suspectIfLeader(sender);
+      }
+      case ProbeReply reply -> onProbeReply(sender, reply);
+      case VoteRequest request -> onVoteRequest(sender, incarnation, request);
+      case VoteReply reply -> {
+        adoptTerm(reply.term());
+        onElectionOutcome(election.countVote(sender, reply));
+      }
+      case Append append -> onAppend(sender, append);
+      case AppendAccepted reply -> {
+        if (adoptTerm(reply.term()) && leader != null) {
+          leader.onAccepted(sender, reply);
+        }
+      }
+      case AppendRejected reply -> {
+        if (adoptTerm(reply.term()) && leader != null) {
+          leader.onRejected(sender, reply);
+        }
+      }
+      case TimeoutNow request -> {
+        if (adoptTerm(request.term()) && follower != null) {
+          onElectionOutcome(Election.Outcome.PRE_VOTE_WON);
+        }
+      }
+    }
+  }
+
+  /** Repeats at once what {@code peer} may have missed while it had no connection. */
+  public void onPeerConnected(int peer) {
+    if (probing) {
+      probeDeadlineMillis = context.nowMillis();
+    } else if (leader != null) {
+      leader.sendHeartbeat(peer);
+    }
+  }
+
+  /** Treats a closed connection as a sign that {@code peer} has stopped. */
+  public void onPeerDisconnected(int peer) {
+    suspectIfLeader(peer);
+  }
+
+  /**
+   * Discards what the former generation of {@code peer} has said. That process may still run and
+   * answer clients, as a primary or as a witness, so this node neither leads nor vouches for a term
+   * on the strength of anything that happened before the fence.
+   */
+  public void onPeerFenced(int peer) {
+    probeAnswered[peer] = false;
+    dropRole();
+    election.suspectLeader();
+  }
+
+  /** Acts on elapsed timeouts, new entries and a new durable index. */
+  public void advance() {
+    if (probing) {
+      sendProbesIfDue();
+      return;
+    }
+    if (leader != null) {
+      if (!leader.advance()) {
+        dropRole();
+        election.suspectLeader();
+      }
+      return;
+    }
+    if (follower != null) {
+      follower.advance();
+    }
+    election.startPreVoteIfDue();
+  }
+
+  public long nextDeadlineMillis() {
+    if (probing) {
+      return probeDeadlineMillis;
+    }
+    return leader != null ? leader.nextDeadlineMillis() : election.deadlineMillis();
+  }
+
+  private void sendProbesIfDue() {
+    if (context.nowMillis() >= probeDeadlineMillis) {
+      probeDeadlineMillis = context.nowMillis() + context.settings.heartbeatMillis();
+      for (int peer : context.peers) {
+        if (!probeAnswered[peer]) {
+          context.host.send(peer, new Probe());
+        }
+      }
+    }
+  }
+
+  /**
+   * Every term in which an earlier incarnation voted or acknowledged is known to the peer that
+   * asked it to, so after both replies this node's term is at least as high.
+   */
+  private void onProbeReply(int sender, ProbeReply reply) {
+    if (!probing || reply.recipientIncarnation() != context.incarnation) {
+      return;
+    }
+    adoptTerm(Math.max(reply.term(), context.log.lastTerm()));
+    probeAnswered[sender] = true;
+    if (probeAnswered[context.peers[0]] && probeAnswered[context.peers[1]]) {
+      probing = false;
+      election.abstainInCurrentTerm();
+      election.suspectLeader();
+    }
+  }
+
+  private void onVoteRequest(int sender, long incarnation, VoteRequest request) {
+    if (!request.preVote()) {
+      adoptTerm(request.term());
+    } else if (leader != null) {
+      leader.sendHeartbeat(sender);
+      return;
+    } else if (request.term() > context.term) {
+      suspectIfLeader(sender);
+    }
+    election.answerVoteRequest(sender, incarnation, request);
+  }
+
+  private void onElectionOutcome(Election.Outcome outcome) {
+    switch (outcome) {
+      case UNDECIDED -> {}
+      case PRE_VOTE_WON -> {
+        adoptTerm(context.term + 1);
+        election.startVote();
+      }
+      case VOTE_WON -> {
+        // A recovering candidate wins only unanimously, so no member has a more complete log.
+        context.recovering = false;
+        leader = new Leader(context);
+      }
+    }
+  }
+
+  private void onAppend(int sender, Append append) {
+    if (!adoptTerm(append.term())) {
+      context.host.send(sender, new AppendRejected(context.term, append.previousIndex(), 0, 0));
+      return;
+    }
+    if (leader != null) {
+      throw new IllegalStateException("member " + sender + " also leads term " + context.term);
+    }
+    if (follower == null) {
+      follower = new Follower(context, sender);
+    }
+    lastLeaderContactMillis = context.nowMillis();
+    election.onLeaderContact();
+    follower.onAppend(append);
+  }
+
+  private void suspectIfLeader(int peer) {
+    if (leaderMember() == peer) {
+      election.suspectLeader();
+    }
+  }
+
+  /** Moves to {@code term} if it is higher, and returns whether it is now the current term. */
+  private boolean adoptTerm(long term) {
+    if (term > context.term) {
+      context.host.saveTerm(term);
+      context.term = term;
+      election.onNewTerm(leaderMember() != NO_MEMBER);
+      dropRole();
+    }
+    return term == context.term;
+  }
+
+  private void dropRole() {
+    if (leader != null) {
+      lastLeaderContactMillis = context.nowMillis();
+    }
+    leader = null;
+    follower = null;
+  }
+}

@@ -1,0 +1,114 @@
+package io.schemalog.replication.storage;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.replication.message.Generations;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The identity of a data directory, the current term and the known generations. Owned by the event
+ * loop. Losing the file is no worse than an old disk, because probing restores its content.
+ */
+public final class MemberFile {
+  /** An empty file that permits starting an empty log. It exists until the first commit. */
+  public static final String CREATION_FLAG_NAME = "new-log";
+
+  static final String FILE_NAME = "member";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberFile.class);
+  private static final String TEMPORARY_NAME = "member.tmp";
+  private static final int FORMAT_VERSION = 1;
+
+  private final Disk disk;
+  private final long logId;
+  private final int member;
+  private long term;
+  private Generations generations;
+  private boolean creationFlag;
+
+  /**
+   * Reads or creates the file.
+   *
+   * @throws IllegalStateException if the directory belongs to another log, member or generation
+   */
+  public MemberFile(Disk disk, long logId, int member, Generations configuredGenerations) {
+    this.disk = disk;
+    this.logId = logId;
+    this.member = member;
+    generations = configuredGenerations;
+    creationFlag = disk.listFiles().contains(CREATION_FLAG_NAME);
+    byte[] content = disk.readFile(FILE_NAME);
+    ByteReader reader = Checksums.unseal(content);
+    if (reader != null) {
+      decode(reader);
+    } else if (content != null) {
+      LOGGER.warn("File '{}' fails its checksum; the term will be taken from the peers", FILE_NAME);
+    }
+    // What was read may exist only in the page cache, if the last process was killed.
+    save();
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public Generations generations() {
+    return generations;
+  }
+
+  public boolean hasCreationFlag() {
+    return creationFlag;
+  }
+
+  public void saveTerm(long newTerm) {
+    term = newTerm;
+    save();
+  }
+
+  public void saveGenerations(Generations newGenerations) {
+    generations = newGenerations;
+    save();
+  }
+
+  public void deleteCreationFlag() {
+    disk.delete(CREATION_FLAG_NAME);
+    disk.syncDirectory();
+    creationFlag = false;
+  }
+
+  private void decode(ByteReader reader) {
+    Checksums.requireVersion(reader.readByte(), FORMAT_VERSION, FILE_NAME);
+    long storedLogId = reader.readLong();
+    int storedMember = reader.readByte();
+    if (storedLogId != logId || storedMember != member) {
+      throw new IllegalStateException(
+          "the data directory belongs to member %d of log %016x, not to member %d of log %016x"
+              .formatted(storedMember, storedLogId, member, logId));
+    }
+    term = reader.readLong();
+    Generations stored = Generations.decode(reader);
+    if (stored.get(member) < generations.get(member)) {
+      throw new IllegalStateException(
+          "the data directory belongs to generation %d, which generation %d has replaced; start with an empty directory"
+              .formatted(stored.get(member), generations.get(member)));
+    }
+    generations = generations.merge(stored);
+  }
+
+  private void save() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeLong(logId);
+    writer.writeByte(member);
+    writer.writeLong(term);
+    generations.encode(writer);
+    Checksums.seal(writer);
+    try (DiskFile file = disk.createFile(TEMPORARY_NAME)) {
+      file.write(0, writer.array(), 0, writer.size());
+      file.sync();
+    }
+    disk.rename(TEMPORARY_NAME, FILE_NAME);
+    disk.syncDirectory();
+  }
+}

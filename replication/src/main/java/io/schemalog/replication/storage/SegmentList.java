@@ -1,0 +1,88 @@
+package io.schemalog.replication.storage;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An immutable list of at least one segment, oldest first. Only the last can be empty. */
+record SegmentList(List<Segment> segments) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentList.class);
+
+  SegmentList {
+    segments = List.copyOf(segments);
+  }
+
+  /** Lists the segments of {@code disk}, and deletes those before a gap and unused index files. */
+  static SegmentList load(Disk disk) {
+    List<Segment> segments = new ArrayList<>();
+    List<String> fileNames = disk.listFiles().stream().sorted().toList();
+    for (String fileName : fileNames) {
+      Segment segment = Segment.parseFileName(fileName);
+      if (segment == null) {
+        continue;
+      }
+      if (!segments.isEmpty() && segments.getLast().term != segment.previousTerm) {
+        LOGGER.warn("The segment before {} is missing; the log now starts there", fileName);
+        segments.forEach(older -> older.delete(disk));
+        segments.clear();
+      }
+      try (DiskFile file = disk.openForWriting(fileName)) {
+        segment.sizeBytes = file.size();
+      }
+      segments.add(segment);
+    }
+    Set<String> usedNames = new HashSet<>();
+    segments.forEach(segment -> usedNames.add(segment.indexFileName()));
+    for (String fileName : fileNames) {
+      if (fileName.endsWith(Segment.INDEX_SUFFIX) && !usedNames.contains(fileName)) {
+        disk.delete(fileName);
+      }
+    }
+    return new SegmentList(segments.isEmpty() ? List.of(new Segment(1, 0, 0, 0)) : segments);
+  }
+
+  Segment get(int position) {
+    return segments.get(position);
+  }
+
+  int size() {
+    return segments.size();
+  }
+
+  long baseIndex() {
+    return get(0).firstIndex - 1;
+  }
+
+  /** Returns the position of the last segment that starts at or before {@code index}, or 0. */
+  int findPosition(long index) {
+    int last = size() - 1;
+    if (get(last).firstIndex <= index) {
+      return last;
+    }
+    return Math.max(
+        0, SparseIndex.findLastMatch(last, position -> get(position).firstIndex <= index));
+  }
+
+  long getTerm(long index) {
+    return index == baseIndex() ? get(0).previousTerm : get(findPosition(index)).term;
+  }
+
+  /** Returns the last index of a sealed segment, and no limit for the active one. */
+  long getIndexLimit(int position) {
+    return position + 1 < size() ? get(position + 1).firstIndex - 1 : Long.MAX_VALUE;
+  }
+
+  SegmentList slice(int fromPosition, int toPosition) {
+    return new SegmentList(segments.subList(fromPosition, toPosition));
+  }
+
+  /** Returns the first {@code keptCount} segments followed by {@code segment}. */
+  SegmentList withLast(int keptCount, Segment segment) {
+    List<Segment> result = new ArrayList<>(segments.subList(0, keptCount));
+    result.add(segment);
+    return new SegmentList(result);
+  }
+}

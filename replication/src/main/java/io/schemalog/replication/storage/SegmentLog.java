@@ -1,0 +1,316 @@
+package io.schemalog.replication.storage;
+
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.LogReadException;
+import io.schemalog.replication.LogReader;
+import io.schemalog.replication.ReplicationSettings;
+import io.schemalog.replication.raft.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log on disk. Owned by the event loop, except for {@link #reader} and {@link Sync#perform}.
+ *
+ * <p>An entry is in memory after {@link #append}, in the page cache after {@link #write}, and
+ * durable after a {@link Sync}. A segment is synced before its successor is created, so only the
+ * last one can have a torn tail, and only that one is scanned on opening. Any exception other than
+ * {@link LogReadException} leaves the log unusable.
+ */
+public final class SegmentLog implements RaftLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
+
+  private final Disk disk;
+  private final ReplicationSettings settings;
+  private final Executor syncExecutor;
+  private final LongConsumer damageListener;
+  private final SegmentReader reader;
+  private final EntryCache cache = new EntryCache();
+  private SegmentWriter writer;
+  private long durableIndex;
+  private @Nullable Sync runningSync;
+
+  /**
+   * Opens or creates the log and discards a torn tail.
+   *
+   * @param syncExecutor the single thread that performs syncs; files are closed on it too
+   * @param damageListener receives, on any thread, the index of each entry that fails to be read
+   */
+  public SegmentLog(
+      Disk disk, ReplicationSettings settings, Executor syncExecutor, LongConsumer damageListener) {
+    this.disk = disk;
+    this.settings = settings;
+    this.syncExecutor = syncExecutor;
+    this.damageListener = damageListener;
+    SegmentList segments = SegmentList.load(disk);
+    reader = new SegmentReader(disk, segments, settings.indexIntervalBytes(), damageListener);
+    writer =
+        new SegmentWriter(
+            disk, segments.segments().getLast(), Long.MAX_VALUE, settings.indexIntervalBytes());
+    if (writer.hasInvalidTail()) {
+      LOGGER.warn(
+          "Discarding a torn or damaged tail after entry {} in {}; the peers will supply it",
+          writer.lastIndex(),
+          writer.segment.fileName);
+    }
+    activateWriter();
+  }
+
+  public LogReader reader() {
+    return reader;
+  }
+
+  /** Lets readers see the written entries through {@code commitIndex}. */
+  public void publishCommitIndex(long commitIndex) {
+    reader.readableIndex = Math.min(commitIndex, writer.lastIndex());
+  }
+
+  @Override
+  public long baseIndex() {
+    return reader.baseIndex();
+  }
+
+  @Override
+  public long baseTimestampMillis() {
+    return reader.segments.get(0).firstTimestampMillis;
+  }
+
+  @Override
+  public long lastIndex() {
+    return cache.lastIndex();
+  }
+
+  @Override
+  public long lastTimestampMillis() {
+    return lastIndex() > writer.lastIndex()
+        ? cache.get(lastIndex()).timestampMillis()
+        : writer.lastTimestampMillis();
+  }
+
+  @Override
+  public long durableIndex() {
+    return durableIndex;
+  }
+
+  @Override
+  public long getTerm(long index) {
+    return cache.contains(index) ? cache.get(index).term() : reader.segments.getTerm(index);
+  }
+
+  public @Nullable LogEntry findCachedEntry(long index) {
+    return cache.contains(index) ? cache.get(index) : null;
+  }
+
+  @Override
+  public List<LogEntry> readEntries(long firstIndex, int maxBytes) {
+    if (!cache.contains(firstIndex)) {
+      try {
+        return reader.readEntries(firstIndex, writer.lastIndex(), maxBytes);
+      } catch (LogReadException e) {
+        // The damage listener has been told.
+        return List.of();
+      }
+    }
+    List<LogEntry> entries = new ArrayList<>();
+    long byteCount = 0;
+    for (long index = firstIndex; index <= lastIndex() && byteCount < maxBytes; index++) {
+      entries.add(cache.get(index));
+      byteCount += entries.getLast().footprintBytes();
+    }
+    return entries;
+  }
+
+  @Override
+  public void append(LogEntry entry) {
+    cache.add(entry);
+  }
+
+  /** Writes the appended entries, usually with one system call. */
+  public void write() {
+    if (writer.lastIndex() == lastIndex()) {
+      return;
+    }
+    while (writer.lastIndex() < lastIndex()) {
+      LogEntry entry = cache.get(writer.lastIndex() + 1);
+      if (writer.sizeBytes() == 0
+          || writer.sizeBytes() >= settings.segmentBytes()
+          || entry.term() != writer.segment.term) {
+        startSegment(entry);
+      }
+      writer.append(entry);
+    }
+    writer.write();
+    cache.evictDownTo(settings.cacheBytes());
+  }
+
+  /** Returns a sync of all written entries, or null if none is needed or one is running. */
+  public @Nullable Sync beginSync() {
+    if (runningSync != null || durableIndex == writer.lastIndex()) {
+      return null;
+    }
+    runningSync = new Sync(writer.file, writer.lastIndex());
+    return runningSync;
+  }
+
+  @Override
+  public boolean truncateAfter(long index) {
+    SegmentWriter shortened = scanThrough(index);
+    if (shortened.lastIndex() < index) {
+      shortened.file.close();
+      damageListener.accept(shortened.lastIndex() + 1);
+      return false;
+    }
+    truncateTo(shortened);
+    return true;
+  }
+
+  /** Deletes the entries from {@code index}, or from earlier damage in its segment, onward. */
+  public void discardFromDamage(long index) {
+    truncateTo(scanThrough(index - 1));
+  }
+
+  @Override
+  public void reset(long baseIndex, long baseTerm, long baseTimestampMillis) {
+    List<Segment> obsolete = reader.segments.segments();
+    Segment segment = new Segment(baseIndex + 1, baseTerm, baseTerm, baseTimestampMillis);
+    reader.segments = new SegmentList(List.of(segment));
+    obsolete.reversed().forEach(old -> old.delete(disk));
+    replaceWriter(openWriter(segment, baseIndex));
+    activateWriter();
+  }
+
+  /** Returns the base index that {@link #detachThrough} would leave. */
+  public long findBaseAfterPruning(long index) {
+    SegmentList segments = reader.segments;
+    return segments.get(segments.findPosition(index + 1)).firstIndex - 1;
+  }
+
+  /**
+   * Drops the sealed segments through {@code index}, and returns a task that deletes their files.
+   */
+  public Runnable detachThrough(long index) {
+    SegmentList segments = reader.segments;
+    int position = segments.findPosition(index + 1);
+    reader.segments = segments.slice(position, segments.size());
+    return () -> segments.segments().subList(0, position).forEach(segment -> segment.delete(disk));
+  }
+
+  /**
+   * Overwrites records with a peer's copies, which have the same bytes as the lost originals.
+   *
+   * @param entries consecutive; those that are not stored with the same term are ignored
+   */
+  public void repair(List<LogEntry> entries) {
+    long firstIndex = entries.getFirst().index();
+    SegmentList segments = reader.segments;
+    int position = segments.findPosition(firstIndex);
+    Segment segment = segments.get(position);
+    long limit = Math.min(writer.lastIndex(), segments.getIndexLimit(position));
+    try (DiskFile file = disk.openForWriting(segment.fileName)) {
+      RecordScanner scanner = new RecordScanner(file, segment, settings.indexIntervalBytes());
+      scanner.seek(segment.loadIndex(disk), firstIndex, Long.MAX_VALUE);
+      if (!scanner.advanceTo(firstIndex)) {
+        damageListener.accept(scanner.nextIndex());
+        return;
+      }
+      ByteWriter records = new ByteWriter();
+      for (LogEntry entry : entries) {
+        if (entry.index() <= limit && entry.term() == segment.term) {
+          RecordScanner.writeRecord(entry, records);
+        }
+      }
+      file.write(scanner.nextOffset(), records.array(), 0, records.size());
+      file.sync();
+    }
+    disk.syncDirectory();
+  }
+
+  /** Closes the active segment once the running sync has ended. */
+  public void close() {
+    syncExecutor.execute(writer.file::close);
+  }
+
+  private void startSegment(LogEntry entry) {
+    SegmentList segments = reader.segments;
+    boolean replacesEmpty = writer.sizeBytes() == 0;
+    long previousTerm = replacesEmpty ? writer.segment.previousTerm : writer.segment.term;
+    Segment segment =
+        new Segment(entry.index(), entry.term(), previousTerm, entry.timestampMillis());
+    if (replacesEmpty) {
+      disk.rename(writer.segment.fileName, segment.fileName);
+    } else {
+      writer.seal(disk);
+    }
+    replaceWriter(openWriter(segment, entry.index() - 1));
+    disk.syncDirectory();
+    reader.segments = segments.withLast(segments.size() - (replacesEmpty ? 1 : 0), segment);
+  }
+
+  /** Opens the segment that holds the entry after {@code index}, without changing it. */
+  private SegmentWriter scanThrough(long index) {
+    write();
+    return openWriter(reader.segments.get(reader.segments.findPosition(index + 1)), index);
+  }
+
+  private void truncateTo(SegmentWriter shortened) {
+    SegmentList segments = reader.segments;
+    int keptCount = segments.findPosition(shortened.segment.firstIndex) + 1;
+    reader.readableIndex = Math.min(reader.readableIndex, shortened.lastIndex());
+    reader.segments = segments.slice(0, keptCount);
+    segments
+        .segments()
+        .subList(keptCount, segments.size())
+        .reversed()
+        .forEach(segment -> segment.delete(disk));
+    replaceWriter(shortened);
+    activateWriter();
+  }
+
+  /** Makes the writer's last record the durable end of the log. */
+  private void activateWriter() {
+    disk.delete(writer.segment.indexFileName());
+    disk.syncDirectory();
+    writer.trimAndSync();
+    durableIndex = writer.lastIndex();
+    cache.reset(durableIndex);
+    if (runningSync != null) {
+      runningSync.lastIndex = 0;
+    }
+  }
+
+  private SegmentWriter openWriter(Segment segment, long maxIndex) {
+    return new SegmentWriter(disk, segment, maxIndex, settings.indexIntervalBytes());
+  }
+
+  private void replaceWriter(SegmentWriter replacement) {
+    close();
+    writer = replacement;
+  }
+
+  /** One {@code fdatasync}, shared by all entries written before it began. */
+  public final class Sync {
+    private final DiskFile file;
+    private long lastIndex;
+
+    private Sync(DiskFile file, long lastIndex) {
+      this.file = file;
+      this.lastIndex = lastIndex;
+    }
+
+    /** Called on the sync thread. */
+    public void perform() {
+      file.sync();
+    }
+
+    /** Called on the event loop, after {@link #perform} has returned normally. */
+    public void complete() {
+      durableIndex = Math.max(durableIndex, lastIndex);
+      runningSync = null;
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.schemalog.replication.storage;
+
+import static io.schemalog.replication.ReplicatedLog.NO_TERM;
+
+import io.schemalog.replication.LogCursor;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.LogReadException;
+import io.schemalog.replication.LogReader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/**
+ * Reads segments on any thread, without locks: it works on an immutable list, opens its own file
+ * handles, and verifies each record's index and checksum.
+ */
+public final class SegmentReader implements LogReader {
+  private static final int MAX_BUFFER_BYTES = 64 << 10;
+
+  private final Disk disk;
+  private final int indexIntervalBytes;
+  private final LongConsumer damageListener;
+
+  /** Written by the event loop. */
+  volatile SegmentList segments;
+
+  /** Written by the event loop. */
+  volatile long readableIndex;
+
+  SegmentReader(
+      Disk disk, SegmentList segments, int indexIntervalBytes, LongConsumer damageListener) {
+    this.disk = disk;
+    this.segments = segments;
+    this.readableIndex = segments.baseIndex();
+    this.indexIntervalBytes = indexIntervalBytes;
+    this.damageListener = damageListener;
+  }
+
+  @Override
+  public long baseIndex() {
+    return segments.baseIndex();
+  }
+
+  @Override
+  public long readableIndex() {
+    return readableIndex;
+  }
+
+  @Override
+  public long findTerm(long index) {
+    // The list is read second, so that it is at least as recent as the limit.
+    long limit = readableIndex;
+    SegmentList list = segments;
+    return index < list.baseIndex() || index > limit ? NO_TERM : list.getTerm(index);
+  }
+
+  @Override
+  public long findLastIndexBefore(long timestampMillis) {
+    long limit = readableIndex;
+    SegmentList list = segments;
+    int position =
+        SparseIndex.findLastMatch(
+            list.size(),
+            candidate ->
+                list.get(candidate).firstIndex <= limit
+                    && list.get(candidate).firstTimestampMillis < timestampMillis);
+    if (position < 0) {
+      return list.baseIndex();
+    }
+    Segment segment = list.get(position);
+    long lastIndex = Math.min(limit, list.getIndexLimit(position));
+    return scanSegment(
+        segment,
+        lastIndex,
+        timestampMillis,
+        0,
+        scanner -> {
+          while (scanner.nextIndex() <= lastIndex) {
+            if (!scanner.advance()) {
+              throw reportUnreadable(scanner.nextIndex());
+            }
+            if (scanner.timestampMillis() >= timestampMillis) {
+              return scanner.nextIndex() - 2;
+            }
+          }
+          return lastIndex;
+        });
+  }
+
+  @Override
+  public long findPruneIndexForSize(long maxBytes) {
+    long limit = readableIndex;
+    SegmentList list = segments;
+    int position = list.size() - 1;
+    long keptBytes = list.get(position).sizeBytes;
+    while (position > 0 && keptBytes + list.get(position - 1).sizeBytes <= maxBytes) {
+      position--;
+      keptBytes += list.get(position).sizeBytes;
+    }
+    return Math.min(limit, list.get(position).firstIndex - 1);
+  }
+
+  @Override
+  public long sizeBytes() {
+    return segments.segments().stream().mapToLong(segment -> segment.sizeBytes).sum();
+  }
+
+  @Override
+  public LogCursor openCursor(long firstIndex) {
+    return new Cursor(firstIndex);
+  }
+
+  /** Reads at least one entry, from one segment. All through {@code lastIndex} must be written. */
+  List<LogEntry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
+    SegmentList list = segments;
+    if (firstIndex <= list.baseIndex()) {
+      throw reportUnreadable(firstIndex);
+    }
+    int position = list.findPosition(firstIndex);
+    long limit = Math.min(lastIndex, list.getIndexLimit(position));
+    return scanSegment(
+        list.get(position),
+        firstIndex,
+        Long.MAX_VALUE,
+        maxBytes,
+        scanner -> {
+          if (!scanner.advanceTo(firstIndex) || !scanner.advance()) {
+            throw reportUnreadable(scanner.nextIndex());
+          }
+          List<LogEntry> entries = new ArrayList<>();
+          long byteCount = 0;
+          do {
+            entries.add(scanner.copyEntry());
+            byteCount += entries.getLast().footprintBytes();
+          } while (byteCount < maxBytes && scanner.nextIndex() <= limit && scanner.advance());
+          return entries;
+        });
+  }
+
+  private <T> T scanSegment(
+      Segment segment,
+      long maxIndex,
+      long timeLimit,
+      int expectedBytes,
+      Function<RecordScanner, T> action) {
+    try (DiskFile file = disk.openForReading(segment.fileName)) {
+      if (file == null) {
+        throw reportUnreadable(segment.firstIndex);
+      }
+      RecordScanner scanner =
+          new RecordScanner(
+              file,
+              segment,
+              (int) Math.min(MAX_BUFFER_BYTES, (long) indexIntervalBytes + expectedBytes));
+      scanner.seek(segment.loadIndex(disk), maxIndex, timeLimit);
+      return action.apply(scanner);
+    } catch (UncheckedIOException e) {
+      LogReadException failure = reportUnreadable(maxIndex);
+      failure.initCause(e);
+      throw failure;
+    }
+  }
+
+  private LogReadException reportUnreadable(long index) {
+    if (index <= baseIndex()) {
+      return new LogReadException(LogReadException.Reason.PRUNED, index);
+    }
+    damageListener.accept(index);
+    return new LogReadException(LogReadException.Reason.DAMAGED, index);
+  }
+
+  private final class Cursor implements LogCursor {
+    private long nextIndex;
+
+    Cursor(long firstIndex) {
+      nextIndex = firstIndex;
+    }
+
+    @Override
+    public long nextIndex() {
+      return nextIndex;
+    }
+
+    @Override
+    public List<LogEntry> read(long throughIndex, int maxBytes) {
+      long lastIndex = Math.min(throughIndex, readableIndex);
+      if (nextIndex > lastIndex) {
+        return List.of();
+      }
+      List<LogEntry> entries = readEntries(nextIndex, lastIndex, maxBytes);
+      nextIndex += entries.size();
+      return entries;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.schemalog.replication.storage;
+
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.replication.LogEntry;
+import java.util.Arrays;
+
+/**
+ * Appends to the active segment. Owned by the event loop. The file is extended with zeros ahead of
+ * the records, so that most syncs change no file system metadata.
+ */
+final class SegmentWriter {
+  private static final byte[] ZEROS = new byte[64 << 10];
+  private static final int MAX_PREALLOCATION_INTERVALS = 16;
+
+  final Segment segment;
+  final DiskFile file;
+
+  private final int indexIntervalBytes;
+  private SparseIndex index = SparseIndex.EMPTY;
+  private ByteWriter buffer = new ByteWriter();
+  private long writtenBytes;
+  private long allocatedBytes;
+  private long lastIndex;
+  private long lastTimestampMillis;
+
+  /** Opens or creates the segment's file and scans its valid records, up to {@code maxIndex}. */
+  SegmentWriter(Disk disk, Segment segment, long maxIndex, int indexIntervalBytes) {
+    this.segment = segment;
+    this.file = disk.openForWriting(segment.fileName);
+    this.indexIntervalBytes = indexIntervalBytes;
+    lastIndex = segment.firstIndex - 1;
+    lastTimestampMillis = segment.firstTimestampMillis;
+    RecordScanner scanner = new RecordScanner(file, segment, 4 * indexIntervalBytes);
+    while (lastIndex < maxIndex && scanner.advance()) {
+      recordEntry(scanner.timestampMillis());
+      writtenBytes = scanner.nextOffset();
+    }
+    allocatedBytes = writtenBytes;
+  }
+
+  long lastIndex() {
+    return lastIndex;
+  }
+
+  long lastTimestampMillis() {
+    return lastTimestampMillis;
+  }
+
+  long sizeBytes() {
+    return writtenBytes + buffer.size();
+  }
+
+  /** Returns whether something other than preallocated zeros follows the scanned records. */
+  boolean hasInvalidTail() {
+    byte[] header = new byte[RecordScanner.HEADER_BYTES];
+    file.read(writtenBytes, header, 0, header.length);
+    return !Arrays.equals(header, 0, header.length, ZEROS, 0, header.length);
+  }
+
+  /** Durably removes everything after the records. */
+  void trimAndSync() {
+    write();
+    file.truncate(writtenBytes);
+    allocatedBytes = writtenBytes;
+    file.sync();
+  }
+
+  void append(LogEntry entry) {
+    recordEntry(entry.timestampMillis());
+    RecordScanner.writeRecord(entry, buffer);
+    if (buffer.size() >= ZEROS.length) {
+      write();
+    }
+  }
+
+  /** Passes the appended records to the operating system and shows them to readers. */
+  void write() {
+    file.write(writtenBytes, buffer.array(), 0, buffer.size());
+    writtenBytes += buffer.size();
+    if (buffer.array().length > 4 * ZEROS.length) {
+      buffer = new ByteWriter();
+    }
+    buffer.clear();
+    if (writtenBytes > allocatedBytes) {
+      preallocate();
+    }
+    segment.sizeBytes = writtenBytes;
+    segment.activeIndex = index;
+  }
+
+  /** Makes the segment durable and moves its sparse index to a file, which needs no sync. */
+  void seal(Disk disk) {
+    trimAndSync();
+    ByteWriter content = index.encode();
+    try (DiskFile indexFile = disk.createFile(segment.indexFileName())) {
+      indexFile.write(0, content.array(), 0, content.size());
+    }
+    segment.activeIndex = null;
+  }
+
+  private void recordEntry(long timestampMillis) {
+    lastIndex++;
+    lastTimestampMillis = timestampMillis;
+    if (sizeBytes() - index.lastOffset() >= indexIntervalBytes) {
+      index = index.withPoint(lastIndex, timestampMillis, sizeBytes());
+    }
+  }
+
+  /** The step grows with the file, since an idle member should occupy little. */
+  private void preallocate() {
+    long end =
+        writtenBytes
+            + Math.clamp(
+                writtenBytes, indexIntervalBytes, MAX_PREALLOCATION_INTERVALS * indexIntervalBytes);
+    for (long position = writtenBytes; position < end; position += ZEROS.length) {
+      file.write(position, ZEROS, 0, (int) Math.min(ZEROS.length, end - position));
+    }
+    allocatedBytes = end;
+  }
+}
