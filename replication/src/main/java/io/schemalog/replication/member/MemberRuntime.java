@@ -17,8 +17,6 @@ final class MemberRuntime {
 
   private final LongSupplier step;
   private final Consumer<Exception> failureListener;
-  private final Runnable stepTask = () -> runGuarded(this::runStep);
-  private final Runnable timerTask = this::onTimer;
   private boolean stepRequested;
   private long timerDeadlineMillis = NO_DEADLINE;
   private volatile boolean stopped;
@@ -50,7 +48,7 @@ final class MemberRuntime {
   void requestStep() {
     if (!stepRequested) {
       stepRequested = true;
-      environment.execute(stepTask);
+      environment.execute(() -> runGuarded(this::runStep));
     }
   }
 
@@ -109,7 +107,7 @@ final class MemberRuntime {
     long deadlineMillis = step.getAsLong();
     if (deadlineMillis < timerDeadlineMillis) {
       timerDeadlineMillis = deadlineMillis;
-      environment.setTimer(Math.max(0, deadlineMillis - nowMillis()), timerTask);
+      environment.setTimer(Math.max(0, deadlineMillis - nowMillis()), this::onTimer);
     }
   }
 

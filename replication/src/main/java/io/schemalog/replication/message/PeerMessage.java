@@ -5,6 +5,11 @@ import java.util.List;
 
 /** A message between two members. Any message may be lost, delayed, duplicated or reordered. */
 public sealed interface PeerMessage {
+  /** Returns whether the sender expects an answer from a healthy recipient. */
+  default boolean isRequest() {
+    return this instanceof Append || this instanceof VoteRequest || this instanceof Probe || this instanceof CheckpointRequest || this instanceof RepairRequest;
+  }
+
   /** Has no effect beyond the fields of its {@link Envelope}. */
   record Hello() implements PeerMessage {}
 
