@@ -103,13 +103,16 @@ final class CheckpointTransfer {
   }
 
   private @Nullable CheckpointChunk readChunk(CheckpointStore store, CheckpointRequest request) {
-    CheckpointStore.Info info = store.current();
-    long start = info.index() == request.checkpointIndex() ? request.offset() : 0;
-    if (info.index() < request.minimumIndex() || (start == 0 && !store.verify())) {
+    CheckpointStore.Description description = store.current();
+    long start = description.index() == request.checkpointIndex() ? request.offset() : 0;
+    if (description.index() < request.minimumIndex() || (start == 0 && !store.verify())) {
       return null;
     }
     return new CheckpointChunk(
-        info.index(), info.fileSize(), start, store.readChunk(start, settings.batchBytes()));
+        description.index(),
+        description.fileSize(),
+        start,
+        store.readChunk(start, settings.batchBytes()));
   }
 
   private void onChunkStored(int sender, boolean complete) {

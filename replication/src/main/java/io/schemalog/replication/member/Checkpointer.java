@@ -21,7 +21,7 @@ final class Checkpointer {
   private final SegmentLog log;
   private final Applier applier;
   private final ReplicationSettings settings;
-  private CheckpointStore.Info current;
+  private CheckpointStore.Description current;
   private boolean busy;
   private long requiredIndex;
   private long requestedIndex;
@@ -42,7 +42,7 @@ final class Checkpointer {
     current = store.current();
   }
 
-  CheckpointStore.Info current() {
+  CheckpointStore.Description current() {
     return current;
   }
 
@@ -80,9 +80,9 @@ final class Checkpointer {
   void accessStore(StoreTask task) {
     runtime.submitToBackground(() -> {
       Runnable action = task.run(store);
-      CheckpointStore.Info info = store.current();
+      CheckpointStore.Description description = store.current();
       return () -> {
-        current = info;
+        current = description;
         action.run();
       };
     });

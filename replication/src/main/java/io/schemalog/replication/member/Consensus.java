@@ -152,7 +152,7 @@ final class Consensus implements RaftHost, Peers {
   }
 
   private RaftNode createRaftNode() {
-    CheckpointStore.Info checkpoint = checkpointer.current();
+    CheckpointStore.Description checkpoint = checkpointer.current();
     boolean checkpointInLog =
         checkpoint.index() > log.baseIndex()
             && checkpoint.index() <= log.lastIndex()

@@ -7,7 +7,11 @@ import java.util.List;
 public sealed interface PeerMessage {
   /** Returns whether the sender expects an answer from a healthy recipient. */
   default boolean isRequest() {
-    return this instanceof Append || this instanceof VoteRequest || this instanceof Probe || this instanceof CheckpointRequest || this instanceof RepairRequest;
+    return this instanceof Append
+        || this instanceof VoteRequest
+        || this instanceof Probe
+        || this instanceof CheckpointRequest
+        || this instanceof RepairRequest;
   }
 
   /** Has no effect beyond the fields of its {@link Envelope}. */

@@ -30,13 +30,13 @@ public final class CheckpointStore {
   private static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
   /** Describes a checkpoint file by the last entry that it includes. */
-  public record Info(long index, long term, long fileSize) {
-    public static final Info NONE = new Info(0, 0, 0);
+  public record Description(long index, long term, long fileSize) {
+    public static final Description NONE = new Description(0, 0, 0);
   }
 
   private final Disk disk;
   private final int bufferBytes;
-  private Info current;
+  private Description current;
 
   /** Deletes unfinished files and reads the header. The content is verified when it is used. */
   public CheckpointStore(Disk disk, int bufferBytes) {
@@ -45,14 +45,14 @@ public final class CheckpointStore {
     disk.delete(WRITE_NAME);
     disk.delete(DOWNLOAD_NAME);
     try (DiskFile file = disk.openForReading(FILE_NAME)) {
-      current = file == null ? Info.NONE : readHeader(file);
-      if (file != null && current.equals(Info.NONE)) {
+      current = file == null ? Description.NONE : readHeader(file);
+      if (file != null && current.equals(Description.NONE)) {
         discardDamaged();
       }
     }
   }
 
-  public Info current() {
+  public Description current() {
     return current;
   }
 
@@ -63,20 +63,20 @@ public final class CheckpointStore {
     header.writeLong(index);
     header.writeLong(term);
     Checksums.seal(header);
-    Info written;
+    Description written;
     try (DiskFile file = disk.createFile(WRITE_NAME)) {
       ChecksummedOutput output = new ChecksummedOutput(file, bufferBytes, SYNC_INTERVAL_BYTES);
       output.write(header.array(), 0, header.size());
       snapshot.writeTo(output);
       output.finish();
-      written = new Info(index, term, file.size());
+      written = new Description(index, term, file.size());
     }
     publish(WRITE_NAME, written);
   }
 
   /** Reads the whole checkpoint, and deletes it and returns false if it is damaged. */
   public boolean verify() {
-    if (current.equals(Info.NONE)) {
+    if (current.equals(Description.NONE)) {
       return false;
     }
     if (!verifyFile(FILE_NAME).equals(current)) {
@@ -129,27 +129,27 @@ public final class CheckpointStore {
     publish(DOWNLOAD_NAME, verifyFile(DOWNLOAD_NAME));
   }
 
-  private void publish(String name, Info info) {
-    if (info.index() == 0 || info.index() < current.index()) {
+  private void publish(String name, Description description) {
+    if (description.index() == 0 || description.index() < current.index()) {
       disk.delete(name);
       return;
     }
     disk.rename(name, FILE_NAME);
     disk.syncDirectory();
-    current = info;
+    current = description;
   }
 
   private void discardDamaged() {
     LOGGER.warn(
         "File '{}' fails its checksum; it will be rebuilt or copied from a peer", FILE_NAME);
     disk.delete(FILE_NAME);
-    current = Info.NONE;
+    current = Description.NONE;
   }
 
-  private Info verifyFile(String name) {
+  private Description verifyFile(String name) {
     try (DiskFile file = disk.openForReading(name)) {
       if (file == null || file.size() < HEADER_BYTES + Integer.BYTES) {
-        return Info.NONE;
+        return Description.NONE;
       }
       long end = file.size() - Integer.BYTES;
       CRC32C checksum = new CRC32C();
@@ -161,18 +161,18 @@ public final class CheckpointStore {
       file.read(end, buffer, 0, Integer.BYTES);
       return new ByteReader(buffer).readInt() == (int) checksum.getValue()
           ? readHeader(file)
-          : Info.NONE;
+          : Description.NONE;
     }
   }
 
-  private static Info readHeader(DiskFile file) {
+  private static Description readHeader(DiskFile file) {
     byte[] header = new byte[HEADER_BYTES];
     file.read(0, header, 0, HEADER_BYTES);
     ByteReader reader = Checksums.unseal(header);
     if (reader == null) {
-      return Info.NONE;
+      return Description.NONE;
     }
     Checksums.requireVersion(reader.readByte(), FORMAT_VERSION, FILE_NAME);
-    return new Info(reader.readLong(), reader.readLong(), file.size());
+    return new Description(reader.readLong(), reader.readLong(), file.size());
   }
 }

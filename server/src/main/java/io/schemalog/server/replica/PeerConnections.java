@@ -1,6 +1,7 @@
 package io.schemalog.server.replica;
 
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
@@ -15,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.schemalog.protocol.transport.Connection;
 
 /**
  * The connections to the other two members. Owned by the event loop.
@@ -100,7 +100,8 @@ final class PeerConnections {
       if (!awaitingAnswer) {
         awaitingAnswer = true;
         requestNanos = loop.nanoTime();
-      } else if (loop.nanoTime() - requestNanos > TimeUnit.MILLISECONDS.toNanos(2L * config.settings().electionTimeoutMillis())) {
+      } else if (loop.nanoTime() - requestNanos
+          > TimeUnit.MILLISECONDS.toNanos(2L * config.settings().electionTimeoutMillis())) {
         // After a partition, a new connection works sooner than TCP's next retransmission.
         closeConnections();
       }
@@ -169,8 +170,13 @@ final class PeerConnections {
       boolean first = identifiedPeer == null;
       if (!running) {
         connection.close();
-      } else if (envelope.logId() != config.logId() || envelope.sender() == config.member() || !(first || peer.equals(identifiedPeer))) {
-        LOGGER.warn("{} refuses replication from {}, which is not its peer", name, connection.getPeerName());
+      } else if (envelope.logId() != config.logId()
+          || envelope.sender() == config.member()
+          || !(first || peer.equals(identifiedPeer))) {
+        LOGGER.warn(
+            "{} refuses replication from {}, which is not its peer",
+            name,
+            connection.getPeerName());
         connection.close();
       } else {
         identifiedPeer = peer;
@@ -184,7 +190,8 @@ final class PeerConnections {
     @Override
     public void onClose(Connection<Envelope> connection, @Nullable Throwable cause) {
       if (cause instanceof HandshakeException) {
-        LOGGER.warn("{} cannot replicate with {}: {}", name, connection.getPeerName(), cause.getMessage());
+        LOGGER.warn(
+            "{} cannot replicate with {}: {}", name, connection.getPeerName(), cause.getMessage());
       }
       if (identifiedPeer != null) {
         identifiedPeer.onClosed(connection);

@@ -1,6 +1,7 @@
 package io.schemalog.server.replica;
 
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
+
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's member of its shard's log. Owned by the event loop after construction. */
 public final class ReplicaHost {
-  public static final Protocol<Envelope> PROTOCOL = new Protocol<>(Service.REPLICATION, Envelope.CODEC);
+  public static final Protocol<Envelope> PROTOCOL =
+      new Protocol<>(Service.REPLICATION, Envelope.CODEC);
 
   private final EventLoop loop;
   private final Executor syncExecutor;
@@ -44,7 +46,13 @@ public final class ReplicaHost {
    *
    * @throws IllegalStateException if the files belong to another server or an unknown format
    */
-  public ReplicaHost(EventLoop loop, ClusterConfig cluster, NodeName name, Path dataDirectory, Executor syncExecutor, Executor backgroundExecutor) {
+  public ReplicaHost(
+      EventLoop loop,
+      ClusterConfig cluster,
+      NodeName name,
+      Path dataDirectory,
+      Executor syncExecutor,
+      Executor backgroundExecutor) {
     this.loop = loop;
     this.syncExecutor = syncExecutor;
     this.backgroundExecutor = backgroundExecutor;
@@ -83,10 +91,14 @@ public final class ReplicaHost {
 
   private static MemberConfig createMemberConfig(ClusterConfig cluster, NodeName name) {
     int[] generations = new int[MEMBER_COUNT];
-    Arrays.setAll(generations, peer -> cluster.getNode(NodeName.server(name.shard(), peer)).generation());
+    Arrays.setAll(
+        generations, peer -> cluster.getNode(NodeName.server(name.shard(), peer)).generation());
     // The cluster id is random, and a shard's log is created only once per cluster.
     long logId = (long) cluster.clusterId().hashCode() << Integer.SIZE | name.shard();
-    return new MemberConfig(logId, name.member(), new Generations(generations[0], generations[1], generations[2]),
+    return new MemberConfig(
+        logId,
+        name.member(),
+        new Generations(generations[0], generations[1], generations[2]),
         ReplicationSettings.withElectionTimeout(cluster.settings().get(Settings.ELECTION_TIMEOUT)));
   }
 
