@@ -1,0 +1,158 @@
+package io.schemalog.mysql.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.mysql.wire.Command;
+import io.schemalog.mysql.wire.FieldType;
+import io.schemalog.mysql.wire.Marker;
+import io.schemalog.mysql.wire.PacketWriter;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class CommandTest {
+  private static final int UNSIGNED = 0x8000;
+
+  private final ScriptedClient client = ScriptedClient.logIn();
+
+  @Test
+  void pipelinedCommandsWaitWithReadingStopped() {
+    client.sendQuery(ScriptedClient.SLOW_STATEMENT);
+    client.sendQuery("second");
+    assertThat(client.executed).containsExactly(ScriptedClient.SLOW_STATEMENT);
+    assertThat(client.channel.config().isAutoRead()).isFalse();
+
+    client.connection.sendOk(0, 0);
+    client.expectOk();
+    client.expectOk();
+    assertThat(client.executed).endsWith("second");
+    assertThat(client.channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void anOversizedPacketEndsTheSessionWithAnError() {
+    client.sendQuery("x".repeat(ScriptedClient.LIMITS.maxPacketLength()));
+    client.expectError(SqlError.PACKET_TOO_LARGE);
+    assertThat(client.executed).isEmpty();
+    assertThat(client.sessionClosed).isTrue();
+  }
+
+  @Test
+  void parametersAreDecodedWithTheirSignsAndFractions() {
+    int[] types = {
+      FieldType.TINY,
+      FieldType.LONGLONG | UNSIGNED,
+      FieldType.LONG,
+      FieldType.TIME,
+      FieldType.DATETIME,
+      FieldType.VAR_STRING,
+      FieldType.VAR_STRING
+    };
+    int id = client.prepareStatement(types.length);
+    client.send(packet -> {
+      beginExecute(packet, id, 0b100, types).writeInt1(-2).writeInt8(-1);
+      packet.writeInt1(8).writeInt1(1).writeInt4(2).writeBytes(new byte[] {3, 4, 5});
+      packet.writeInt1(11).writeInt2(2027).writeBytes(new byte[] {1, 2, 3, 4, 5}).writeInt4(6);
+      packet.writeLengthEncodedString("é\uFFFD").writeLengthEncodedBytes(new byte[] {-1, 0});
+    });
+    client.expectOk();
+    assertThat(client.executed)
+        .containsExactly(
+            -2L,
+            new BigDecimal("18446744073709551615"),
+            null,
+            Duration.parse("-PT51H4M5S"),
+            LocalDateTime.parse("2027-01-02T03:04:05.000006"),
+            "é\uFFFD",
+            new byte[] {-1, 0});
+  }
+
+  @Test
+  void longDataIsJoinedUsedOnceAndBounded() {
+    int id = client.prepareStatement(1);
+    sendLongData(id, "ab");
+    sendLongData(id, "cd");
+    client.send(packet -> beginExecute(packet, id, 0, FieldType.STRING));
+    client.expectOk();
+
+    sendLongData(id, "x".repeat(3000));
+    sendLongData(id, "x".repeat(3000));
+    client.send(packet -> beginExecute(packet, id, 0, FieldType.STRING));
+    client.expectError(SqlError.LIMIT_EXCEEDED);
+
+    client.send(
+        packet -> beginExecute(packet, id, 0, FieldType.STRING).writeLengthEncodedString("e"));
+    client.expectOk();
+    assertThat(client.executed).containsExactly("abcd", "e");
+  }
+
+  @Test
+  void preparedStatementsAreLimitedUntilOneIsClosed() {
+    int first = client.prepareStatement(0);
+    client.prepareStatement(0);
+    client.prepareStatement(0);
+    client.send(packet -> packet.writeInt1(Command.STMT_PREPARE));
+    client.expectError(SqlError.TOO_MANY_PREPARED_STATEMENTS);
+
+    client.send(packet -> packet.writeInt1(Command.STMT_CLOSE).writeInt4(first));
+    assertThat(client.prepareStatement(0)).isNotEqualTo(first);
+    client.send(packet -> beginExecute(packet, first, 0));
+    client.expectError(SqlError.UNKNOWN_STATEMENT_HANDLER);
+  }
+
+  @Test
+  void latin1IsConvertedInBothDirectionsAndNeverSubstituted() {
+    client.connection.setStatementCharacterSet(CharacterSet.LATIN1);
+    client.send(packet -> packet.writeInt1(Command.QUERY).writeInt1(0x80).writeInt1(0x81));
+    assertThat(client.executed).containsExactly("€\u0081");
+    assertThat(CharacterSet.LATIN1.encode("€\u0081")).containsExactly(0x80, 0x81);
+    assertThatThrownBy(() -> CharacterSet.LATIN1.encode("日")).hasMessageContaining("U+65E5");
+  }
+
+  @Property(tries = 5000)
+  void arbitraryParametersGetExactlyOneReply(
+      @ForAll @IntRange(max = 18) int typeOffset, @ForAll boolean highType, @ForAll byte[] values) {
+    ScriptedClient fuzzed = ScriptedClient.logIn();
+    int id = fuzzed.prepareStatement(1);
+    int type = highType ? 255 - typeOffset : typeOffset;
+    fuzzed.send(packet -> beginExecute(packet, id, 0, type).writeBytes(values));
+    assertThat(fuzzed.readPacket().readInt1()).isIn(Marker.OK, Marker.ERROR);
+    assertThat(fuzzed.readPacket()).isNull();
+    assertThat(fuzzed.channel.isOpen()).isTrue();
+  }
+
+  @Property(tries = 3000)
+  void anArbitraryCommandLeavesTheConnectionUsable(
+      @ForAll @IntRange(min = 2, max = 40) int command, @ForAll byte[] payload) {
+    ScriptedClient fuzzed = ScriptedClient.logIn();
+    fuzzed.send(packet -> packet.writeInt1(command).writeBytes(payload));
+    boolean truncatedWithoutReply =
+        (command == Command.STMT_CLOSE && payload.length < 4)
+            || (command == Command.STMT_SEND_LONG_DATA && payload.length < 6);
+    assertThat(fuzzed.channel.isOpen()).isEqualTo(!truncatedWithoutReply);
+    if (!truncatedWithoutReply) {
+      fuzzed.sendQuery("next");
+      assertThat(fuzzed.executed).endsWith("next");
+    }
+  }
+
+  private void sendLongData(int id, String data) {
+    client.send(packet ->
+        packet.writeInt1(Command.STMT_SEND_LONG_DATA).writeInt4(id).writeInt2(0).writeString(data));
+  }
+
+  private static PacketWriter beginExecute(
+      PacketWriter packet, int id, int nullBitmap, int... types) {
+    packet.writeInt1(Command.STMT_EXECUTE).writeInt4(id).writeInt1(0).writeInt4(1);
+    packet.writeInt1(nullBitmap).writeInt1(1);
+    Arrays.stream(types).forEach(packet::writeInt2);
+    return packet;
+  }
+}

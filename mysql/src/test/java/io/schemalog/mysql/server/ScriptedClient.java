@@ -1,0 +1,175 @@
+package io.schemalog.mysql.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.mysql.wire.CachingSha2Password;
+import io.schemalog.mysql.wire.Capability;
+import io.schemalog.mysql.wire.Command;
+import io.schemalog.mysql.wire.Marker;
+import io.schemalog.mysql.wire.PacketAssembler;
+import io.schemalog.mysql.wire.PacketReader;
+import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.mysql.wire.ServerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A client that exchanges raw packets with a server whose session records what it is given. */
+final class ScriptedClient implements SessionHandler {
+  static final String PASSWORD = "correct horse";
+  static final ServerLimits LIMITS = new ServerLimits(2, 4096, 3, Duration.ofSeconds(10));
+
+  /** The session leaves this statement unanswered. */
+  static final String SLOW_STATEMENT = "slow";
+
+  final EmbeddedChannel channel;
+  final List<Object> executed = new ArrayList<>();
+  ClientConnection connection;
+  boolean sessionClosed;
+  private final PacketAssembler assembler = new PacketAssembler();
+  private final ByteBuf received = Unpooled.buffer();
+
+  ScriptedClient(MysqlServer server) {
+    channel =
+        new EmbeddedChannel(
+            server.createHandler(opened -> {
+              connection = opened;
+              return this;
+            }));
+  }
+
+  static MysqlServer createServer() {
+    return new MysqlServer(Map.of("app", PASSWORD)::get, null, LIMITS);
+  }
+
+  static ScriptedClient logIn() {
+    ScriptedClient client = new ScriptedClient(createServer());
+    client.sendLogin("app", PASSWORD, CachingSha2Password.PLUGIN_NAME, 255);
+    client.expectLoginSuccess();
+    return client;
+  }
+
+  /** Reads the greeting, answers it and returns its nonce. */
+  byte[] sendLogin(String user, String password, String plugin, int collationId) {
+    PacketReader greeting = readPacket();
+    greeting.readNulTerminatedString();
+    greeting.skip(4);
+    byte[] nonce = Arrays.copyOf(greeting.readBytes(8), 20);
+    greeting.skip(19);
+    System.arraycopy(greeting.readBytes(12), 0, nonce, 8, 12);
+    int capabilities =
+        Capability.PROTOCOL_41
+            | Capability.SECURE_CONNECTION
+            | Capability.PLUGIN_AUTH
+            | Capability.DEPRECATE_EOF;
+    send(packet ->
+        packet
+            .writeInt4(capabilities)
+            .writeInt4(0)
+            .writeInt1(collationId)
+            .writeZeros(23)
+            .writeNulTerminatedString(user)
+            .writeLengthEncodedBytes(CachingSha2Password.computeScramble(password, nonce))
+            .writeNulTerminatedString(plugin));
+    return nonce;
+  }
+
+  void expectLoginSuccess() {
+    assertThat(readPacket().readBytes(2))
+        .containsExactly(Marker.AUTH_MORE_DATA, CachingSha2Password.FAST_AUTH_SUCCESS);
+    expectOk();
+  }
+
+  void send(Consumer<PacketWriter> payload) {
+    PacketWriter writer = new PacketWriter().beginPacket();
+    payload.accept(writer);
+    writer.endPacket();
+    channel.writeInbound(Unpooled.wrappedBuffer(writer.toByteArray()));
+  }
+
+  void sendQuery(String sql) {
+    send(packet -> packet.writeInt1(Command.QUERY).writeString(sql));
+  }
+
+  /** Prepares a statement and returns its id. */
+  int prepareStatement(int parameterCount) {
+    send(packet -> packet.writeInt1(Command.STMT_PREPARE).writeString("?".repeat(parameterCount)));
+    PacketReader reply = readPacket();
+    assertThat(reply.readInt1()).isEqualTo(Marker.OK);
+    int id = reply.readInt4();
+    assertThat(reply.readInt2()).as("result column count").isZero();
+    assertThat(reply.readInt2()).isEqualTo(parameterCount);
+    for (int index = 0; index < parameterCount; index++) {
+      assertThat(readPacket().readLengthEncodedString()).isEqualTo("def");
+    }
+    return id;
+  }
+
+  /** Returns the next packet, or null if the server has sent no more. */
+  PacketReader readPacket() {
+    channel.runPendingTasks();
+    for (ByteBuf output; (output = channel.readOutbound()) != null; output.release()) {
+      received.writeBytes(output);
+    }
+    return assembler.readPacket(received, Integer.MAX_VALUE);
+  }
+
+  void expectOk() {
+    assertThat(readPacket().readInt1()).isEqualTo(Marker.OK);
+  }
+
+  void expectError(SqlError expected) {
+    PacketReader reply = readPacket();
+    assertThat(reply.readInt1()).isEqualTo(Marker.ERROR);
+    assertThat(reply.readInt2()).isEqualTo(expected.number());
+    assertThat(reply.readString(6)).isEqualTo("#" + expected.sqlState());
+  }
+
+  @Override
+  public void execute(byte[] sql, int offset, int length) {
+    executed.add(new String(sql, offset, length, UTF_8));
+    if (!executed.getLast().equals(SLOW_STATEMENT)) {
+      connection.sendOk(0, 0);
+    }
+  }
+
+  @Override
+  public Statement prepare(byte[] sql, int offset, int length) {
+    return new Statement() {
+      @Override
+      public int getParameterCount() {
+        return length;
+      }
+
+      @Override
+      public void execute(Object[] arguments) {
+        executed.addAll(Arrays.asList(arguments));
+        connection.sendOk(0, 0);
+      }
+    };
+  }
+
+  @Override
+  public void useDatabase(String name) {}
+
+  @Override
+  public void reset() {}
+
+  @Override
+  public int getStatusFlags() {
+    return ServerStatus.AUTOCOMMIT;
+  }
+
+  @Override
+  public void close() {
+    sessionClosed = true;
+  }
+}
