@@ -1,0 +1,279 @@
+package io.schemalog.protocol.stream;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.transport.Protocol;
+import io.schemalog.protocol.transport.Service;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stream protocol. A connection carries one {@link Locate} or one {@link Subscribe} for one
+ * shard. {@link Pruned}, {@link Foreign} and {@link Unavailable} end it at any time.
+ */
+public sealed interface StreamMessage {
+  Codec<StreamMessage> CODEC =
+      TaggedCodec.builder(StreamMessage.class)
+          .add(1, Locate.class, Locate::encode, Locate::decode)
+          .add(2, Subscribe.class, Subscribe::encode, Subscribe::decode)
+          .add(3, Credit.class, Credit::encode, Credit::decode)
+          .add(4, FetchDefinitions.class, FetchDefinitions::encode, FetchDefinitions::decode)
+          .add(5, Located.class, Located::encode, Located::decode)
+          .add(6, Subscribed.class, Subscribed::encode, Subscribed::decode)
+          .add(7, Batch.class, Batch::encode, Batch::decode)
+          .add(8, SnapshotEnd.class, (_, _) -> {}, _ -> new SnapshotEnd())
+          .add(9, Heartbeat.class, (_, _) -> {}, _ -> new Heartbeat())
+          .add(10, Definitions.class, Definitions::encode, Definitions::decode)
+          .add(11, Pruned.class, Pruned::encode, Pruned::decode)
+          .add(12, Foreign.class, Foreign::encode, Foreign::decode)
+          .add(13, Unavailable.class, Unavailable::encode, Unavailable::decode)
+          .build();
+
+  Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
+
+  /** A message from a reader. */
+  sealed interface Request extends StreamMessage {}
+
+  /** A message from a server. */
+  sealed interface Response extends StreamMessage {}
+
+  /** Asks the primary for the end of the log, and for the last position before a time if given. */
+  record Locate(@Nullable Long timeMillis) implements Request {
+    private void encode(ByteWriter writer) {
+      writer.writeNullable(timeMillis, (time, output) -> output.writeLong(time));
+    }
+
+    private static Locate decode(ByteReader reader) {
+      return new Locate(reader.readNullable(ByteReader::readLong));
+    }
+  }
+
+  /** Where a subscription starts. */
+  enum Origin {
+    /** After the given position. */
+    POSITION,
+    /** After the oldest retained position. */
+    EARLIEST,
+    /** With a snapshot taken at or after the given position. */
+    SNAPSHOT
+  }
+
+  /**
+   * Starts a subscription.
+   *
+   * @param creditLimit as in {@link Credit}
+   * @param acceptsPrimary false until the reader has tried the replicas
+   * @param listsPassedChanges whether to fill {@link Subscribed#passedChangeIds}
+   */
+  record Subscribe(
+      String readerName,
+      Origin origin,
+      LogPosition position,
+      TableFilter filter,
+      long creditLimit,
+      boolean acceptsPrimary,
+      boolean listsPassedChanges)
+      implements Request {
+    public static final int MAX_NAME_LENGTH = 128;
+
+    public Subscribe {
+      checkReaderName(readerName);
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code name} is empty or too long. */
+    public static void checkReaderName(String name) {
+      if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+        throw new IllegalArgumentException(
+            "a reader name needs 1 to " + MAX_NAME_LENGTH + " characters, found " + name.length());
+      }
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeString(readerName);
+      writer.writeByte(origin.ordinal());
+      position.encode(writer);
+      filter.encode(writer);
+      writer.writeSignedVarLong(creditLimit);
+      writer.writeBoolean(acceptsPrimary);
+      writer.writeBoolean(listsPassedChanges);
+    }
+
+    private static Subscribe decode(ByteReader reader) {
+      String readerName = reader.readString();
+      int origin = reader.readByte();
+      if (origin >= Origin.values().length) {
+        throw new MalformedDataException("unknown origin " + origin);
+      }
+      return new Subscribe(
+          readerName,
+          Origin.values()[origin],
+          LogPosition.decode(reader),
+          TableFilter.decode(reader),
+          reader.readSignedVarLong(),
+          reader.readBoolean(),
+          reader.readBoolean());
+    }
+  }
+
+  /**
+   * Flow control, and the reader's sign of life.
+   *
+   * @param limit the server sends a batch only while the total {@link Batch#cost} that it has sent
+   *     on this connection is below this
+   * @param lagMillis the age of the oldest received entry that the consumer has not taken, or 0
+   */
+  record Credit(long limit, long lagMillis) implements Request {
+    private void encode(ByteWriter writer) {
+      writer.writeSignedVarLong(limit);
+      writer.writeVarLong(lagMillis);
+    }
+
+    private static Credit decode(ByteReader reader) {
+      return new Credit(reader.readSignedVarLong(), reader.readVarLong());
+    }
+  }
+
+  /** Asks for definitions that a batch names. Answered by {@link Definitions}. */
+  record FetchDefinitions(List<Fingerprint> fingerprints) implements Request {
+    public static final int MAX_COUNT = 256;
+
+    public FetchDefinitions {
+      if (fingerprints.size() > MAX_COUNT) {
+        throw new IllegalArgumentException(
+            fingerprints.size() + " fingerprints exceed the limit of " + MAX_COUNT);
+      }
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeList(fingerprints, Fingerprint::encode);
+    }
+
+    private static FetchDefinitions decode(ByteReader reader) {
+      return new FetchDefinitions(reader.readList(Fingerprint::decode));
+    }
+  }
+
+  /**
+   * Answers {@link Locate}.
+   *
+   * @param start the last position before the requested time; {@code end} if none was given
+   * @param end a position that covers every write acknowledged before the request
+   */
+  record Located(LogPosition start, LogPosition end) implements Response {
+    private void encode(ByteWriter writer) {
+      start.encode(writer);
+      end.encode(writer);
+    }
+
+    private static Located decode(ByteReader reader) {
+      return new Located(LogPosition.decode(reader), LogPosition.decode(reader));
+    }
+  }
+
+  /**
+   * Accepts a subscription.
+   *
+   * @param position the position of the snapshot, or the one after which batches start
+   * @param passedChangeIds the latest rollout changes to selected tables at or before {@code
+   *     position}
+   */
+  record Subscribed(LogPosition position, List<String> passedChangeIds) implements Response {
+    private void encode(ByteWriter writer) {
+      position.encode(writer);
+      writer.writeList(passedChangeIds, (id, output) -> output.writeString(id));
+    }
+
+    private static Subscribed decode(ByteReader reader) {
+      return new Subscribed(LogPosition.decode(reader), reader.readList(ByteReader::readString));
+    }
+  }
+
+  /**
+   * The selected records of consecutive log entries, or a part of a snapshot. Without records it is
+   * a progress mark.
+   *
+   * @param previousIndex the index before the first entry covered, which lets the reader verify
+   *     that there is no gap and no repeat
+   * @param position the last entry covered
+   * @param records concatenated {@link StreamRecord}s, shared by readers and never modified
+   */
+  record Batch(long previousIndex, LogPosition position, byte[] records) implements Response {
+    private static final int OVERHEAD_BYTES = 128;
+
+    /** Returns the credit that this batch uses. A progress mark uses some, since it is queued. */
+    public int cost() {
+      return records.length + OVERHEAD_BYTES;
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(previousIndex);
+      position.encode(writer);
+      writer.writeBytes(records);
+    }
+
+    private static Batch decode(ByteReader reader) {
+      return new Batch(reader.readVarLong(), LogPosition.decode(reader), reader.readBytes());
+    }
+  }
+
+  /** The snapshot is complete. Further batches come from the log. */
+  record SnapshotEnd() implements Response {}
+
+  /** Sent about once a second on a subscription that has nothing else to send. */
+  record Heartbeat() implements Response {}
+
+  /** Answers {@link FetchDefinitions}. */
+  record Definitions(List<TableDefinition> definitions) implements Response {
+    private void encode(ByteWriter writer) {
+      writer.writeList(definitions, TableDefinition::encode);
+    }
+
+    private static Definitions decode(ByteReader reader) {
+      return new Definitions(reader.readList(TableDefinition::decode));
+    }
+  }
+
+  /** The reader is behind the committed prune floor, which holds for every server of the shard. */
+  record Pruned(LogPosition oldestPosition) implements Response {
+    private void encode(ByteWriter writer) {
+      oldestPosition.encode(writer);
+    }
+
+    private static Pruned decode(ByteReader reader) {
+      return new Pruned(LogPosition.decode(reader));
+    }
+  }
+
+  /** The position is provably not in this shard's log. */
+  record Foreign(String reason) implements Response {
+    private void encode(ByteWriter writer) {
+      writer.writeString(reason);
+    }
+
+    private static Foreign decode(ByteReader reader) {
+      return new Foreign(reader.readString());
+    }
+  }
+
+  /**
+   * This server does not serve the request now, but another may.
+   *
+   * @param prefersReplica whether the only reason is that this server is the primary
+   */
+  record Unavailable(String reason, boolean prefersReplica) implements Response {
+    private void encode(ByteWriter writer) {
+      writer.writeString(reason);
+      writer.writeBoolean(prefersReplica);
+    }
+
+    private static Unavailable decode(ByteReader reader) {
+      return new Unavailable(reader.readString(), reader.readBoolean());
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.schemalog.protocol.stream;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.change.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What readers see of one log entry. A record names the fingerprint of each definition in effect at
+ * its position, so its bytes are the same for every reader and neither side keeps per-table state.
+ */
+public sealed interface StreamRecord {
+  Codec<StreamRecord> CODEC =
+      TaggedCodec.builder(StreamRecord.class)
+          .add(1, Rows.class, Rows::encode, Rows::decode)
+          .add(2, Ddl.class, Ddl::encode, Ddl::decode)
+          .build();
+
+  LogPosition position();
+
+  long timestampMillis();
+
+  /** Returns the part of this record that {@code filter} selects, or null if there is none. */
+  @Nullable StreamRecord select(TableFilter filter);
+
+  /** Decodes the concatenated records of a {@link StreamMessage.Batch}. */
+  static List<StreamRecord> decodeAll(byte[] bytes) {
+    List<StreamRecord> records = new ArrayList<>();
+    ByteReader reader = new ByteReader(bytes);
+    while (reader.remaining() > 0) {
+      records.add(CODEC.decode(reader));
+    }
+    return records;
+  }
+
+  private static <T> List<T> retainMatching(List<T> elements, Predicate<T> predicate) {
+    List<T> retained = new ArrayList<>(elements);
+    retained.removeIf(predicate.negate());
+    return retained;
+  }
+
+  /** One whole transaction, or a part of a snapshot. */
+  record Rows(LogPosition position, long timestampMillis, List<TableRows> tables)
+      implements StreamRecord {
+    @Override
+    public @Nullable Rows select(TableFilter filter) {
+      List<TableRows> selected = retainMatching(tables, rows -> filter.matches(rows.rows.table()));
+      return selected.isEmpty() ? null : new Rows(position, timestampMillis, selected);
+    }
+
+    private void encode(ByteWriter writer) {
+      position.encode(writer);
+      writer.writeVarLong(timestampMillis);
+      writer.writeList(tables, TableRows::encode);
+    }
+
+    private static Rows decode(ByteReader reader) {
+      return new Rows(
+          LogPosition.decode(reader), reader.readVarLong(), reader.readList(TableRows::decode));
+    }
+  }
+
+  /**
+   * Consecutive rows of one table.
+   *
+   * @param firstRowNumber assigned before filtering, so that all readers number a row alike
+   */
+  record TableRows(Fingerprint fingerprint, long firstRowNumber, RowBatch rows) {
+    private void encode(ByteWriter writer) {
+      fingerprint.encode(writer);
+      writer.writeVarLong(firstRowNumber);
+      rows.encode(writer);
+    }
+
+    private static TableRows decode(ByteReader reader) {
+      return new TableRows(
+          Fingerprint.decode(reader), reader.readVarLong(), RowBatch.decode(reader));
+    }
+  }
+
+  /** One saved schema change. */
+  record Ddl(
+      LogPosition position,
+      long timestampMillis,
+      String changeId,
+      String sql,
+      @Nullable String rolloutId,
+      List<TableTransition> tables)
+      implements StreamRecord {
+    @Override
+    public @Nullable Ddl select(TableFilter filter) {
+      List<TableTransition> selected = retainMatching(tables, table -> filter.matches(table.name));
+      return selected.isEmpty()
+          ? null
+          : new Ddl(position, timestampMillis, changeId, sql, rolloutId, selected);
+    }
+
+    private void encode(ByteWriter writer) {
+      position.encode(writer);
+      writer.writeVarLong(timestampMillis);
+      writer.writeString(changeId);
+      writer.writeString(sql);
+      writer.writeNullable(rolloutId, (id, output) -> output.writeString(id));
+      writer.writeList(tables, TableTransition::encode);
+    }
+
+    private static Ddl decode(ByteReader reader) {
+      return new Ddl(
+          LogPosition.decode(reader),
+          reader.readVarLong(),
+          reader.readString(),
+          reader.readString(),
+          reader.readNullable(ByteReader::readString),
+          reader.readList(TableTransition::decode));
+    }
+  }
+
+  /**
+   * The effect of a schema change on one table name.
+   *
+   * @param rowSource the name under which the table's rows were stored before the change; null if
+   *     the table is now empty or dropped
+   */
+  record TableTransition(
+      String name,
+      @Nullable Fingerprint before,
+      @Nullable Fingerprint after,
+      @Nullable String rowSource) {
+    private void encode(ByteWriter writer) {
+      writer.writeString(name);
+      writer.writeNullable(before, Fingerprint::encode);
+      writer.writeNullable(after, Fingerprint::encode);
+      writer.writeNullable(rowSource, (source, output) -> output.writeString(source));
+    }
+
+    private static TableTransition decode(ByteReader reader) {
+      return new TableTransition(
+          reader.readString(),
+          reader.readNullable(Fingerprint::decode),
+          reader.readNullable(Fingerprint::decode),
+          reader.readNullable(ByteReader::readString));
+    }
+  }
+}

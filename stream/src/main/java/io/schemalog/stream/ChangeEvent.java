@@ -1,0 +1,103 @@
+package io.schemalog.stream;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An event of the change stream. Events of one shard arrive in log order. */
+public sealed interface ChangeEvent {
+  /** Returns the log position, which also names the shard. */
+  LogPosition position();
+
+  /** What happened to a row. */
+  enum Operation {
+    INSERT,
+    UPDATE,
+    DELETE,
+    /** The row existed when the snapshot was taken. */
+    SNAPSHOT
+  }
+
+  /**
+   * A change to one row, or one row of a snapshot.
+   *
+   * @param position identifies the transaction or the snapshot
+   * @param rowNumber identifies the row within {@code position}, whatever the table filter
+   * @param lastInTransaction whether this is the transaction's last selected row; false in a
+   *     snapshot
+   * @param timestampMillis when the primary logged the transaction, or the snapshot was taken
+   * @param before null for an insert and a snapshot row
+   * @param after null for a delete
+   */
+  record RowChanged(
+      LogPosition position,
+      long rowNumber,
+      boolean lastInTransaction,
+      long timestampMillis,
+      String table,
+      Operation operation,
+      @Nullable Row before,
+      @Nullable Row after)
+      implements ChangeEvent {
+    /** Returns the after image, or the before image of a delete. */
+    public Row latestImage() {
+      return after != null ? after : Objects.requireNonNull(before);
+    }
+
+    /** Returns the table's definition at {@link #position}. */
+    public TableDefinition definition() {
+      return latestImage().definition();
+    }
+  }
+
+  /**
+   * One saved DDL statement on one shard.
+   *
+   * @param changeId the same on all shards if the statement is part of a rollout
+   * @param tables the affected tables that the filter selects
+   */
+  record SchemaChanged(
+      LogPosition position,
+      long timestampMillis,
+      String changeId,
+      String ddl,
+      @Nullable String rolloutId,
+      List<ChangedTable> tables)
+      implements ChangeEvent {}
+
+  /**
+   * The effect of a statement on one table name.
+   *
+   * @param before null if the name did not exist
+   * @param after null if the name no longer exists
+   * @param rowSource the name that the table's rows had before: {@code name} after ALTER, another
+   *     after RENAME, and null after CREATE, TRUNCATE and DROP
+   */
+  record ChangedTable(
+      String name,
+      @Nullable TableDefinition before,
+      @Nullable TableDefinition after,
+      @Nullable String rowSource) {}
+
+  /**
+   * The reader has passed a rollout's statement on all its shards: no later event has the structure
+   * from before it.
+   *
+   * @param position on the shard that completed the set
+   */
+  record ChangePassed(LogPosition position, String changeId, String rolloutId)
+      implements ChangeEvent {}
+
+  /**
+   * A consistent copy of one shard's rows at {@code position} follows.
+   *
+   * @param restarted whether it replaces an incomplete snapshot of this shard, whose rows the
+   *     consumer must discard
+   */
+  record SnapshotStarted(LogPosition position, boolean restarted) implements ChangeEvent {}
+
+  /** The shard's snapshot is complete, and the changes after {@code position} follow. */
+  record SnapshotCompleted(LogPosition position) implements ChangeEvent {}
+}

@@ -1,0 +1,72 @@
+package io.schemalog.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.catalog.LogPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a reader needs to resume, on any machine. Immutable.
+ *
+ * @param shards where each shard continues
+ * @param pendingChanges by change id, oldest first: the rollout statements that the reader has
+ *     passed on some of its shards
+ */
+public record Checkpoint(
+    String clusterId,
+    SortedMap<Integer, StartPoint> shards,
+    Map<String, PendingChange> pendingChanges) {
+  public Checkpoint {
+    if (shards.isEmpty() || shards.firstKey() < 0) {
+      throw new IllegalArgumentException("expected shard numbers, found " + shards.keySet());
+    }
+    shards.forEach((shard, start) -> {
+      if (start instanceof StartPoint.After after && after.position().shard() != shard) {
+        throw new IllegalArgumentException(
+            "position " + after.position() + " is not of shard " + shard);
+      }
+    });
+    shards = Collections.unmodifiableSortedMap(new TreeMap<>(shards));
+    pendingChanges = Collections.unmodifiableMap(new LinkedHashMap<>(pendingChanges));
+  }
+
+  /** Returns the last consumed position of {@code shard}, or null if it has none yet. */
+  public @Nullable LogPosition findPosition(int shard) {
+    return shards.get(shard) instanceof StartPoint.After after ? after.position() : null;
+  }
+
+  /** Returns one line of JSON, to store together with the consumer's own state. */
+  public String toJson() {
+    return CheckpointJson.format(this);
+  }
+
+  /** Parses the result of {@link #toJson}, or throws {@link IllegalArgumentException}. */
+  public static Checkpoint parse(String json) {
+    return CheckpointJson.parse(json);
+  }
+
+  /** Replaces {@code file} atomically and durably. */
+  public void write(Path file) throws IOException {
+    AtomicFile.write(file, (toJson() + "\n").getBytes(UTF_8));
+  }
+
+  /** Returns the checkpoint in {@code file}, or null if the file does not exist. */
+  public static @Nullable Checkpoint readIfExists(Path file) throws IOException {
+    try {
+      return parse(new String(Files.readAllBytes(file), UTF_8));
+    } catch (NoSuchFileException e) {
+      return null;
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+}

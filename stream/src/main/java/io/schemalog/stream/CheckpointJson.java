@@ -1,0 +1,160 @@
+package io.schemalog.stream;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import io.schemalog.catalog.LogPosition;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The checkpoint file format, which docs/streams.md specifies. */
+final class CheckpointJson {
+  private static final int FORMAT_VERSION = 1;
+  private static final int MASK_RADIX = 16;
+  private static final int MAX_MASK_DIGITS = 1 << 14;
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private CheckpointJson() {}
+
+  static String format(Checkpoint checkpoint) {
+    StringWriter output = new StringWriter();
+    try (JsonGenerator json = FACTORY.createGenerator(output)) {
+      json.writeStartObject();
+      json.writeNumberField("version", FORMAT_VERSION);
+      json.writeStringField("cluster_id", checkpoint.clusterId());
+      json.writeObjectFieldStart("shards");
+      for (Map.Entry<Integer, StartPoint> shard : checkpoint.shards().entrySet()) {
+        json.writeStringField(shard.getKey().toString(), formatStart(shard.getValue()));
+      }
+      json.writeEndObject();
+      json.writeObjectFieldStart("pending_changes");
+      for (Map.Entry<String, PendingChange> change : checkpoint.pendingChanges().entrySet()) {
+        json.writeObjectFieldStart(change.getKey());
+        if (change.getValue().rolloutId() != null) {
+          json.writeStringField("rollout", change.getValue().rolloutId());
+        }
+        json.writeStringField("shard_mask", change.getValue().shardMask().toString(MASK_RADIX));
+        json.writeEndObject();
+      }
+      json.writeEndObject();
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toString();
+  }
+
+  static Checkpoint parse(String text) {
+    try (JsonParser json = FACTORY.createParser(text)) {
+      Checkpoint checkpoint = readCheckpoint(json);
+      if (json.nextToken() != null) {
+        throw new IllegalArgumentException("content follows the closing brace");
+      }
+      return checkpoint;
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("invalid checkpoint: " + e.getOriginalMessage(), e);
+    } catch (IOException | IllegalArgumentException | DateTimeException e) {
+      throw new IllegalArgumentException("invalid checkpoint: " + e.getMessage(), e);
+    }
+  }
+
+  private static Checkpoint readCheckpoint(JsonParser json) throws IOException {
+    int version = 0;
+    String clusterId = null;
+    SortedMap<Integer, StartPoint> shards = new TreeMap<>();
+    Map<String, PendingChange> pendingChanges = new LinkedHashMap<>();
+    expectToken(json, JsonToken.START_OBJECT);
+    while (json.nextFieldName() != null) {
+      switch (json.currentName()) {
+        case "version" -> {
+          version = json.nextIntValue(0);
+          if (version != FORMAT_VERSION) {
+            throw new IllegalArgumentException("unsupported version " + json.getText());
+          }
+        }
+        case "cluster_id" -> clusterId = readString(json);
+        case "shards" -> {
+          expectToken(json, JsonToken.START_OBJECT);
+          while (json.nextFieldName() != null) {
+            shards.put(Integer.parseInt(json.currentName()), parseStart(readString(json)));
+          }
+        }
+        case "pending_changes" -> {
+          expectToken(json, JsonToken.START_OBJECT);
+          while (json.nextFieldName() != null) {
+            pendingChanges.put(json.currentName(), readPendingChange(json));
+          }
+        }
+        default -> throw new IllegalArgumentException("unknown field " + json.currentName());
+      }
+    }
+    if (version == 0 || clusterId == null) {
+      throw new IllegalArgumentException("the fields version and cluster_id are required");
+    }
+    return new Checkpoint(clusterId, shards, pendingChanges);
+  }
+
+  private static PendingChange readPendingChange(JsonParser json) throws IOException {
+    String rolloutId = null;
+    String shardMask = "";
+    expectToken(json, JsonToken.START_OBJECT);
+    while (json.nextFieldName() != null) {
+      switch (json.currentName()) {
+        case "rollout" -> rolloutId = readString(json);
+        case "shard_mask" -> shardMask = readString(json);
+        default -> throw new IllegalArgumentException("unknown field " + json.currentName());
+      }
+    }
+    if (shardMask.isEmpty() || shardMask.length() > MAX_MASK_DIGITS) {
+      throw new IllegalArgumentException("shard_mask needs 1 to " + MAX_MASK_DIGITS + " digits");
+    }
+    return new PendingChange(rolloutId, new BigInteger(shardMask, MASK_RADIX));
+  }
+
+  private static String formatStart(StartPoint start) {
+    return switch (start) {
+      case StartPoint.After after -> after.position().toString();
+      case StartPoint.Time time -> time.time().toString();
+      case StartPoint.Earliest _ -> "earliest";
+      case StartPoint.Snapshot snapshot ->
+          snapshot.interrupted() ? "interrupted-snapshot" : "snapshot";
+    };
+  }
+
+  private static StartPoint parseStart(String text) {
+    return switch (text) {
+      case "earliest" -> StartPoint.EARLIEST;
+      case "snapshot" -> StartPoint.SNAPSHOT;
+      case "interrupted-snapshot" -> new StartPoint.Snapshot(true);
+      default ->
+          text.endsWith("Z")
+              ? new StartPoint.Time(Instant.parse(text))
+              : new StartPoint.After(LogPosition.parse(text));
+    };
+  }
+
+  private static String readString(JsonParser json) throws IOException {
+    expectToken(json, JsonToken.VALUE_STRING);
+    return json.getText();
+  }
+
+  private static void expectToken(JsonParser json, JsonToken expected) throws IOException {
+    JsonToken actual = json.nextToken();
+    if (actual != expected) {
+      throw new IllegalArgumentException(
+          "expected " + expected + ", found " + (actual == null ? "the end of input" : actual));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.schemalog.stream;
+
+import io.schemalog.catalog.LogPosition;
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable form of a {@link Checkpoint}: what the consumer has taken. Owned by its thread. */
+final class ConsumedState {
+  /** A cancelled rollout never completes, so the oldest pending changes are evicted. */
+  static final int MAX_PENDING_CHANGES = 20_000;
+
+  private final String clusterId;
+  private final SortedMap<Integer, StartPoint> shards;
+  private final SequencedMap<String, PendingChange> pendingChanges;
+
+  ConsumedState(Checkpoint start) {
+    clusterId = start.clusterId();
+    shards = new TreeMap<>(start.shards());
+    pendingChanges = new LinkedHashMap<>(start.pendingChanges());
+  }
+
+  /**
+   * Records {@code delivery} as taken, and appends its events and their signals to {@code output}.
+   */
+  void consume(Delivery.Events delivery, List<ChangeEvent> output) {
+    for (ChangeEvent event : delivery.events()) {
+      output.add(event);
+      if (event instanceof ChangeEvent.SchemaChanged change && change.rolloutId() != null) {
+        markPassed(change.changeId(), change.rolloutId(), change.position(), output);
+      }
+    }
+    if (delivery.next() instanceof StartPoint.After after) {
+      for (String changeId : delivery.passedChangeIds()) {
+        markPassed(changeId, null, after.position(), output);
+      }
+    }
+    shards.put(delivery.window().shard(), delivery.next());
+  }
+
+  Checkpoint toCheckpoint() {
+    return new Checkpoint(clusterId, shards, pendingChanges);
+  }
+
+  private void markPassed(
+      String changeId, @Nullable String rolloutId, LogPosition position, List<ChangeEvent> output) {
+    PendingChange previous =
+        pendingChanges.getOrDefault(changeId, new PendingChange(null, BigInteger.ZERO));
+    String knownRolloutId = rolloutId != null ? rolloutId : previous.rolloutId();
+    BigInteger shardMask = previous.shardMask().setBit(position.shard());
+    if (shardMask.bitCount() < shards.size()) {
+      pendingChanges.put(changeId, new PendingChange(knownRolloutId, shardMask));
+      if (pendingChanges.size() > MAX_PENDING_CHANGES) {
+        pendingChanges.pollFirstEntry();
+      }
+      return;
+    }
+    pendingChanges.remove(changeId);
+    if (knownRolloutId != null) {
+      output.add(new ChangeEvent.ChangePassed(position, changeId, knownRolloutId));
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.schemalog.stream;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.stream.StreamMessage.Subscribe;
+import io.schemalog.protocol.stream.TableFilter;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link ChangeStreamReader} reads. Setters return this object and throw {@link
+ * IllegalArgumentException} for invalid values. Changes after a reader is opened do not affect it.
+ */
+public final class ReaderOptions {
+  public static final int DEFAULT_BUFFER_BYTES = 16 << 20;
+
+  private final String name;
+  private @Nullable StartPoint start;
+  private @Nullable SortedMap<Integer, StartPoint> positions;
+  private @Nullable Checkpoint checkpoint;
+  private @Nullable SortedSet<Integer> shards;
+  private TableFilter filter = TableFilter.ALL;
+  private boolean untilNow;
+  private int bufferBytes = DEFAULT_BUFFER_BYTES;
+
+  /** Creates the default options. {@code name} labels the reader in metrics and status. */
+  public ReaderOptions(String name) {
+    Subscribe.checkReaderName(name);
+    this.name = name;
+  }
+
+  /** Starts every shard at {@code start}. The default is {@link StartPoint#now}. */
+  public ReaderOptions from(StartPoint start) {
+    if (start instanceof StartPoint.After after) {
+      return fromPositions(List.of(after.position()));
+    }
+    this.start = start;
+    this.positions = null;
+    return this;
+  }
+
+  /** Reads only the shards of {@code resumePositions}, each after its position. */
+  public ReaderOptions fromPositions(Collection<LogPosition> resumePositions) {
+    SortedMap<Integer, StartPoint> starts = new TreeMap<>();
+    for (LogPosition position : resumePositions) {
+      if (starts.put(position.shard(), new StartPoint.After(position)) != null) {
+        throw new IllegalArgumentException("shard " + position.shard() + " has two positions");
+      }
+    }
+    this.positions = starts;
+    return this;
+  }
+
+  /** Resumes the shards of {@code checkpoint}, in place of any other start, unless it is null. */
+  public ReaderOptions resume(@Nullable Checkpoint checkpoint) {
+    this.checkpoint = checkpoint;
+    return this;
+  }
+
+  /** Reads only {@code shards}. The default is all. */
+  public ReaderOptions shards(Collection<Integer> shards) {
+    this.shards = new TreeSet<>(shards);
+    return this;
+  }
+
+  /** Reads only the tables that match one of {@code globs}; see {@link TableFilter}. */
+  public ReaderOptions tables(List<String> globs) {
+    this.filter = new TableFilter(globs);
+    return this;
+  }
+
+  /** Finishes at the end that each shard's log has when the reader first reaches its primary. */
+  public ReaderOptions untilNow(boolean untilNow) {
+    this.untilNow = untilNow;
+    return this;
+  }
+
+  /**
+   * Limits the encoded events that are received but not yet polled. The shards share the limit
+   * equally, and each may exceed its share by one batch.
+   */
+  public ReaderOptions bufferBytes(int bufferBytes) {
+    if (bufferBytes <= 0) {
+      throw new IllegalArgumentException("bufferBytes must be positive: " + bufferBytes);
+    }
+    this.bufferBytes = bufferBytes;
+    return this;
+  }
+
+  /** The options of one shard's subscription. */
+  record Subscription(
+      String readerName, TableFilter filter, boolean untilNow, int windowBytes, boolean resumed) {}
+
+  Subscription resolveSubscription(int shardCount) {
+    return new Subscription(
+        name, filter, untilNow, Math.max(1, bufferBytes / shardCount), checkpoint != null);
+  }
+
+  /** Returns the checkpoint at which a reader of the given cluster starts. */
+  Checkpoint resolveStart(ClusterConfig config) throws ForeignPositionException {
+    String clusterId = config.clusterId();
+    int shardCount = config.shardCount();
+    if (checkpoint != null && !checkpoint.clusterId().equals(clusterId)) {
+      throw new ForeignPositionException(
+          "the checkpoint",
+          "its cluster id is " + checkpoint.clusterId() + ", and this cluster's is " + clusterId);
+    }
+    Checkpoint resolved =
+        checkpoint != null
+            ? checkpoint
+            : new Checkpoint(
+                clusterId, positions != null ? positions : createStarts(shardCount), Map.of());
+    Set<Integer> resolvedShards = resolved.shards().keySet();
+    if (shards != null && !shards.equals(resolvedShards)) {
+      throw new IllegalArgumentException(
+          "shards %s differ from those of the %s, %s"
+              .formatted(shards, checkpoint != null ? "checkpoint" : "positions", resolvedShards));
+    }
+    int highestShard = resolved.shards().lastKey();
+    if (highestShard >= shardCount) {
+      throw new ForeignPositionException(
+          "a position of shard " + highestShard, "the cluster has " + shardCount + " shards");
+    }
+    return resolved;
+  }
+
+  private SortedMap<Integer, StartPoint> createStarts(int shardCount) {
+    StartPoint common = start != null ? start : StartPoint.now();
+    SortedMap<Integer, StartPoint> starts = new TreeMap<>();
+    for (int shard : shards != null ? shards : IntStream.range(0, shardCount).boxed().toList()) {
+      if (shard < 0 || shard >= shardCount) {
+        throw new IllegalArgumentException(
+            "shard " + shard + " does not exist: the cluster has shards 0 to " + (shardCount - 1));
+      }
+      starts.put(shard, common);
+    }
+    return starts;
+  }
+}

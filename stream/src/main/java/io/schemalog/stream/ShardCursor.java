@@ -1,0 +1,226 @@
+package io.schemalog.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.FetchDefinitions;
+import io.schemalog.protocol.stream.StreamMessage.Locate;
+import io.schemalog.protocol.stream.StreamMessage.Located;
+import io.schemalog.protocol.stream.StreamMessage.Origin;
+import io.schemalog.protocol.stream.StreamMessage.Request;
+import io.schemalog.protocol.stream.StreamMessage.Response;
+import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
+import io.schemalog.protocol.stream.StreamMessage.Subscribe;
+import io.schemalog.protocol.stream.StreamMessage.Subscribed;
+import io.schemalog.protocol.stream.StreamRecord;
+import io.schemalog.protocol.transport.Connection;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one shard's events have been handed to the consumer, and the only code that advances
+ * that. A new connection starts exactly there, so a change of server has no gap and no repeat.
+ * Owned by the event loop.
+ */
+final class ShardCursor {
+  private final ReaderOptions.Subscription options;
+  private final ReceiveWindow window;
+  private final EventDecoder decoder;
+  private final Consumer<Delivery> sink;
+
+  /** Batches and snapshot ends behind a batch whose definitions are being fetched. */
+  private final Queue<Response> waiting = new ArrayDeque<>();
+
+  private StartPoint next;
+  private @Nullable LogPosition end;
+  private @Nullable Subscribed subscription;
+  private boolean listsPassedChanges;
+  private boolean fetching;
+  private boolean advanced;
+
+  ShardCursor(
+      StartPoint start,
+      ReaderOptions.Subscription options,
+      ReceiveWindow window,
+      EventDecoder decoder,
+      Consumer<Delivery> sink) {
+    this.next = start;
+    this.options = options;
+    this.window = window;
+    this.decoder = decoder;
+    this.sink = sink;
+    // With a position, a checkpoint also holds the changes that the shard has passed.
+    this.listsPassedChanges = !(options.resumed() && start instanceof StartPoint.After);
+  }
+
+  /** Returns whether the next request is one that only the primary can answer. */
+  boolean needsPrimary() {
+    return end == null && (options.untilNow() || next instanceof StartPoint.Time || isInSnapshot());
+  }
+
+  boolean isInSnapshot() {
+    return next instanceof StartPoint.Snapshot;
+  }
+
+  boolean isAtEnd() {
+    return options.untilNow()
+        && next instanceof StartPoint.After after
+        && after.position().index() >= requireNonNull(end).index();
+  }
+
+  boolean hasAdvancedOnConnection() {
+    return advanced;
+  }
+
+  String describe() {
+    return switch (next) {
+      case StartPoint.After after -> "position " + after.position();
+      case StartPoint.Time time -> "time " + time.time();
+      case StartPoint.Earliest _ -> "the earliest position";
+      case StartPoint.Snapshot _ -> "the position of the snapshot";
+    };
+  }
+
+  /** Discards what the last connection left undelivered, and returns the new one's request. */
+  Request startConnection(boolean acceptsPrimary) {
+    waiting.clear();
+    fetching = false;
+    advanced = false;
+    subscription = null;
+    window.startConnection();
+    if (needsPrimary()) {
+      return new Locate(next instanceof StartPoint.Time time ? time.time().toEpochMilli() : null);
+    }
+    Origin origin = isInSnapshot() ? Origin.SNAPSHOT : Origin.EARLIEST;
+    LogPosition position = end != null ? end : LogPosition.startOf(window.shard());
+    if (next instanceof StartPoint.After after) {
+      origin = Origin.POSITION;
+      position = after.position();
+    }
+    return new Subscribe(
+        options.readerName(),
+        origin,
+        position,
+        options.filter(),
+        window.getCreditLimit(),
+        acceptsPrimary,
+        listsPassedChanges);
+  }
+
+  void onLocated(Located located) {
+    end = located.end();
+    if (next instanceof StartPoint.Time) {
+      next = new StartPoint.After(located.start());
+    }
+  }
+
+  void onSubscribed(Subscribed accepted) {
+    subscription = accepted;
+    LogPosition position = accepted.position();
+    if (next instanceof StartPoint.Snapshot snapshot) {
+      ChangeEvent started = new ChangeEvent.SnapshotStarted(position, snapshot.interrupted());
+      deliver(List.of(started), new StartPoint.Snapshot(true), List.of(), 0);
+      return;
+    }
+    if (next instanceof StartPoint.After after && !after.position().equals(position)) {
+      throw new MalformedDataException("asked for " + describe() + ", received " + position);
+    }
+    if (listsPassedChanges) {
+      deliverStart(List.of());
+    }
+  }
+
+  void onBatch(Batch batch, Connection<StreamMessage> connection) {
+    waiting.add(batch);
+    deliverWaiting(connection);
+  }
+
+  void onSnapshotEnd(Connection<StreamMessage> connection) {
+    waiting.add(new SnapshotEnd());
+    deliverWaiting(connection);
+  }
+
+  void onDefinitions(List<TableDefinition> definitions, Connection<StreamMessage> connection) {
+    decoder.addDefinitions(definitions);
+    fetching = false;
+    deliverWaiting(connection);
+  }
+
+  private void deliverWaiting(Connection<StreamMessage> connection) {
+    while (!fetching && !waiting.isEmpty() && !isAtEnd()) {
+      if (waiting.element() instanceof Batch batch) {
+        Set<Fingerprint> unknown = deliverBatch(batch);
+        if (!unknown.isEmpty()) {
+          fetching = true;
+          connection.send(
+              new FetchDefinitions(unknown.stream().limit(FetchDefinitions.MAX_COUNT).toList()));
+          return;
+        }
+      } else if (isInSnapshot()) {
+        deliverStart(List.of(new ChangeEvent.SnapshotCompleted(getSubscription().position())));
+      } else {
+        throw new MalformedDataException("a snapshot ended, but none was in progress");
+      }
+      waiting.remove();
+    }
+  }
+
+  /** Delivers {@code batch}, or returns the fingerprints that must be fetched first. */
+  private Set<Fingerprint> deliverBatch(Batch batch) {
+    long expectedIndex =
+        (next instanceof StartPoint.After after ? after.position() : getSubscription().position())
+            .index();
+    if (batch.previousIndex() != expectedIndex) {
+      throw new MalformedDataException(
+          "expected a batch after index " + expectedIndex + ", found " + batch.previousIndex());
+    }
+    List<StreamRecord> records = StreamRecord.decodeAll(batch.records());
+    LogPosition position = batch.position();
+    if (options.untilNow() && !isInSnapshot() && position.index() > requireNonNull(end).index()) {
+      long endIndex = end.index();
+      records.removeIf(record -> record.position().index() > endIndex);
+      position = end;
+    }
+    Set<Fingerprint> unknown = new HashSet<>();
+    List<ChangeEvent> events = decoder.decode(records, isInSnapshot(), unknown);
+    if (unknown.isEmpty()) {
+      advanced = true;
+      window.acquire(
+          batch.cost(),
+          records.isEmpty() ? System.currentTimeMillis() : records.getFirst().timestampMillis());
+      deliver(
+          events, isInSnapshot() ? next : new StartPoint.After(position), List.of(), batch.cost());
+    }
+    return unknown;
+  }
+
+  /** Moves to the subscription's position, which is the first that a checkpoint can hold. */
+  private void deliverStart(List<ChangeEvent> events) {
+    listsPassedChanges = false;
+    Subscribed accepted = getSubscription();
+    deliver(events, new StartPoint.After(accepted.position()), accepted.passedChangeIds(), 0);
+  }
+
+  private void deliver(
+      List<ChangeEvent> events, StartPoint newNext, List<String> passedChangeIds, int cost) {
+    next = newNext;
+    sink.accept(new Delivery.Events(window, events, newNext, passedChangeIds, cost));
+  }
+
+  private Subscribed getSubscription() {
+    if (subscription == null) {
+      throw new MalformedDataException("data arrived before the subscription was accepted");
+    }
+    return subscription;
+  }
+}

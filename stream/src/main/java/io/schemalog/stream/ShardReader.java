@@ -1,0 +1,219 @@
+package io.schemalog.stream;
+
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.Credit;
+import io.schemalog.protocol.stream.StreamMessage.Definitions;
+import io.schemalog.protocol.stream.StreamMessage.Foreign;
+import io.schemalog.protocol.stream.StreamMessage.Heartbeat;
+import io.schemalog.protocol.stream.StreamMessage.Located;
+import io.schemalog.protocol.stream.StreamMessage.Pruned;
+import io.schemalog.protocol.stream.StreamMessage.Request;
+import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
+import io.schemalog.protocol.stream.StreamMessage.Subscribed;
+import io.schemalog.protocol.stream.StreamMessage.Unavailable;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.HandshakeException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one shard's subscription alive. It first asks the primary for whatever depends on the end
+ * of the log, then subscribes to a replica, and moves to another server whenever that one fails,
+ * falls silent or declines. Owned by the event loop.
+ */
+final class ShardReader implements ConnectionHandler<StreamMessage> {
+  static final int TICK_MILLIS = 500;
+
+  // Counted in ticks rather than by a clock, so that a pause of this process is not a timeout.
+  private static final int SILENCE_TIMEOUT_TICKS = 3_000 / TICK_MILLIS;
+  private static final int SNAPSHOT_SILENCE_TIMEOUT_TICKS = 15_000 / TICK_MILLIS;
+  private static final int CREDIT_INTERVAL_TICKS = 5_000 / TICK_MILLIS;
+  private static final int WARNING_INTERVAL_TICKS = 10_000 / TICK_MILLIS;
+
+  private final EventLoop loop;
+  private final int shard;
+  private final ReaderOptions.Subscription options;
+  private final Consumer<Delivery> sink;
+  private final ReceiveWindow window;
+  private final ShardCursor cursor;
+  private final ServerRotation rotation;
+  private final Set<NodeName> rejectingServers = new HashSet<>();
+  private ServerRotation.Attempt attempt;
+  private @Nullable Connection<StreamMessage> connection;
+  private String lastProblem = "";
+  private boolean subscribed;
+  private boolean stopped;
+  private int silentTicks;
+  private int ticksSinceCredit;
+  private int unsubscribedTicks;
+
+  ShardReader(
+      EventLoop loop,
+      int shard,
+      StartPoint start,
+      ReaderOptions.Subscription options,
+      EventDecoder decoder,
+      Consumer<Delivery> sink) {
+    this.loop = loop;
+    this.shard = shard;
+    this.options = options;
+    this.sink = sink;
+    this.window =
+        new ReceiveWindow(shard, options.windowBytes(), () -> loop.execute(this::sendCredit));
+    this.cursor = new ShardCursor(start, options, window, decoder, sink);
+    this.rotation = new ServerRotation(shard);
+    this.attempt = rotation.nextAttempt();
+  }
+
+  void connect() {
+    if (stopped) {
+      return;
+    }
+    silentTicks = 0;
+    connection = loop.connect(attempt.server(), StreamMessage.PROTOCOL, this);
+    connection.send(cursor.startConnection(attempt.acceptsPrimary()));
+  }
+
+  void stop() {
+    stopped = true;
+    disconnect();
+  }
+
+  void onTick() {
+    if (stopped) {
+      return;
+    }
+    int timeoutTicks =
+        subscribed && cursor.isInSnapshot()
+            ? SNAPSHOT_SILENCE_TIMEOUT_TICKS
+            : SILENCE_TIMEOUT_TICKS;
+    if (connection != null && ++silentTicks > timeoutTicks) {
+      moveToNextServer("no message for " + timeoutTicks * TICK_MILLIS + " ms");
+    }
+    if (++ticksSinceCredit >= CREDIT_INTERVAL_TICKS) {
+      sendCredit();
+    }
+    unsubscribedTicks = subscribed ? 0 : unsubscribedTicks + 1;
+    if (unsubscribedTicks > 0 && unsubscribedTicks % WARNING_INTERVAL_TICKS == 0) {
+      LoggerFactory.getLogger(ShardReader.class)
+          .warn("shard {} is unavailable, still retrying: {}", shard, lastProblem);
+    }
+  }
+
+  @Override
+  public void onOpen(Connection<StreamMessage> source) {
+    if (isCurrent(source)) {
+      silentTicks = 0;
+      rejectingServers.clear();
+    }
+  }
+
+  @Override
+  public void onMessage(Connection<StreamMessage> source, StreamMessage message) {
+    if (!isCurrent(source)) {
+      return;
+    }
+    silentTicks = 0;
+    try {
+      switch (message) {
+        case Located located -> onLocated(located);
+        case Subscribed accepted -> {
+          subscribed = true;
+          cursor.onSubscribed(accepted);
+        }
+        case Batch batch -> cursor.onBatch(batch, source);
+        case SnapshotEnd _ -> cursor.onSnapshotEnd(source);
+        case Definitions fetched -> cursor.onDefinitions(fetched.definitions(), source);
+        case Heartbeat _ -> {}
+        case Pruned pruned ->
+            onRefusal(new PositionPrunedException(cursor.describe(), pruned.oldestPosition()));
+        case Foreign foreign ->
+            onRefusal(new ForeignPositionException(cursor.describe(), foreign.reason()));
+        case Unavailable unavailable -> {
+          if (unavailable.prefersReplica()) {
+            rotation.addFallback(attempt.server());
+          }
+          moveToNextServer(unavailable.reason());
+        }
+        case Request _ -> throw new MalformedDataException("a server sent " + message.getClass());
+      }
+    } catch (MalformedDataException e) {
+      moveToNextServer(e.toString());
+    }
+    if (!stopped && subscribed && cursor.isAtEnd()) {
+      finish(new Delivery.Finished());
+    }
+  }
+
+  @Override
+  public void onClose(Connection<StreamMessage> source, @Nullable Throwable cause) {
+    if (!isCurrent(source)) {
+      return;
+    }
+    if (cause instanceof HandshakeException) {
+      rejectingServers.add(attempt.server());
+      if (rejectingServers.size() == NodeName.MEMBER_COUNT) {
+        finish(new Delivery.Failed(cause));
+        return;
+      }
+    }
+    moveToNextServer(cause == null ? "connection closed" : cause.toString());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isCurrent(Connection<StreamMessage> source) {
+    return source == connection;
+  }
+
+  private void onLocated(Located located) {
+    cursor.onLocated(located);
+    disconnect();
+    rotation.restart(attempt.server());
+    rotation.addFallback(attempt.server());
+    attempt = rotation.nextAttempt();
+    connect();
+  }
+
+  private void onRefusal(StreamRefusedException refusal) {
+    finish(new Delivery.Refused(refusal));
+  }
+
+  private void finish(Delivery last) {
+    stop();
+    sink.accept(last);
+  }
+
+  private void sendCredit() {
+    ticksSinceCredit = 0;
+    if (connection != null && !cursor.needsPrimary()) {
+      connection.send(new Credit(window.getCreditLimit(), window.getLagMillis()));
+    }
+  }
+
+  private void moveToNextServer(String problem) {
+    lastProblem = attempt.server() + ": " + problem;
+    // A server that accepts and then fails before any progress must not reset the backoff.
+    if (subscribed && cursor.hasAdvancedOnConnection()) {
+      rotation.restart(attempt.server());
+    }
+    disconnect();
+    attempt = rotation.nextAttempt();
+    loop.schedule(attempt.delay(), this::connect);
+  }
+
+  private void disconnect() {
+    subscribed = false;
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+}
