@@ -83,7 +83,7 @@ final class EventDecoder {
 
   private ChangeEvent decodeDdl(StreamRecord.Ddl ddl, Set<Fingerprint> unknown) {
     List<ChangedTable> tables = new ArrayList<>();
-    for (StreamRecord.TableTransition table : ddl.tables()) {
+    for (StreamRecord.TableEffect table : ddl.tables()) {
       tables.add(
           new ChangedTable(
               table.name(),

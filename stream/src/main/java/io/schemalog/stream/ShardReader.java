@@ -40,7 +40,6 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private final EventLoop loop;
   private final int shard;
-  private final ReaderOptions.Subscription options;
   private final Consumer<Delivery> sink;
   private final ReceiveWindow window;
   private final ShardCursor cursor;
@@ -64,7 +63,6 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       Consumer<Delivery> sink) {
     this.loop = loop;
     this.shard = shard;
-    this.options = options;
     this.sink = sink;
     this.window =
         new ReceiveWindow(shard, options.windowBytes(), () -> loop.execute(this::sendCredit));

@@ -30,6 +30,14 @@ public sealed interface StreamRecord {
   /** Returns the part of this record that {@code filter} selects, or null if there is none. */
   @Nullable StreamRecord select(TableFilter filter);
 
+  /** Appends the part of {@code record} that {@code filter} selects, if any. */
+  static void encodeSelected(StreamRecord record, TableFilter filter, ByteWriter writer) {
+    StreamRecord selected = record.select(filter);
+    if (selected != null) {
+      CODEC.encode(selected, writer);
+    }
+  }
+
   /** Decodes the concatenated records of a {@link StreamMessage.Batch}. */
   static List<StreamRecord> decodeAll(byte[] bytes) {
     List<StreamRecord> records = new ArrayList<>();
@@ -92,11 +100,11 @@ public sealed interface StreamRecord {
       String changeId,
       String sql,
       @Nullable String rolloutId,
-      List<TableTransition> tables)
+      List<TableEffect> tables)
       implements StreamRecord {
     @Override
     public @Nullable Ddl select(TableFilter filter) {
-      List<TableTransition> selected = retainMatching(tables, table -> filter.matches(table.name));
+      List<TableEffect> selected = retainMatching(tables, table -> filter.matches(table.name));
       return selected.isEmpty()
           ? null
           : new Ddl(position, timestampMillis, changeId, sql, rolloutId, selected);
@@ -108,7 +116,7 @@ public sealed interface StreamRecord {
       writer.writeString(changeId);
       writer.writeString(sql);
       writer.writeNullable(rolloutId, (id, output) -> output.writeString(id));
-      writer.writeList(tables, TableTransition::encode);
+      writer.writeList(tables, TableEffect::encode);
     }
 
     private static Ddl decode(ByteReader reader) {
@@ -118,7 +126,7 @@ public sealed interface StreamRecord {
           reader.readString(),
           reader.readString(),
           reader.readNullable(ByteReader::readString),
-          reader.readList(TableTransition::decode));
+          reader.readList(TableEffect::decode));
     }
   }
 
@@ -128,7 +136,7 @@ public sealed interface StreamRecord {
    * @param rowSource the name under which the table's rows were stored before the change; null if
    *     the table is now empty or dropped
    */
-  record TableTransition(
+  record TableEffect(
       String name,
       @Nullable Fingerprint before,
       @Nullable Fingerprint after,
@@ -140,8 +148,8 @@ public sealed interface StreamRecord {
       writer.writeNullable(rowSource, (source, output) -> output.writeString(source));
     }
 
-    private static TableTransition decode(ByteReader reader) {
-      return new TableTransition(
+    private static TableEffect decode(ByteReader reader) {
+      return new TableEffect(
           reader.readString(),
           reader.readNullable(Fingerprint::decode),
           reader.readNullable(Fingerprint::decode),

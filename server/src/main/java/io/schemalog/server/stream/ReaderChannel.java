@@ -1,0 +1,86 @@
+package io.schemalog.server.stream;
+
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.Heartbeat;
+import io.schemalog.protocol.stream.StreamMessage.Response;
+import io.schemalog.protocol.stream.StreamMessage.Unavailable;
+import io.schemalog.protocol.transport.Connection;
+
+/**
+ * The sending side of a reader's connection. Batches need both the reader's credit and a short send
+ * queue, so a stalled reader holds one batch of this server's memory. Owned by the event loop.
+ */
+final class ReaderChannel {
+  private static final int HEARTBEAT_TICKS = 2;
+
+  private final Connection<StreamMessage> connection;
+  private long creditLimit;
+  private long sentCost;
+  private int idleTicks;
+  private boolean closed;
+
+  ReaderChannel(Connection<StreamMessage> connection) {
+    this.connection = connection;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  boolean canSendBatch() {
+    return !closed && getCredit() > 0 && connection.isWritable();
+  }
+
+  long getCredit() {
+    return creditLimit - sentCost;
+  }
+
+  void raiseCreditLimit(long limit) {
+    creditLimit = Math.max(creditLimit, limit);
+  }
+
+  void send(Response response) {
+    if (response instanceof Batch batch) {
+      sentCost += batch.cost();
+    }
+    idleTicks = 0;
+    connection.send(response);
+  }
+
+  /** Sends a response that needs no credit, and takes no more requests until it has drained. */
+  void reply(Response response) {
+    send(response);
+    if (!connection.isWritable()) {
+      connection.setReading(false);
+    }
+  }
+
+  void onWritable() {
+    connection.setReading(true);
+  }
+
+  void onTick() {
+    if (++idleTicks >= HEARTBEAT_TICKS && connection.isWritable()) {
+      send(new Heartbeat());
+    }
+  }
+
+  /** Sends the reader to another server. */
+  void decline(String reason) {
+    finish(new Unavailable(reason, false));
+  }
+
+  /** Sends {@code last} and closes. If it is lost, the reader asks again. */
+  void finish(Response last) {
+    if (!closed) {
+      connection.send(last);
+      close();
+    }
+  }
+
+  void close() {
+    closed = true;
+    connection.close();
+  }
+}

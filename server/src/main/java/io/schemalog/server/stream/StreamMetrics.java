@@ -1,0 +1,30 @@
+package io.schemalog.server.stream;
+
+import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.protocol.control.ReaderLag;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** The metrics of a {@link StreamService}. */
+final class StreamMetrics {
+  private StreamMetrics() {}
+
+  static void register(
+      MetricRegistry registry, StreamContext context, Supplier<List<ReaderLag>> readers) {
+    registry.addGauge("stream_readers", "Subscribed readers.", () -> readers.get().size());
+    registry.addGauge(
+        "stream_oldest_index",
+        "Index of the oldest position at which a reader can resume.",
+        () -> context.source().getPruneFloor().index());
+    registry.addGauge(
+        "stream_reader_lag_seconds",
+        "Age of the oldest entry that the reader's consumer has not taken.",
+        "reader",
+        () ->
+            readers.get().stream()
+                .collect(
+                    Collectors.toMap(
+                        ReaderLag::name, reader -> reader.lagMillis() / 1e3, Math::max)));
+  }
+}

@@ -1,0 +1,28 @@
+package io.schemalog.server.stream;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
+import java.util.Iterator;
+
+/** The state of the hosting server that streams are served from. Called on its event loop. */
+public interface StreamSource {
+  /** All rows at one position. Read by one thread at a time, which is not the event loop. */
+  interface RowSnapshot {
+    /** Returns the rows of {@code version}, which is current in the snapshot, in its definition. */
+    Iterator<byte[]> scanRows(TableVersion version);
+  }
+
+  /** Returns the history with every applied change. */
+  SchemaHistory getHistory();
+
+  LogPosition getAppliedPosition();
+
+  /** Returns the earliest position at which a reader can resume; index 0 before any pruning. */
+  LogPosition getPruneFloor();
+
+  boolean hasApplyDelay();
+
+  /** Returns the rows at {@link #getAppliedPosition}, without copying them. */
+  RowSnapshot takeRowSnapshot();
+}

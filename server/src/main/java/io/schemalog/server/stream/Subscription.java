@@ -1,0 +1,197 @@
+package io.schemalog.server.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.control.ReaderLag;
+import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.Origin;
+import io.schemalog.protocol.stream.StreamMessage.Pruned;
+import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
+import io.schemalog.protocol.stream.StreamMessage.Subscribe;
+import io.schemalog.protocol.stream.StreamMessage.Subscribed;
+import io.schemalog.protocol.stream.TableFilter;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An accepted reader. It is sent a snapshot if it asked for one, then the retained log in slices,
+ * and then joins the live tail. It drops out of the tail when its credit runs out, and catches up
+ * from the log later, so nothing is buffered for it. Owned by the event loop.
+ */
+final class Subscription {
+  private static final int MIN_SLICE_BYTES = 16 << 10;
+  private static final int MAX_SLICE_BYTES = 128 << 10;
+  private static final int MAX_PASSED_CHANGE_IDS = 1_024;
+
+  // A snapshot pins every row that is overwritten after it, so a stalled one is abandoned.
+  private static final long MAX_ENTRIES_BEHIND_STALLED_SNAPSHOT = 50_000;
+  private static final long SNAPSHOT_STALL_TICKS =
+      Duration.ofSeconds(30).dividedBy(StreamService.TICK_INTERVAL);
+
+  /** A primary serves a reader for this long before it makes it try the replicas again. */
+  private static final long PRIMARY_SERVICE_TICKS =
+      Duration.ofMinutes(1).dividedBy(StreamService.TICK_INTERVAL);
+
+  private final StreamContext context;
+  private final StreamSource source;
+  private final ReaderChannel channel;
+  private final Subscribe request;
+  private LogPosition position;
+  private long positionTimestampMillis = System.currentTimeMillis();
+  private @Nullable SnapshotScan snapshot;
+  private @Nullable LogScan logScan;
+  private boolean reading;
+  private boolean live;
+  private long reportedLagMillis;
+  private int ticksSinceBatch;
+  private int ticksOnPrimary;
+
+  Subscription(
+      StreamContext context, ReaderChannel channel, Subscribe request, LogPosition position) {
+    this.context = context;
+    this.source = context.source();
+    this.channel = channel;
+    this.request = request;
+    this.position = position;
+  }
+
+  void start() {
+    SchemaHistory history = source.getHistory();
+    if (request.origin() == Origin.SNAPSHOT) {
+      snapshot = new SnapshotScan(source.takeRowSnapshot(), history, position, request.filter());
+    }
+    LogPosition start = position;
+    if (request.listsPassedChanges()) {
+      read(
+          () -> listPassedChanges(history, start), ids -> channel.send(new Subscribed(start, ids)));
+    } else {
+      channel.send(new Subscribed(start, List.of()));
+      resume();
+    }
+  }
+
+  TableFilter filter() {
+    return request.filter();
+  }
+
+  long index() {
+    return position.index();
+  }
+
+  /** Continues to catch up, if the reader can take more. */
+  void resume() {
+    if (reading || live || !channel.canSendBatch()) {
+      return;
+    }
+    int sliceBytes = Math.clamp(channel.getCredit(), MIN_SLICE_BYTES, MAX_SLICE_BYTES);
+    SnapshotScan rows = snapshot;
+    if (rows != null) {
+      read(() -> rows.readSlice(sliceBytes), this::sendSnapshotSlice);
+    } else if (context.tail().tryJoin(this)) {
+      live = true;
+      logScan = null;
+    } else if (!refuseIfPruned()) {
+      if (logScan == null) {
+        logScan = new LogScan(context.log().reader(), position, request.filter());
+      }
+      LogScan scan = logScan;
+      SchemaHistory history = source.getHistory();
+      long throughIndex = source.getAppliedPosition().index();
+      read(() -> scan.readSlice(history, throughIndex, sliceBytes), this::sendSlice);
+    }
+  }
+
+  /** Returns whether the reader takes the tail's next batch. If not, it has left the tail. */
+  boolean staysLive() {
+    live = channel.canSendBatch();
+    return live;
+  }
+
+  void sendSlice(Slice slice) {
+    channel.send(new Batch(position.index(), slice.position(), slice.records()));
+    position = slice.position();
+    positionTimestampMillis = slice.timestampMillis();
+    ticksSinceBatch = 0;
+  }
+
+  boolean isClosed() {
+    return channel.isClosed();
+  }
+
+  void onReportedLag(long lagMillis) {
+    reportedLagMillis = lagMillis;
+  }
+
+  void onTick() {
+    ticksSinceBatch++;
+    if (live) {
+      // A reader that is catching up loses nothing on a stale server, so only a live one moves.
+      String staleness = context.findStaleness();
+      if (staleness != null) {
+        channel.decline(staleness);
+      } else if (context.isPrimary() && ++ticksOnPrimary > PRIMARY_SERVICE_TICKS) {
+        channel.decline("the primary returns its readers to the replicas");
+      }
+    } else if (!refuseIfPruned()
+        && snapshot != null
+        && ticksSinceBatch > SNAPSHOT_STALL_TICKS
+        && source.getAppliedPosition().index() - index() > MAX_ENTRIES_BEHIND_STALLED_SNAPSHOT) {
+      channel.decline("the snapshot is stalled");
+    }
+  }
+
+  ReaderLag getStatus() {
+    boolean current = live || (snapshot == null && position.equals(source.getAppliedPosition()));
+    long unsentLagMillis = current ? 0 : System.currentTimeMillis() - positionTimestampMillis;
+    return new ReaderLag(
+        request.readerName(), position, Math.max(0, Math.max(reportedLagMillis, unsentLagMillis)));
+  }
+
+  private boolean refuseIfPruned() {
+    boolean pruned = position.index() < source.getPruneFloor().index();
+    if (pruned) {
+      channel.finish(new Pruned(source.getPruneFloor()));
+    }
+    return pruned;
+  }
+
+  private void sendSnapshotSlice(Slice slice) {
+    sendSlice(slice);
+    if (requireNonNull(snapshot).isComplete()) {
+      snapshot = null;
+      channel.send(new SnapshotEnd());
+    }
+  }
+
+  private <T> void read(Supplier<T> task, Consumer<T> sender) {
+    reading = true;
+    context
+        .reads()
+        .submit(
+            channel,
+            task,
+            result -> {
+              reading = false;
+              sender.accept(result);
+              resume();
+            });
+  }
+
+  private List<String> listPassedChanges(SchemaHistory history, LogPosition start) {
+    List<String> ids =
+        history.getChangesAfter(0).stream()
+            .takeWhile(change -> change.index() <= start.index())
+            .filter(change -> change.rolloutId() != null)
+            .filter(change ->
+                change.tables().stream().anyMatch(table -> filter().matches(table.name())))
+            .map(SavedChange::changeId)
+            .toList();
+    return ids.subList(Math.max(0, ids.size() - MAX_PASSED_CHANGE_IDS), ids.size());
+  }
+}
