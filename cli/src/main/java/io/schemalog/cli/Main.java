@@ -34,6 +34,7 @@ import picocli.CommandLine;
       NodeCommands.Server.class,
       NodeCommands.Router.class,
       ReplicaCommand.class,
+      StreamCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -4,6 +4,8 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.TableFilter;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReaderOptions {
   public static final int DEFAULT_BUFFER_BYTES = 16 << 20;
+
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
   private final String name;
   private @Nullable StartPoint start;
@@ -41,6 +45,9 @@ public final class ReaderOptions {
   public ReaderOptions from(StartPoint start) {
     if (start instanceof StartPoint.After after) {
       return fromPositions(List.of(after.position()));
+    }
+    if (start instanceof StartPoint.Time(Instant time) && time.isAfter(Instant.now().plus(MAX_CLOCK_SKEW))) {
+      throw new IllegalArgumentException("start time " + time + " is in the future");
     }
     this.start = start;
     this.positions = null;
