@@ -58,19 +58,35 @@ final class StreamCommand implements Callable<Integer> {
               + " such as 0:3:902,1:2:77, which also select the shards.")
   private String from = "now";
 
-  @Option(names = "--until", paramLabel = "now", description = "Stop at the current end of each shard's log.")
+  @Option(
+      names = "--until",
+      paramLabel = "now",
+      description = "Stop at the current end of each shard's log.")
   private @Nullable End until;
 
-  @Option(names = "--shards", paramLabel = "LIST", description = "Shards to read, such as 0,4-7 (default: all).")
+  @Option(
+      names = "--shards",
+      paramLabel = "LIST",
+      description = "Shards to read, such as 0,4-7 (default: all).")
   private @Nullable String shards;
 
-  @Option(names = "--tables", paramLabel = "GLOB", split = ",", description = "Tables to read; * and ? are wildcards (default: all).")
+  @Option(
+      names = "--tables",
+      paramLabel = "GLOB",
+      split = ",",
+      description = "Tables to read; * and ? are wildcards (default: all).")
   private @Nullable List<String> tables;
 
-  @Option(names = "--checkpoint", paramLabel = "FILE", description = "Saves progress here. If the file exists, it wins over --from.")
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "FILE",
+      description = "Saves progress here. If the file exists, it wins over --from.")
   private @Nullable Path checkpointFile;
 
-  @Option(names = "--name", paramLabel = "NAME", description = "The reader's name in metrics and status (default: stream).")
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The reader's name in metrics and status (default: stream).")
   private String name = "stream";
 
   @Override
@@ -149,7 +165,9 @@ final class StreamCommand implements Callable<Integer> {
       case ChangeEvent.SnapshotCompleted(LogPosition position) ->
           System.err.printf("shard %d: snapshot completed at %s%n", position.shard(), position);
       case ChangeEvent.ChangePassed passed ->
-          System.err.printf("rollout %s: change %s passed on all shards%n", passed.rolloutId(), passed.changeId());
+          System.err.printf(
+              "rollout %s: change %s passed on all shards%n",
+              passed.rolloutId(), passed.changeId());
       case ChangeEvent.RowChanged _, ChangeEvent.SchemaChanged _ -> {}
     }
   }
@@ -162,7 +180,8 @@ final class StreamCommand implements Callable<Integer> {
       case "snapshot" -> options.from(StartPoint.SNAPSHOT);
       default -> {
         if (from.matches("\\d+:.*")) {
-          options.fromPositions(Arrays.stream(from.split(",", -1)).map(LogPosition::parse).toList());
+          options.fromPositions(
+              Arrays.stream(from.split(",", -1)).map(LogPosition::parse).toList());
         } else {
           options.from(new StartPoint.Time(parseTime(from)));
         }
@@ -194,7 +213,9 @@ final class StreamCommand implements Callable<Integer> {
       return OffsetDateTime.parse(text).toInstant();
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
-          "invalid --from '" + text + "': expected earliest, now, snapshot, a time with a zone such as"
+          "invalid --from '"
+              + text
+              + "': expected earliest, now, snapshot, a time with a zone such as"
               + " 2027-01-07T12:00:00Z, or positions such as 0:3:902,1:2:77",
           e);
     }

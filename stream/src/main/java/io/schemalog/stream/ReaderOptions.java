@@ -46,7 +46,8 @@ public final class ReaderOptions {
     if (start instanceof StartPoint.After after) {
       return fromPositions(List.of(after.position()));
     }
-    if (start instanceof StartPoint.Time(Instant time) && time.isAfter(Instant.now().plus(MAX_CLOCK_SKEW))) {
+    if (start instanceof StartPoint.Time(Instant time)
+        && time.isAfter(Instant.now().plus(MAX_CLOCK_SKEW))) {
       throw new IllegalArgumentException("start time " + time + " is in the future");
     }
     this.start = start;

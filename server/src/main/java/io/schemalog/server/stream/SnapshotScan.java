@@ -10,7 +10,6 @@ import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -48,20 +47,22 @@ final class SnapshotScan {
   /** Reads about {@code maxBytes} of rows. */
   Slice readSlice(int maxBytes) {
     ByteWriter writer = new ByteWriter(maxBytes);
+    ByteWriter images = new ByteWriter();
     while (writer.size() < maxBytes && findNextRow()) {
-      List<RowImages> images = new ArrayList<>();
-      for (long size = writer.size(); size < maxBytes && rows.hasNext(); ) {
-        byte[] row = rows.next();
-        images.add(new RowImages(null, row));
-        size += row.length;
+      images.clear();
+      int rowCount = 0;
+      for (; writer.size() + images.size() < maxBytes && rows.hasNext(); rowCount++) {
+        images.writeByte(RowImages.HAS_AFTER);
+        images.writeBytes(rows.next());
       }
       TableVersion version = requireNonNull(table).getValue();
-      RowBatch batch = RowBatch.of(table.getKey(), version.index(), images);
+      RowBatch batch =
+          new RowBatch(table.getKey(), version.index(), rowCount, images.toByteArray());
       StreamRecord.TableRows part =
           new StreamRecord.TableRows(version.fingerprint(), rowNumber, batch);
       StreamRecord.CODEC.encode(
           new StreamRecord.Rows(position, timestampMillis, List.of(part)), writer);
-      rowNumber += images.size();
+      rowNumber += rowCount;
     }
     return new Slice(position, timestampMillis, writer.toByteArray());
   }
