@@ -1,0 +1,40 @@
+package io.schemalog.plan;
+
+import org.jspecify.annotations.Nullable;
+
+/** The aggregate functions, as folds over values. Ordinals are encoded: only append constants. */
+public enum AggregateFunction {
+  COUNT,
+  SUM,
+  MIN,
+  MAX;
+
+  /** Returns the value over no rows. */
+  public @Nullable Object getInitialValue() {
+    return this == COUNT ? Long.valueOf(0) : null;
+  }
+
+  /** Adds one row's {@code value} to {@code state}. */
+  public @Nullable Object accumulate(@Nullable Object state, @Nullable Object value) {
+    return combine(state, this == COUNT && value != null ? Long.valueOf(1) : value);
+  }
+
+  /** Combines the values over two disjoint sets of rows. */
+  public @Nullable Object combine(@Nullable Object left, @Nullable Object right) {
+    if (left == null || right == null) {
+      return left == null ? right : left;
+    }
+    return switch (this) {
+      case COUNT -> Long.valueOf((Long) left + (Long) right);
+      case SUM -> add(Arithmetic.toOperand(left, null), Arithmetic.toOperand(right, null));
+      case MIN -> Comparisons.compare(left, null, right, null) <= 0 ? left : right;
+      case MAX -> Comparisons.compare(left, null, right, null) >= 0 ? left : right;
+    };
+  }
+
+  /** A sum of integers is DECIMAL, so it cannot overflow as BIGINT does. */
+  private static @Nullable Object add(Number left, Number right) {
+    return Arithmetic.apply(
+        Operator.ADD, left instanceof Double ? left : Numbers.toDecimal(left), right);
+  }
+}

@@ -1,0 +1,43 @@
+package io.schemalog.plan;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.ValueCoercion;
+import org.jspecify.annotations.Nullable;
+
+/** What a column holds after an INSERT or an assignment gives it a value or its default. */
+public final class ColumnValues {
+  private ColumnValues() {}
+
+  public static @Nullable Object coerce(@Nullable Object value, Column column) {
+    return ValueCoercion.coerce(
+        value instanceof BinaryLiteral literal ? literal.resolve(column.type().family()) : value,
+        column);
+  }
+
+  public static @Nullable Object getDefault(Column column, Evaluator evaluator) {
+    return switch (column.defaultValue()) {
+      case ColumnDefault.Null _ -> null;
+      case ColumnDefault.Literal literal -> literal.value();
+      case ColumnDefault.CurrentTimestamp _ -> evaluator.getCurrentTime(column.type().scale());
+      case ColumnDefault.None _ when column.autoIncrement() -> Long.valueOf(0);
+      case ColumnDefault.None _ ->
+          throw new SqlException(
+              SqlError.NO_DEFAULT_FOR_COLUMN,
+              "Field '" + column.name() + "' doesn't have a default value");
+      case ColumnDefault.Expression _ -> throw Refusals.create("an expression as a default");
+    };
+  }
+
+  /** An ENUM that an INSERT omits takes its first label even if it has no default. */
+  public static @Nullable Object getValueIfOmitted(Column column, Evaluator evaluator) {
+    if (column.type().kind() == TypeKind.ENUM
+        && column.defaultValue() instanceof ColumnDefault.None) {
+      return column.nullable() ? null : column.type().labels().getFirst();
+    }
+    return getDefault(column, evaluator);
+  }
+}

@@ -1,0 +1,256 @@
+package io.schemalog.plan;
+
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.Values;
+import io.schemalog.codec.MalformedDataException;
+import java.math.BigInteger;
+import java.time.LocalDateTime;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates expressions with the parameters of one execution. Values are those of {@link Values}; a
+ * truth value is 1, 0 or NULL. A conversion that MySQL would make with a warning, or by rules that
+ * are not implemented here, is refused.
+ */
+public final class Evaluator {
+  /** The longest result of CONCAT, in bytes or characters. */
+  private static final int MAX_CONCAT_LENGTH = 16 * 1024 * 1024;
+
+  private static final Long TRUE = 1L;
+  private static final Long FALSE = 0L;
+  private static final int MAX_TIME_SCALE = 6;
+
+  private final Parameters parameters;
+  private final boolean strict;
+
+  /** Division by zero is an error in a write ({@code strict}), and NULL in a read. */
+  public Evaluator(Parameters parameters, boolean strict) {
+    this.parameters = parameters;
+    this.strict = strict;
+  }
+
+  /** Returns whether all {@code conditions} are true. */
+  public boolean matchesAll(List<Expression> conditions, FieldValues row) {
+    for (int index = 0; index < conditions.size(); index++) {
+      if (!TRUE.equals(evaluateTruth(conditions.get(index), row))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns a value of {@link Values}, or a {@link BinaryLiteral}. */
+  public @Nullable Object evaluate(Expression expression, FieldValues row) {
+    return switch (expression) {
+      case Expression.Field field -> row.getValue(field);
+      case Expression.Parameter parameter -> getParameter(parameter.index());
+      case Expression.Constant constant -> constant.value();
+      case Expression.Call call -> evaluateCall(call, row);
+      case Expression.Name name -> throw new IllegalArgumentException("unresolved " + name);
+    };
+  }
+
+  /** Returns the value of a LIMIT or an OFFSET, at most {@link Integer#MAX_VALUE}. */
+  public long evaluateRowCount(@Nullable Expression expression, long valueIfAbsent) {
+    if (expression == null) {
+      return valueIfAbsent;
+    }
+    Object value = evaluate(expression, FieldValues.NONE);
+    Number number = value instanceof String text ? Numbers.parse(text) : null;
+    number = value instanceof Number given ? given : number;
+    if (number == null || number.doubleValue() < 0 || number.doubleValue() % 1 != 0) {
+      throw new SqlException(
+          SqlError.WRONG_ARGUMENTS, "LIMIT and OFFSET must be non-negative integers");
+    }
+    return (long) Math.min(number.doubleValue(), Integer.MAX_VALUE);
+  }
+
+  /** Returns the statement's time, truncated to {@code scale} fractional digits. */
+  public LocalDateTime getCurrentTime(int scale) {
+    long unitMicros = Math.powExact(10L, MAX_TIME_SCALE - scale);
+    return Values.fromEpochMicros(parameters.timestampMicros() / unitMicros * unitMicros);
+  }
+
+  private @Nullable Object getParameter(int index) {
+    if (index >= parameters.values().length) {
+      throw new MalformedDataException("parameter " + index + " of " + parameters.values().length);
+    }
+    return parameters.values()[index];
+  }
+
+  private @Nullable Object evaluateCall(Expression.Call call, FieldValues row) {
+    List<Expression> operands = call.operands();
+    return switch (call.operator()) {
+      case AND -> evaluateJunction(operands, FALSE, row);
+      case OR -> evaluateJunction(operands, TRUE, row);
+      case XOR -> {
+        Long left = evaluateTruth(operands.get(0), row);
+        Long right = left == null ? null : evaluateTruth(operands.get(1), row);
+        yield left == null || right == null ? null : toTruth(!left.equals(right));
+      }
+      case NOT -> {
+        Long truth = evaluateTruth(operands.get(0), row);
+        yield truth == null ? null : toTruth(truth.equals(FALSE));
+      }
+      case IS_NULL -> toTruth(evaluate(operands.get(0), row) == null);
+      case IS_TRUE -> toTruth(TRUE.equals(evaluateTruth(operands.get(0), row)));
+      case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          evaluateComparison(call.operator(), evaluate(operands.get(0), row), operands, 1, row);
+      case IN -> evaluateIn(operands, row);
+      case BETWEEN -> evaluateBetween(operands, row);
+      case LIKE -> {
+        Object text = evaluate(operands.get(0), row);
+        Object pattern = evaluate(operands.get(1), row);
+        yield text == null || pattern == null ? null : toTruth(Strings.matchesLike(text, pattern));
+      }
+      case NEGATE, ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO -> {
+        Number result = evaluateNumber(call, row);
+        yield result instanceof BigInteger unsigned ? Numbers.fromInteger(unsigned) : result;
+      }
+      case COALESCE -> evaluateCoalesce(operands, row);
+      case CONCAT -> evaluateConcat(operands, row);
+      case NOW -> getCurrentTime(evaluateTimeScale(operands.get(0), row));
+      case CURRENT_DATE -> getCurrentTime(0).toLocalDate();
+    };
+  }
+
+  private @Nullable Long evaluateTruth(Expression expression, FieldValues row) {
+    Number number = evaluateNumber(expression, row);
+    return number == null ? null : toTruth(Numbers.compare(number, FALSE) != 0);
+  }
+
+  /** Evaluates AND or OR, whose result is {@code decisive} as soon as one operand is. */
+  private @Nullable Long evaluateJunction(
+      List<Expression> operands, Long decisive, FieldValues row) {
+    boolean unknown = false;
+    for (Expression operand : operands) {
+      Long truth = evaluateTruth(operand, row);
+      if (decisive.equals(truth)) {
+        return decisive;
+      }
+      unknown |= truth == null;
+    }
+    return unknown ? null : toTruth(decisive.equals(FALSE));
+  }
+
+  /** Compares {@code left}, the first operand's value, with the operand at {@code rightIndex}. */
+  private @Nullable Long evaluateComparison(
+      Operator operator,
+      @Nullable Object left,
+      List<Expression> operands,
+      int rightIndex,
+      FieldValues row) {
+    if (left == null && operator != Operator.NULL_SAFE_EQUAL) {
+      return null;
+    }
+    Object right = evaluate(operands.get(rightIndex), row);
+    if (left == null || right == null) {
+      return operator == Operator.NULL_SAFE_EQUAL ? toTruth(left == null && right == null) : null;
+    }
+    int order =
+        Comparisons.compare(
+            left, findType(operands.get(0)), right, findType(operands.get(rightIndex)));
+    return toTruth(
+        switch (operator) {
+          case NOT_EQUAL -> order != 0;
+          case LESS -> order < 0;
+          case LESS_OR_EQUAL -> order <= 0;
+          case GREATER -> order > 0;
+          case GREATER_OR_EQUAL -> order >= 0;
+          default -> order == 0;
+        });
+  }
+
+  private @Nullable Long evaluateIn(List<Expression> operands, FieldValues row) {
+    Object value = evaluate(operands.get(0), row);
+    boolean unknown = false;
+    for (int index = 1; index < operands.size(); index++) {
+      Long equal = evaluateComparison(Operator.EQUAL, value, operands, index, row);
+      if (TRUE.equals(equal)) {
+        return TRUE;
+      }
+      unknown |= equal == null;
+    }
+    return unknown ? null : FALSE;
+  }
+
+  private @Nullable Long evaluateBetween(List<Expression> operands, FieldValues row) {
+    Object value = evaluate(operands.get(0), row);
+    Long aboveLower = evaluateComparison(Operator.GREATER_OR_EQUAL, value, operands, 1, row);
+    Long belowUpper = evaluateComparison(Operator.LESS_OR_EQUAL, value, operands, 2, row);
+    if (FALSE.equals(aboveLower) || FALSE.equals(belowUpper)) {
+      return FALSE;
+    }
+    return aboveLower == null || belowUpper == null ? null : TRUE;
+  }
+
+  /** Returns an operand of {@link Arithmetic}. */
+  private @Nullable Number evaluateNumber(Expression expression, FieldValues row) {
+    if (!(expression instanceof Expression.Call call && call.operator().isArithmetic())) {
+      Object value = evaluate(expression, row);
+      return value == null ? null : Arithmetic.toOperand(value, findType(expression));
+    }
+    Number left = evaluateNumber(call.operands().get(0), row);
+    if (call.operator() == Operator.NEGATE) {
+      return left == null ? null : Arithmetic.negate(left, call.isConstant());
+    }
+    Number right = evaluateNumber(call.operands().get(1), row);
+    if (left == null || right == null) {
+      return null;
+    }
+    Number result = Arithmetic.apply(call.operator(), left, right);
+    if (result == null && strict) {
+      throw new SqlException(SqlError.DIVISION_BY_ZERO, "Division by 0");
+    }
+    return result;
+  }
+
+  private @Nullable Object evaluateCoalesce(List<Expression> operands, FieldValues row) {
+    for (Expression operand : operands) {
+      Object value = evaluate(operand, row);
+      if (value != null) {
+        return value;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String evaluateConcat(List<Expression> operands, FieldValues row) {
+    StringBuilder text = new StringBuilder();
+    for (Expression operand : operands) {
+      Object value = evaluate(operand, row);
+      if (value == null) {
+        return null;
+      }
+      if (!(value instanceof String || value instanceof Long)) {
+        throw Refusals.create("CONCAT of anything but strings and integers");
+      }
+      if (text.append(value).length() > MAX_CONCAT_LENGTH) {
+        throw new SqlException(
+            SqlError.LIMIT_EXCEEDED,
+            "The result of CONCAT exceeds the limit of " + MAX_CONCAT_LENGTH + " characters");
+      }
+    }
+    return text.toString();
+  }
+
+  private int evaluateTimeScale(Expression expression, FieldValues row) {
+    if (evaluate(expression, row) instanceof Long scale && scale >= 0 && scale <= MAX_TIME_SCALE) {
+      return scale.intValue();
+    }
+    throw new SqlException(
+        SqlError.PRECISION_TOO_BIG, "Too-big precision specified for 'now'. Maximum is 6.");
+  }
+
+  /** Returns the declared type of a field, which its Java value does not always show. */
+  static @Nullable ColumnType findType(Expression expression) {
+    return expression instanceof Expression.Field field ? field.type() : null;
+  }
+
+  private static Long toTruth(boolean value) {
+    return value ? TRUE : FALSE;
+  }
+}

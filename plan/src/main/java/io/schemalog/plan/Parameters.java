@@ -1,0 +1,82 @@
+package io.schemalog.plan;
+
+import io.schemalog.catalog.Values;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one execution adds to a plan.
+ *
+ * @param values as in {@link Values}, or a {@link BinaryLiteral}
+ * @param rows the rows of an INSERT, whose values may also be {@link #DEFAULT}
+ * @param timestampMicros the statement's time, which the router fixes so that all shards and all
+ *     retries agree on it
+ * @param countFoundRows whether the affected-row count includes matched rows that did not change
+ */
+public record Parameters(
+    @Nullable Object[] values,
+    List<@Nullable Object[]> rows,
+    long timestampMicros,
+    boolean countFoundRows) {
+  /** The keyword DEFAULT in a row of an INSERT. */
+  public static final Object DEFAULT = new Object();
+
+  private static final int PLAIN_TAG = 0;
+  private static final int BINARY_LITERAL_TAG = 1;
+  private static final int DEFAULT_TAG = 2;
+
+  /** The format is covered by the version of the plan that it accompanies. */
+  public byte[] toBytes() {
+    ByteWriter writer = new ByteWriter(32 + 64 * rows.size());
+    writer.writeBoolean(countFoundRows);
+    writer.writeLong(timestampMicros);
+    encodeValues(values, writer);
+    writer.writeList(rows, Parameters::encodeValues);
+    return writer.toByteArray();
+  }
+
+  public static Parameters fromBytes(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    boolean countFoundRows = reader.readBoolean();
+    long timestampMicros = reader.readLong();
+    @Nullable Object[] values = decodeValues(reader, false);
+    List<@Nullable Object[]> rows = reader.readList(input -> decodeValues(input, true));
+    reader.requireEnd();
+    return new Parameters(values, rows, timestampMicros, countFoundRows);
+  }
+
+  private static void encodeValues(@Nullable Object[] values, ByteWriter writer) {
+    writer.writeVarInt(values.length);
+    for (Object value : values) {
+      if (value instanceof BinaryLiteral literal) {
+        writer.writeByte(BINARY_LITERAL_TAG);
+        writer.writeBytes(literal.bytes());
+      } else if (DEFAULT.equals(value)) {
+        writer.writeByte(DEFAULT_TAG);
+      } else {
+        writer.writeByte(PLAIN_TAG);
+        Values.encode(value, writer);
+      }
+    }
+  }
+
+  private static @Nullable Object[] decodeValues(ByteReader reader, boolean defaultAllowed) {
+    @Nullable Object[] values = new Object[reader.readLength()];
+    for (int index = 0; index < values.length; index++) {
+      int tag = reader.readByte();
+      if (tag == PLAIN_TAG) {
+        values[index] = Values.decode(reader);
+      } else if (tag == BINARY_LITERAL_TAG) {
+        values[index] = new BinaryLiteral(reader.readBytes());
+      } else if (tag == DEFAULT_TAG && defaultAllowed) {
+        values[index] = DEFAULT;
+      } else {
+        throw new MalformedDataException("unexpected parameter tag " + tag);
+      }
+    }
+    return values;
+  }
+}

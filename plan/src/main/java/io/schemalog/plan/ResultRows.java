@@ -1,0 +1,86 @@
+package io.schemalog.plan;
+
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.catalog.value.ValueCoercion;
+import io.schemalog.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the rows of a result, applying DISTINCT, OFFSET and LIMIT in that order. Each row is in
+ * the row codec, after its length. Confined to one thread.
+ */
+public final class ResultRows {
+  /** The largest result of one shard or of one statement, and the most that a sort buffers. */
+  public static final int MAX_BYTES = 32 * 1024 * 1024;
+
+  /** What a buffered row occupies in the heap beside its own bytes, roughly. */
+  public static final int BUFFERED_ROW_OVERHEAD = 96;
+
+  private final ByteWriter rows = new ByteWriter(0);
+  private final @Nullable Set<ByteBuffer> distinctRows;
+  private final long limit;
+  private long remainingOffset;
+  private long distinctBytes;
+  private int rowCount;
+
+  public ResultRows(boolean distinct, long offset, long limit) {
+    this.distinctRows = distinct ? new HashSet<>() : null;
+    this.remainingOffset = offset;
+    this.limit = limit;
+  }
+
+  /** Throws the error for a result that is too large if {@code byteCount} exceeds the limit. */
+  public static void checkSize(long byteCount) {
+    if (byteCount > MAX_BYTES) {
+      throw new SqlException(
+          SqlError.RESULT_TOO_LARGE,
+          "The result exceeds the limit of "
+              + MAX_BYTES
+              + " bytes; read it in parts, with a key range and LIMIT");
+    }
+  }
+
+  /** Appends a computed value to a row as a field of {@code type}. */
+  public static void writeField(@Nullable Object value, ColumnType type, ByteWriter row) {
+    RowCodec.writeValue(
+        value == null ? null : ValueCoercion.coerce(value, type, "(expression)"), type, row);
+  }
+
+  /** Adds a copy of the row in the given range, unless it is a duplicate or outside the limit. */
+  public void addRow(byte[] array, int offset, int length) {
+    if (distinctRows != null) {
+      if (!distinctRows.add(ByteBuffer.wrap(Arrays.copyOfRange(array, offset, offset + length)))) {
+        return;
+      }
+      distinctBytes += length + BUFFERED_ROW_OVERHEAD;
+      checkSize(distinctBytes);
+    }
+    if (remainingOffset > 0) {
+      remainingOffset--;
+    } else if (!isFull()) {
+      checkSize((long) rows.size() + length);
+      rows.writeVarInt(length);
+      rows.writeRaw(array, offset, length);
+      rowCount++;
+    }
+  }
+
+  public boolean isFull() {
+    return rowCount >= limit;
+  }
+
+  public int rowCount() {
+    return rowCount;
+  }
+
+  public byte[] toByteArray() {
+    return rows.toByteArray();
+  }
+}

@@ -1,0 +1,42 @@
+package io.schemalog.plan;
+
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.Values;
+import io.schemalog.catalog.value.ValueCoercion;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The order that ORDER BY defines: NULL first, and ENUM and SET by their numbers. */
+public record SortOrder(List<Plan.SortKey> keys) implements Comparator<@Nullable Object[]> {
+  /** Returns the values by which {@link #compare} orders {@code row}. */
+  public @Nullable Object[] evaluateKeys(Evaluator evaluator, FieldValues row) {
+    @Nullable Object[] values = new Object[keys.size()];
+    for (int index = 0; index < values.length; index++) {
+      Expression expression = keys.get(index).expression();
+      Object value = evaluator.evaluate(expression, row);
+      ColumnType type = Evaluator.findType(expression);
+      values[index] =
+          value instanceof String labels && type != null && !type.labels().isEmpty()
+              ? Values.fromUnsignedBits(ValueCoercion.toLabelNumber(labels, type))
+              : value;
+    }
+    return values;
+  }
+
+  @Override
+  public int compare(@Nullable Object[] left, @Nullable Object[] right) {
+    for (int index = 0; index < left.length; index++) {
+      Object first = left[index];
+      Object second = right[index];
+      int order =
+          first == null || second == null
+              ? Boolean.compare(first != null, second != null)
+              : Comparisons.compare(first, null, second, null);
+      if (order != 0) {
+        return keys.get(index).descending() ? -order : order;
+      }
+    }
+    return 0;
+  }
+}
