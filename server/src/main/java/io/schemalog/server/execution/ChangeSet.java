@@ -1,0 +1,133 @@
+package io.schemalog.server.execution;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.row.RowCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the row changes of one statement, checking keys and placement as it goes. */
+final class ChangeSet {
+  /** The most that one statement may write, counting keys, before images and after images. */
+  static final int MAX_BYTES = 32 * 1024 * 1024;
+
+  private final TableReader table;
+  private final TableKeys keys;
+  private final Placement placement;
+  private final UniqueKeys uniqueKeys;
+  private final List<RowChange> changes = new ArrayList<>(1);
+  private final List<byte[]> lockedKeys = new ArrayList<>(1);
+  private long byteCount;
+  private long highestAutoIncrement;
+  private @Nullable SqlException misplacement;
+
+  ChangeSet(TableReader table, TableKeys keys, Placement placement) {
+    this.table = table;
+    this.keys = keys;
+    this.placement = placement;
+    this.uniqueKeys = new UniqueKeys(table, keys);
+    this.highestAutoIncrement = table.highestAutoIncrement();
+  }
+
+  TableReader table() {
+    return table;
+  }
+
+  TableKeys keys() {
+    return keys;
+  }
+
+  Object generateAutoIncrement(Column column) {
+    Object value = placement.generateAutoIncrement(highestAutoIncrement, column);
+    highestAutoIncrement = ((Number) value).longValue();
+    return value;
+  }
+
+  /** Returns the row with which {@code row} has a primary or unique key in common. */
+  @Nullable StoredRow findDuplicate(byte[] row) {
+    UniqueKeys.Conflict conflict = uniqueKeys.findConflict(addKey(row));
+    return conflict == null ? null : conflict.existing();
+  }
+
+  void insertRow(byte[] row) {
+    StoredRow stored = addKey(row);
+    admitRow(stored);
+    addChange(stored.key(), null, row);
+  }
+
+  /** Updates a row whose primary and unique keys cannot have changed. */
+  void updateValues(StoredRow before, byte[] after) {
+    addChange(before.key(), before.row(), after);
+  }
+
+  void updateRow(StoredRow before, byte[] after) {
+    StoredRow stored = addKey(after);
+    uniqueKeys.removeRow(before.key());
+    admitRow(stored);
+    if (Arrays.equals(before.key(), stored.key())) {
+      addChange(before.key(), before.row(), after);
+    } else {
+      addChange(before.key(), before.row(), null);
+      addChange(stored.key(), null, after);
+    }
+  }
+
+  void deleteRow(StoredRow stored) {
+    addChange(stored.key(), stored.row(), null);
+  }
+
+  void lockRow(byte[] key) {
+    lockedKeys.add(key);
+    countBytes(key.length);
+  }
+
+  /**
+   * Misplacement is reported last: a statement whose key is invalid goes to an arbitrary shard,
+   * which must name the invalid value.
+   */
+  ExecutionResult finish(long affectedRows, long lastInsertId) {
+    if (misplacement != null) {
+      throw misplacement;
+    }
+    return new ExecutionResult.Changes(
+        changes, affectedRows, lastInsertId, highestAutoIncrement, lockedKeys);
+  }
+
+  private StoredRow addKey(byte[] row) {
+    return new StoredRow(keys.primaryKey().codec().encode(row), row);
+  }
+
+  private void admitRow(StoredRow stored) {
+    uniqueKeys.addRow(stored);
+    if (misplacement == null) {
+      misplacement = placement.findMisplacement(stored.row(), keys.definition());
+    }
+    if (keys.autoIncrementOrdinal() >= 0) {
+      RowCursor field = new RowCursor().reset(stored.row()).seek(keys.autoIncrementOrdinal());
+      boolean negative = field.fitsLong() && field.getLong() < 0;
+      if (!negative && Long.compareUnsigned(field.getLong(), highestAutoIncrement) > 0) {
+        highestAutoIncrement = field.getLong();
+      }
+    }
+  }
+
+  private void addChange(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
+    changes.add(new RowChange(key, before, after));
+    lockRow(key);
+    countBytes((before == null ? 0L : before.length) + (after == null ? 0 : after.length));
+  }
+
+  private void countBytes(long length) {
+    byteCount += length;
+    if (byteCount > MAX_BYTES) {
+      throw new SqlException(
+          SqlError.TRANSACTION_TOO_LARGE,
+          "The statement's row changes exceed the limit of "
+              + MAX_BYTES
+              + " bytes; write them in parts, with a key range or LIMIT");
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.schemalog.server.execution;
+
+import java.util.List;
+
+/** The outcome of a plan. */
+public sealed interface ExecutionResult {
+  /** Returns the primary keys that the statement must hold locks on for the outcome to stand. */
+  List<byte[]> lockedKeys();
+
+  /** The result of a SELECT, as {@link ResultRows} encodes it. Only FOR UPDATE locks keys. */
+  record Rows(int rowCount, byte[] rows, List<byte[]> lockedKeys) implements ExecutionResult {}
+
+  /**
+   * The result of a write.
+   *
+   * @param changes in statement order; a key may recur, and a changed key is a delete and an insert
+   * @param highestAutoIncrement the table's counter after the changes
+   * @param lockedKeys of every row that was matched or written, whether or not it changed
+   */
+  record Changes(
+      List<RowChange> changes,
+      long affectedRows,
+      long lastInsertId,
+      long highestAutoIncrement,
+      List<byte[]> lockedKeys)
+      implements ExecutionResult {}
+}

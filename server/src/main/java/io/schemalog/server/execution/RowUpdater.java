@@ -1,0 +1,104 @@
+package io.schemalog.server.execution;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.plan.ColumnValues;
+import io.schemalog.plan.Evaluator;
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.FieldValues;
+import io.schemalog.plan.Plan;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies assignments to rows. Fields that are neither read nor assigned are copied as bytes. */
+final class RowUpdater implements FieldValues {
+  private final List<Column> columns;
+  private final List<Plan.Assignment> assignments;
+  private final Evaluator evaluator;
+  private final EncodedRow before = new EncodedRow();
+  private final EncodedRow inserted = new EncodedRow();
+  private final boolean[] assigned;
+  private final @Nullable Object[] newValues;
+
+  RowUpdater(TableDefinition definition, List<Plan.Assignment> assignments, Evaluator evaluator) {
+    this.columns = definition.columns();
+    this.assignments = assignments;
+    this.evaluator = evaluator;
+    this.assigned = new boolean[columns.size()];
+    this.newValues = new Object[columns.size()];
+  }
+
+  /** Sets the row that VALUES() reads. */
+  void setInsertedRow(byte[] row) {
+    inserted.reset(row);
+  }
+
+  /** Returns the updated row, or null if the assignments change nothing. */
+  byte @Nullable [] updateRow(byte[] row) {
+    before.reset(row);
+    Arrays.fill(assigned, false);
+    for (Plan.Assignment assignment : assignments) {
+      int ordinal = assignment.column().ordinal();
+      newValues[ordinal] = computeValue(assignment.value(), columns.get(ordinal));
+      assigned[ordinal] = true;
+    }
+    byte[] after = encodeRow(row);
+    if (Arrays.equals(row, after)) {
+      return null;
+    }
+    return assignUpdateTimes() ? encodeRow(row) : after;
+  }
+
+  @Override
+  public @Nullable Object getValue(Expression.Field field) {
+    if (field.source() == Expression.Source.INSERTED) {
+      return inserted.getValue(field);
+    }
+    return assigned[field.ordinal()] ? newValues[field.ordinal()] : before.getValue(field);
+  }
+
+  private @Nullable Object computeValue(@Nullable Expression expression, Column column) {
+    if (expression == null) {
+      return ColumnValues.getDefault(column, evaluator);
+    }
+    Object value = evaluator.evaluate(expression, this);
+    if (value != null && expression instanceof Expression.Field field) {
+      // MySQL copies one column to another as ALTER TABLE would convert it.
+      return TypeConversion.convert(value, field.type(), column.type(), column.name());
+    }
+    return ColumnValues.coerce(value, column);
+  }
+
+  /** Applies ON UPDATE CURRENT_TIMESTAMP, and returns whether any column has it. */
+  private boolean assignUpdateTimes() {
+    boolean found = false;
+    for (int ordinal = 0; ordinal < assigned.length; ordinal++) {
+      Column column = columns.get(ordinal);
+      if (column.onUpdateCurrentTimestamp() && !assigned[ordinal]) {
+        newValues[ordinal] = evaluator.getCurrentTime(column.type().scale());
+        assigned[ordinal] = true;
+        found = true;
+      }
+    }
+    return found;
+  }
+
+  private byte[] encodeRow(byte[] row) {
+    ByteWriter writer = new ByteWriter(row.length + 32);
+    RowCursor cursor = new RowCursor().reset(row);
+    for (int ordinal = 0; ordinal < assigned.length; ordinal++) {
+      cursor.next();
+      if (assigned[ordinal]) {
+        RowCodec.writeValue(newValues[ordinal], columns.get(ordinal).type(), writer);
+      } else {
+        cursor.copyField(writer);
+      }
+    }
+    return writer.toByteArray();
+  }
+}

@@ -1,0 +1,108 @@
+package io.schemalog.server.execution;
+
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.plan.Evaluator;
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.Plan;
+import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.ResultRows;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a SELECT: projects or aggregates the selected rows. */
+final class SelectExecution implements Execution, RowSelector.Sink {
+  private static final Object[] NO_AGGREGATES = {};
+
+  private final Plan.Select plan;
+  private final boolean returnsStoredRows;
+  private final Evaluator evaluator;
+  private final ResultRows result;
+  private final RowSelector selector;
+  private final @Nullable Object[] aggregateValues;
+  private final List<byte[]> lockedKeys;
+  private final EncodedRow row = new EncodedRow();
+
+  SelectExecution(Plan.Select plan, CompiledPlan compiled, Evaluator evaluator, TableReader table) {
+    this.plan = plan;
+    this.returnsStoredRows = compiled.returnsStoredRows();
+    this.evaluator = evaluator;
+    long offset = evaluator.evaluateRowCount(plan.selection().offset(), 0);
+    long limit = evaluator.evaluateRowCount(plan.selection().limit(), Integer.MAX_VALUE);
+    this.result =
+        plan.partial()
+            ? new ResultRows(plan.distinct(), 0, offset + limit)
+            : new ResultRows(plan.distinct(), offset, limit);
+    boolean aggregated = !plan.aggregates().isEmpty();
+    long neededRowCount = plan.distinct() || aggregated ? Long.MAX_VALUE : offset + limit;
+    this.selector = new RowSelector(compiled, evaluator, table, neededRowCount);
+    this.aggregateValues = aggregated ? new Object[plan.aggregates().size()] : NO_AGGREGATES;
+    for (int index = 0; index < aggregateValues.length; index++) {
+      aggregateValues[index] = plan.aggregates().get(index).function().getInitialValue();
+    }
+    this.lockedKeys = plan.locking() ? new ArrayList<>() : List.of();
+  }
+
+  @Override
+  public PlanKind kind() {
+    return plan.kind();
+  }
+
+  @Override
+  public @Nullable ExecutionResult resume(int rowBudget) {
+    if (!selector.feedRows(this, rowBudget)) {
+      return null;
+    }
+    if (aggregateValues.length > 0) {
+      ByteWriter output = new ByteWriter();
+      for (Plan.Output column : plan.outputs()) {
+        Object value =
+            evaluator.evaluate(column.expression(), field -> aggregateValues[field.ordinal()]);
+        ResultRows.writeField(value, column.type(), output);
+      }
+      result.addRow(output.array(), 0, output.size());
+    }
+    return new ExecutionResult.Rows(result.rowCount(), result.toByteArray(), lockedKeys);
+  }
+
+  @Override
+  public boolean isFull() {
+    return result.isFull();
+  }
+
+  @Override
+  public void acceptRow(StoredRow stored) {
+    if (plan.locking()) {
+      lockedKeys.add(stored.key());
+    }
+    if (returnsStoredRows) {
+      result.addRow(stored.row(), 0, stored.row().length);
+    } else if (aggregateValues.length > 0) {
+      accumulateRow(stored.row());
+    } else {
+      projectRow(stored.row());
+    }
+  }
+
+  private void accumulateRow(byte[] stored) {
+    row.reset(stored);
+    for (int index = 0; index < aggregateValues.length; index++) {
+      Plan.Aggregate aggregate = plan.aggregates().get(index);
+      Object value = evaluator.evaluate(aggregate.argument(), row);
+      aggregateValues[index] = aggregate.function().accumulate(aggregateValues[index], value);
+    }
+  }
+
+  private void projectRow(byte[] stored) {
+    row.reset(stored);
+    ByteWriter output = new ByteWriter(Math.min(stored.length, 256));
+    for (Plan.Output column : plan.outputs()) {
+      if (column.expression() instanceof Expression.Field field) {
+        row.copyField(field, output);
+      } else {
+        ResultRows.writeField(evaluator.evaluate(column.expression(), row), column.type(), output);
+      }
+    }
+    result.addRow(output.array(), 0, output.size());
+  }
+}

@@ -1,0 +1,4 @@
+package io.schemalog.server.execution;
+
+/** A row and its primary key. */
+public record StoredRow(byte[] key, byte[] row) {}
