@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  */
 public final class SqlLexer {
   /** The highest version whose versioned comments are executed: any release of MySQL 8.4. */
-  private static final int SERVER_VERSION = 80499;
+  public static final int SERVER_VERSION = 80499;
 
   private static final Pattern VERSION = Pattern.compile("\\d{6}(?=\\s)|\\d{5}");
   private static final Pattern PREFIXED_DIGITS = Pattern.compile("0x\\p{XDigit}+|0b[01]+");

@@ -1,0 +1,83 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.plan.Arithmetic;
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a type that holds every value of two others without loss. */
+final class CommonTypes {
+  private static final List<TypeKind> INTEGER_KINDS =
+      List.of(TypeKind.SMALLINT, TypeKind.MEDIUMINT, TypeKind.INT, TypeKind.BIGINT);
+
+  private CommonTypes() {}
+
+  /** Returns the wider type if one is, else a third that covers both, else null. */
+  static @Nullable ColumnType findCommonType(ColumnType first, ColumnType second) {
+    if (TypeConversion.preservesEncoding(second, first)) {
+      return first;
+    }
+    if (TypeConversion.preservesEncoding(first, second)) {
+      return second;
+    }
+    if (isExactNumber(first) && isExactNumber(second)) {
+      return findExactType(first, second);
+    }
+    if (fitsDouble(first) && fitsDouble(second)) {
+      return ColumnType.DOUBLE;
+    }
+    if (isDate(first) && isDate(second)) {
+      return ColumnType.of(TypeKind.DATETIME, 0, Math.max(first.scale(), second.scale()));
+    }
+    if (first.collation() != null && second.collation() != null) {
+      return ColumnType.of(TypeKind.LONGTEXT);
+    }
+    if (first.family() == TypeKind.Family.BYTES && second.family() == TypeKind.Family.BYTES) {
+      return ColumnType.of(TypeKind.LONGBLOB);
+    }
+    return null;
+  }
+
+  static boolean isExactNumber(ColumnType type) {
+    return type.family() == TypeKind.Family.INTEGER || type.family() == TypeKind.Family.DECIMAL;
+  }
+
+  private static @Nullable ColumnType findExactType(ColumnType first, ColumnType second) {
+    for (TypeKind kind : INTEGER_KINDS) {
+      ColumnType integer = ColumnType.of(kind);
+      if (TypeConversion.preservesEncoding(first, integer)
+          && TypeConversion.preservesEncoding(second, integer)) {
+        return integer;
+      }
+    }
+    int scale = Math.max(first.scale(), second.scale());
+    int precision = Math.max(countIntegerDigits(first), countIntegerDigits(second)) + scale;
+    // Computed columns have the greatest precision whatever their values, so the sum overstates it.
+    boolean computed =
+        Math.min(first.length(), second.length()) == Arithmetic.MAX_DECIMAL_PRECISION;
+    return precision <= Arithmetic.MAX_DECIMAL_PRECISION || computed
+        ? ColumnType.decimal(Math.min(precision, Arithmetic.MAX_DECIMAL_PRECISION), scale)
+        : null;
+  }
+
+  private static int countIntegerDigits(ColumnType type) {
+    if (type.kind() == TypeKind.DECIMAL) {
+      return type.length() - type.scale();
+    }
+    int magnitudeBits = type.kind().width() * Byte.SIZE - (type.unsigned() ? 0 : 1);
+    return BigInteger.ONE.shiftLeft(magnitudeBits).toString().length();
+  }
+
+  private static boolean fitsDouble(ColumnType type) {
+    return type.kind() == TypeKind.FLOAT
+        || type.kind() == TypeKind.DOUBLE
+        || (type.family() == TypeKind.Family.INTEGER && type.kind() != TypeKind.BIGINT);
+  }
+
+  private static boolean isDate(ColumnType type) {
+    return type.family() == TypeKind.Family.DATE || type.family() == TypeKind.Family.DATETIME;
+  }
+}

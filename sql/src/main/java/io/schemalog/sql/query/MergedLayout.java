@@ -1,0 +1,164 @@
+package io.schemalog.sql.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * The columns of a multi-shard result, and where each plan's rows have them. Columns are matched by
+ * name, never by position, since the shards' definitions differ while a change rolls out.
+ */
+final class MergedLayout {
+  private final Statement.Select select;
+  private final List<QueryPlan> plans;
+  private final List<ResultColumn> columns = new ArrayList<>();
+
+  /** For each merged column, its index among the columns of each of {@link #plans}. */
+  private final List<int[]> columnIndexes = new ArrayList<>();
+
+  /** Throws a retryable error if the distinct {@code plans} have no common result. */
+  MergedLayout(Statement.Select select, List<QueryPlan> plans) {
+    this.select = select;
+    this.plans = plans;
+    int[] nextIndexes = new int[plans.size()];
+    for (Statement.Item item : select.items()) {
+      boolean isStar = item.expression() == null;
+      if (isStar) {
+        addCommonColumns(nextIndexes);
+      } else {
+        addColumn(nextIndexes.clone());
+      }
+      Arrays.setAll(
+          nextIndexes,
+          plan -> nextIndexes[plan] + (isStar ? getDefinition(plan).columns().size() : 1));
+    }
+  }
+
+  List<ResultColumn> getColumns() {
+    return columns;
+  }
+
+  /** Returns, for each merged column, its ordinal in the rows of {@code plan}. */
+  int[] findOrdinals(QueryPlan plan) {
+    int planIndex = plans.indexOf(plan);
+    return columnIndexes.stream().mapToInt(indexes -> indexes[planIndex]).toArray();
+  }
+
+  /** Returns the common type of each aggregate. */
+  List<ColumnType> mergeAggregateTypes() {
+    return IntStream.range(0, select.aggregates().size())
+        .mapToObj(index -> mergeTypes("an aggregate", plan -> plan.rowTypes().get(index)))
+        .toList();
+  }
+
+  /** Returns the sort keys, as fields that are numbered from 0 and have their common types. */
+  List<Plan.SortKey> mergeSortKeys() {
+    List<Plan.SortKey> keys = new ArrayList<>();
+    for (Statement.Ordering ordering : select.selection().order()) {
+      int index = keys.size();
+      if (ordering.positional()) {
+        checkPosition((Expression.Constant) ordering.expression());
+      }
+      Function<QueryPlan, ColumnType> getType =
+          plan -> plan.rowTypes().get(plan.columns().size() + index);
+      ColumnType type = mergeTypes("a sort key", getType);
+      for (QueryPlan plan : plans) {
+        checkSameOrder(getType.apply(plan), type);
+      }
+      keys.add(
+          new Plan.SortKey(
+              new Expression.Field(Expression.Source.TABLE, 0, index, type),
+              ordering.descending()));
+    }
+    return keys;
+  }
+
+  private void addCommonColumns(int[] firstIndexes) {
+    for (int plan = 0; plan < plans.size(); plan++) {
+      for (Column column : getDefinition(plan).columns()) {
+        int[] ordinals =
+            plans.stream()
+                .mapToInt(other -> other.definition().findOrdinal(column.name()))
+                .toArray();
+        if (Arrays.stream(ordinals).anyMatch(ordinal -> ordinal < 0)) {
+          checkNotRenamed(column);
+        } else if (plan == 0) {
+          Arrays.setAll(ordinals, other -> ordinals[other] + firstIndexes[other]);
+          addColumn(ordinals);
+        }
+      }
+    }
+  }
+
+  /** Leaving out a column that every shard has, under one name or another, would be wrong. */
+  private void checkNotRenamed(Column omitted) {
+    for (QueryPlan plan : plans) {
+      Column other = plan.definition().findColumnById(omitted.id());
+      if (other != null && !other.name().equalsIgnoreCase(omitted.name())) {
+        throw createMismatch(
+            "column '%s' is named '%s' on other shards".formatted(omitted.name(), other.name()));
+      }
+    }
+  }
+
+  private void addColumn(int[] indexes) {
+    Function<QueryPlan, ResultColumn> getColumn =
+        plan -> plan.columns().get(indexes[plans.indexOf(plan)]);
+    ResultColumn first = getColumn.apply(plans.getFirst());
+    ColumnType type =
+        mergeTypes("column '" + first.name() + "'", getColumn.andThen(ResultColumn::type));
+    boolean nullable = plans.stream().map(getColumn).anyMatch(ResultColumn::nullable);
+    columns.add(new ResultColumn(first.name(), type, nullable, first.source()));
+    columnIndexes.add(indexes);
+  }
+
+  private ColumnType mergeTypes(String subject, Function<QueryPlan, ColumnType> getType) {
+    ColumnType merged = getType.apply(plans.getFirst());
+    for (QueryPlan plan : plans) {
+      ColumnType type = getType.apply(plan);
+      ColumnType common = CommonTypes.findCommonType(merged, type);
+      if (common == null) {
+        throw createMismatch(subject + " is " + merged + " on some and " + type + " on others");
+      }
+      merged = common;
+    }
+    return merged;
+  }
+
+  /** After {@code *}, one position can be different columns on different shards. */
+  private void checkPosition(Expression.Constant position) {
+    int index = ((Long) requireNonNull(position.value())).intValue() - 1;
+    if (index >= columns.size()
+        || Arrays.stream(columnIndexes.get(index)).anyMatch(planIndex -> planIndex != index)) {
+      throw createMismatch("ORDER BY " + (index + 1) + " is not the same column on all of them");
+    }
+  }
+
+  /** A shard that sorts labels differently has applied LIMIT to the wrong rows. */
+  private static void checkSameOrder(ColumnType type, ColumnType merged) {
+    if (!merged.labels().stream().filter(type.labels()::contains).toList().equals(type.labels())) {
+      throw createMismatch("they sort a key of type " + type + " in different orders");
+    }
+  }
+
+  private TableDefinition getDefinition(int planIndex) {
+    return plans.get(planIndex).definition();
+  }
+
+  private static SqlException createMismatch(String difference) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "The shards differ: " + difference + "; retry when the change has reached all of them");
+  }
+}

@@ -1,0 +1,6 @@
+package io.schemalog.sql.query;
+
+import java.util.List;
+
+/** The result of a multi-shard SELECT; {@code rows} are as {@link ResultRows} encodes them. */
+public record MergedResult(List<ResultColumn> columns, int rowCount, byte[] rows) {}

@@ -1,0 +1,66 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.Expression;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The names that one statement declares and uses. */
+final class NameScope {
+  private static final String DATABASE_NAME = "orders";
+
+  private final Set<String> columnNames = new LinkedHashSet<>();
+  private final Set<String> qualifiers = new LinkedHashSet<>();
+  private @Nullable String tableAlias;
+  private @Nullable String rowAlias;
+
+  void setTableAlias(String alias) {
+    tableAlias = alias;
+  }
+
+  void setRowAlias(String alias) {
+    rowAlias = alias;
+  }
+
+  /** Records a use of {@code [[database.]table.]column}; a {@code column} of null is {@code *}. */
+  Expression.Source addReference(List<String> qualifier, @Nullable String column) {
+    if (column != null) {
+      columnNames.add(column);
+    }
+    if (qualifier.size() == 1 && qualifier.getFirst().equals(rowAlias)) {
+      return Expression.Source.INSERTED;
+    }
+    if (!qualifier.isEmpty()) {
+      boolean hasDatabase = qualifier.size() == 2 && qualifier.getFirst().equals(DATABASE_NAME);
+      qualifiers.add(hasDatabase ? qualifier.getLast() : String.join(".", qualifier));
+    }
+    return Expression.Source.TABLE;
+  }
+
+  Set<String> getColumnNames() {
+    return columnNames;
+  }
+
+  /** Checks the qualifiers against the alias, or returns them to be checked against the table. */
+  Set<String> resolveQualifiers() {
+    if (tableAlias == null) {
+      return qualifiers;
+    }
+    for (String qualifier : qualifiers) {
+      checkQualifier(qualifier, tableAlias);
+    }
+    return Set.of();
+  }
+
+  static void checkQualifier(String qualifier, String tableName) {
+    if (!qualifier.equals(tableName)) {
+      throw new SqlException(
+          SqlError.UNKNOWN_COLUMN,
+          "Unknown column: it is qualified by '%s', but the table is '%s'"
+              .formatted(qualifier, tableName));
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.schemalog.sql.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.schemalog.catalog.TableDefinition;
+
+/**
+ * Parsed shapes, and their plans for each table definition. Thread-safe and bounded. Nothing is
+ * ever invalidated: a schema change only brings a new definition, so both plans stay cached during
+ * a rollout, and tables with equal definitions share theirs.
+ */
+public final class PlanCache {
+  private static final long MAX_SHAPE_BYTES = 16 * 1024 * 1024;
+  private static final long MAX_PLAN_BYTES = 48 * 1024 * 1024;
+
+  // Estimates of heap use, for the limits above.
+  private static final int BYTES_PER_ENTRY = 400;
+  private static final int BYTES_PER_TEXT_BYTE = 16;
+  private static final int BYTES_PER_RESULT_COLUMN = 64;
+
+  private record PlanKey(Shape shape, TableDefinition definition, boolean partial) {}
+
+  private final Cache<ShapeKey, Shape> shapes =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_SHAPE_BYTES)
+          .<ShapeKey, Shape>weigher(
+              (_, shape) -> BYTES_PER_ENTRY + BYTES_PER_TEXT_BYTE * shape.textLength())
+          .build();
+
+  private final Cache<PlanKey, QueryPlan> plans =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_PLAN_BYTES)
+          .weigher(PlanCache::estimatePlanBytes)
+          .build();
+
+  /**
+   * Returns the plan for running {@code query} on one shard.
+   *
+   * @throws SqlException if the query is invalid for {@code definition}, which may be out of date
+   */
+  public QueryPlan getPlan(Query query, TableDefinition definition) {
+    return getPlan(new PlanKey(query.shape(), definition, false));
+  }
+
+  /** Like {@link #getPlan}, for one shard's part of a SELECT that {@link ResultMerger} merges. */
+  public QueryPlan getPartialPlan(Query query, TableDefinition definition) {
+    return getPlan(new PlanKey(query.shape(), definition, !query.kind().isWrite()));
+  }
+
+  /** Returns the approximate number of cached shapes. */
+  public long countShapes() {
+    return shapes.estimatedSize();
+  }
+
+  /** Returns the approximate number of cached plans. */
+  public long countPlans() {
+    return plans.estimatedSize();
+  }
+
+  Shape getShape(ShapeKey key) {
+    Shape shape = shapes.getIfPresent(key);
+    if (shape == null) {
+      shape = StatementParser.parseShape(key.toString());
+      if (shape.isCacheable()) {
+        shapes.put(key, shape);
+      }
+    }
+    return shape;
+  }
+
+  private QueryPlan getPlan(PlanKey key) {
+    QueryPlan plan = plans.getIfPresent(key);
+    if (plan == null) {
+      plan = new QueryPlanner(key.definition()).createPlan(key.shape().statement(), key.partial());
+      if (key.shape().isCacheable()) {
+        plans.put(key, plan);
+      }
+    }
+    return plan;
+  }
+
+  /** The key's shape is counted too, since it stays reachable after its own eviction. */
+  private static int estimatePlanBytes(PlanKey key, QueryPlan plan) {
+    return BYTES_PER_ENTRY
+        + BYTES_PER_TEXT_BYTE * key.shape().textLength()
+        + BYTES_PER_RESULT_COLUMN * plan.columns().size();
+  }
+}

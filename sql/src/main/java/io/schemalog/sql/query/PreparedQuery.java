@@ -1,0 +1,72 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.Numbers;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+
+/** A prepared statement. It is immutable and holds no plan, so no schema change invalidates it. */
+public final class PreparedQuery {
+  /** The MySQL protocol counts parameters in 16 bits. */
+  private static final int MAX_PARAMETER_COUNT = 65_535;
+
+  private static final int MAX_DECIMAL_DIGITS = 400;
+
+  private final Shape shape;
+  private final ScannedStatement scanned;
+  private final InstantSource clock;
+
+  PreparedQuery(Shape shape, ScannedStatement scanned, InstantSource clock) {
+    if (scanned.placeholderCount() > MAX_PARAMETER_COUNT) {
+      throw new SqlException(
+          SqlError.TOO_MANY_PLACEHOLDERS,
+          "Prepared statement contains more than " + MAX_PARAMETER_COUNT + " placeholders");
+    }
+    this.shape = shape;
+    this.scanned = scanned;
+    this.clock = clock;
+  }
+
+  public int parameterCount() {
+    return scanned.placeholderCount();
+  }
+
+  /** Returns one execution. Arguments are as in {@link Values}, or {@link BigInteger}s. */
+  public Query bind(@Nullable Object[] arguments) {
+    if (arguments.length != parameterCount()) {
+      throw new SqlException(
+          SqlError.WRONG_ARGUMENTS,
+          "Expected " + parameterCount() + " arguments, found " + arguments.length);
+    }
+    @Nullable Object[] values = scanned.values().clone();
+    int argumentIndex = 0;
+    for (int index = 0; index < values.length; index++) {
+      if (ScannedStatement.PLACEHOLDER.equals(values[index])) {
+        values[index] = normalizeArgument(arguments[argumentIndex++]);
+      }
+    }
+    return Query.create(shape, scanned, values, clock.instant());
+  }
+
+  private static @Nullable Object normalizeArgument(@Nullable Object argument) {
+    if (argument instanceof Long || !(argument instanceof Number number)) {
+      return argument;
+    }
+    if (number instanceof BigInteger integer) {
+      return Numbers.fromInteger(integer);
+    }
+    if (number instanceof BigDecimal decimal) {
+      if (decimal.precision() + Math.abs((long) decimal.scale()) <= MAX_DECIMAL_DIGITS) {
+        return decimal.scale() < 0 ? decimal.setScale(0) : decimal;
+      }
+    } else if (Double.isFinite(number.doubleValue())) {
+      return number;
+    }
+    throw new SqlException(
+        SqlError.WRONG_ARGUMENTS,
+        "A numeric argument is not finite or has more than " + MAX_DECIMAL_DIGITS + " digits");
+  }
+}

@@ -1,0 +1,128 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.Values;
+import io.schemalog.plan.Evaluator;
+import io.schemalog.plan.FieldValues;
+import io.schemalog.plan.Parameters;
+import io.schemalog.plan.PlanKind;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a query: its shape, its table and its values. Immutable. */
+public final class Query {
+  private static final Object[] NO_VALUES = {};
+
+  private final Shape shape;
+  private final @Nullable String databaseName;
+  private final String tableName;
+  private final Parameters parameters;
+
+  private Query(
+      Shape shape, @Nullable String databaseName, String tableName, Parameters parameters) {
+    this.shape = shape;
+    this.databaseName = databaseName;
+    this.tableName = tableName;
+    this.parameters = parameters;
+  }
+
+  static Query create(
+      Shape shape, ScannedStatement scanned, @Nullable Object[] values, Instant now) {
+    long timestampMicros = now.getEpochSecond() * Values.MICROS_PER_SECOND + now.getNano() / 1000;
+    Parameters parameters = new Parameters(values, List.of(), timestampMicros, false);
+    if (shape.statement() instanceof Statement.Insert insert) {
+      parameters = evaluateRows(insert, shape.parameterCount(), scanned.rowTemplates(), parameters);
+    }
+    return new Query(shape, scanned.databaseName(), scanned.tableName(), parameters);
+  }
+
+  /** Returns the database that qualifies the table's name, if any. */
+  public @Nullable String databaseName() {
+    return databaseName;
+  }
+
+  public String tableName() {
+    return tableName;
+  }
+
+  public PlanKind kind() {
+    return shape.statement().kind();
+  }
+
+  /** {@code countFoundRows} is the client's {@code CLIENT_FOUND_ROWS} capability. */
+  public byte[] encodeParameters(boolean countFoundRows) {
+    return new Parameters(
+            parameters.values(), parameters.rows(), parameters.timestampMicros(), countFoundRows)
+        .toBytes();
+  }
+
+  /** Returns the first column that the query names and {@code definition} lacks. */
+  public @Nullable String findUnknownColumn(TableDefinition definition) {
+    return shape.columnNames().stream()
+        .filter(name -> definition.findOrdinal(name) < 0)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Finds the shards of the query's rows. Only the first primary-key column of {@code definition}
+   * matters, so it may be that of any shard.
+   */
+  public Route route(TableDefinition definition, int shardCount) {
+    return shardCount == 1
+        ? new Route.OneShard(0)
+        : new ShardSelector(this, definition, shardCount).computeRoute();
+  }
+
+  /** Returns whether a route computed with one definition also holds for the other. */
+  public boolean routesAlike(TableDefinition first, TableDefinition second) {
+    return first.equals(second) || ShardSelector.routesAlike(shape.statement(), first, second);
+  }
+
+  Shape shape() {
+    return shape;
+  }
+
+  Parameters parameters() {
+    return parameters;
+  }
+
+  Query withRows(List<@Nullable Object[]> rows) {
+    Parameters subset =
+        new Parameters(parameters.values(), rows, parameters.timestampMicros(), false);
+    return new Query(shape, databaseName, tableName, subset);
+  }
+
+  /**
+   * Evaluates the rows of an INSERT here, so that they can be routed one by one and the plan does
+   * not depend on their number. What remains of the values is ON DUPLICATE KEY UPDATE's.
+   */
+  private static Parameters evaluateRows(
+      Statement.Insert insert, int parameterCount, int[] rowTemplates, Parameters lifted) {
+    @Nullable Object[] slots = new Object[parameterCount];
+    Evaluator evaluator =
+        new Evaluator(new Parameters(slots, List.of(), lifted.timestampMicros(), false), true);
+    List<@Nullable Object[]> rows = new ArrayList<>(rowTemplates.length);
+    int position = 0;
+    for (int templateIndex : rowTemplates) {
+      Statement.RowTemplate template = insert.rows().get(templateIndex);
+      System.arraycopy(
+          lifted.values(), position, slots, template.firstParameter(), template.parameterCount());
+      position += template.parameterCount();
+      @Nullable Object[] row = new Object[template.values().size()];
+      for (int index = 0; index < row.length; index++) {
+        row[index] = evaluator.evaluate(template.values().get(index), FieldValues.NONE);
+      }
+      rows.add(row);
+    }
+    int remainingCount = lifted.values().length - position;
+    Arrays.fill(slots, null);
+    System.arraycopy(
+        lifted.values(), position, slots, parameterCount - remainingCount, remainingCount);
+    return new Parameters(
+        remainingCount == 0 ? NO_VALUES : slots, rows, lifted.timestampMicros(), false);
+  }
+}

@@ -1,0 +1,72 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.Plan;
+import io.schemalog.plan.PlanCodec;
+import java.util.Collection;
+import java.util.List;
+
+/** A shape planned against one table definition. Immutable; compared by identity. */
+public final class QueryPlan {
+  private final TableDefinition definition;
+  private final byte[] encoded;
+  private final List<ResultColumn> columns;
+  private final List<ColumnType> rowTypes;
+  private final List<Column> readColumns;
+
+  QueryPlan(
+      TableDefinition definition,
+      Plan plan,
+      List<ResultColumn> columns,
+      Collection<Column> readColumns) {
+    this.definition = definition;
+    this.encoded = PlanCodec.encode(plan);
+    this.columns = List.copyOf(columns);
+    this.rowTypes =
+        plan instanceof Plan.Select select
+            ? select.outputs().stream().map(Plan.Output::type).toList()
+            : List.of();
+    this.readColumns = List.copyOf(readColumns);
+  }
+
+  /** Returns the definition that the plan was built from, whose fingerprint the guard checks. */
+  public TableDefinition definition() {
+    return definition;
+  }
+
+  /** Returns the plan for the server. The array must not be modified. */
+  public byte[] encoded() {
+    return encoded;
+  }
+
+  /** Returns the columns that the client sees, which is none for a write. */
+  public List<ResultColumn> columns() {
+    return columns;
+  }
+
+  /**
+   * Returns whether a replica that still has {@code older}, an earlier version of the same table,
+   * answers this read with the right columns: each one read has the same id and type there.
+   */
+  public boolean canRunOn(TableDefinition older) {
+    for (Column column : readColumns) {
+      Column olderColumn = older.findColumnById(column.id());
+      if (olderColumn == null
+          || !olderColumn.type().equals(column.type())
+          || (olderColumn.nullable() && !column.nullable())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the types of the server's rows. Those of a partial plan are the aggregates, or else the
+   * columns followed by the sort keys.
+   */
+  List<ColumnType> rowTypes() {
+    return rowTypes;
+  }
+}

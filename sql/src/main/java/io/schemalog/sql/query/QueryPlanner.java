@@ -1,0 +1,176 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.Plan;
+import io.schemalog.plan.Refusals;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Plans one statement against one table definition. */
+final class QueryPlanner {
+  private static final String FIELD_LIST = "field list";
+  private static final String ORDER_CLAUSE = "order clause";
+
+  private final TableDefinition definition;
+  private final ExpressionBinder binder;
+  private final List<ResultColumn> columns = new ArrayList<>();
+  private final List<Plan.Output> outputs = new ArrayList<>();
+
+  QueryPlanner(TableDefinition definition) {
+    this.definition = definition;
+    this.binder = new ExpressionBinder(definition);
+  }
+
+  QueryPlan createPlan(Statement statement, boolean partial) {
+    Plan plan =
+        switch (statement) {
+          case Statement.Select select -> planSelect(select, partial);
+          case Statement.Insert insert -> planInsert(insert);
+          case Statement.Update update ->
+              new Plan.Update(
+                  bindSelection(update.selection()), bindAssignments(update.assignments()));
+          case Statement.Delete delete -> new Plan.Delete(bindSelection(delete.selection()));
+        };
+    return new QueryPlan(definition, plan, columns, binder.getReadColumns());
+  }
+
+  private Plan planSelect(Statement.Select select, boolean partial) {
+    List<Plan.Aggregate> aggregates = new ArrayList<>();
+    for (Plan.Aggregate aggregate : select.aggregates()) {
+      aggregates.add(binder.bindAggregate(aggregate, FIELD_LIST));
+    }
+    List<ColumnType> aggregateTypes = aggregates.stream().map(ResultTypes::inferType).toList();
+    binder.setAggregateTypes(aggregateTypes);
+    for (Statement.Item item : select.items()) {
+      Expression expression = item.expression();
+      if (expression != null) {
+        addOutput(item.name(), binder.bind(expression, FIELD_LIST), select);
+        continue;
+      }
+      for (Column column : definition.columns()) {
+        addOutput(column.name(), binder.bindColumn(column.name(), FIELD_LIST), select);
+      }
+    }
+    Plan.Selection selection = bindSelection(select.selection());
+    if (select.distinct()) {
+      checkDistinct(selection);
+    }
+    if (!aggregates.isEmpty()) {
+      selection =
+          partial
+              ? new Plan.Selection(selection.conditions(), List.of(), null, null)
+              : new Plan.Selection(
+                  selection.conditions(), List.of(), selection.offset(), selection.limit());
+    }
+    if (partial) {
+      addMergeOutputs(aggregateTypes, selection);
+    }
+    boolean distinct = select.distinct() && aggregates.isEmpty();
+    return new Plan.Select(selection, aggregates, outputs, distinct, partial, select.locking());
+  }
+
+  private void addOutput(String name, Expression expression, Statement.Select select) {
+    if (!select.aggregates().isEmpty() && ExpressionBinder.readsColumn(expression)) {
+      throw new SqlException(
+          SqlError.MIXED_AGGREGATE_AND_COLUMNS,
+          "In aggregated query without GROUP BY, expression #%d of SELECT list contains a nonaggregated column"
+              .formatted(outputs.size() + 1));
+    }
+    ColumnType type = ResultTypes.inferType(expression);
+    Column source =
+        expression instanceof Expression.Field field
+            ? definition.findColumnById(field.columnId())
+            : null;
+    outputs.add(new Plan.Output(expression, type));
+    columns.add(new ResultColumn(name, type, source == null || source.nullable(), source));
+  }
+
+  /** Makes the shard return what {@link QueryPlan#rowTypes} describes. */
+  private void addMergeOutputs(List<ColumnType> aggregateTypes, Plan.Selection selection) {
+    if (!aggregateTypes.isEmpty()) {
+      outputs.clear();
+    }
+    for (ColumnType type : aggregateTypes) {
+      outputs.add(
+          new Plan.Output(
+              new Expression.Field(Expression.Source.AGGREGATES, 0, outputs.size(), type), type));
+    }
+    for (Plan.SortKey key : selection.order()) {
+      outputs.add(new Plan.Output(key.expression(), ResultTypes.inferType(key.expression())));
+    }
+  }
+
+  private void checkDistinct(Plan.Selection selection) {
+    List<Expression> selected = outputs.stream().map(Plan.Output::expression).toList();
+    selected.forEach(binder::checkComparable);
+    if (!selection.order().stream().allMatch(key -> selected.contains(key.expression()))) {
+      throw Refusals.create("SELECT DISTINCT ordered by an expression that is not selected");
+    }
+  }
+
+  private Plan.Selection bindSelection(Statement.Selection selection) {
+    List<Expression> conditions = new ArrayList<>();
+    for (Expression condition : selection.conditions()) {
+      conditions.add(binder.bind(condition, "where clause"));
+    }
+    List<Plan.SortKey> order = new ArrayList<>();
+    for (Statement.Ordering ordering : selection.order()) {
+      Expression key =
+          ordering.positional()
+              ? findOutput((Expression.Constant) ordering.expression())
+              : binder.bind(ordering.expression(), ORDER_CLAUSE);
+      binder.checkComparable(key);
+      order.add(new Plan.SortKey(key, ordering.descending()));
+    }
+    return new Plan.Selection(conditions, order, selection.offset(), selection.limit());
+  }
+
+  private Expression findOutput(Expression.Constant position) {
+    if (position.value() instanceof Long number && number >= 1 && number <= outputs.size()) {
+      return outputs.get(number.intValue() - 1).expression();
+    }
+    throw ExpressionBinder.createUnknownColumnError(String.valueOf(position.value()), ORDER_CLAUSE);
+  }
+
+  private Plan planInsert(Statement.Insert insert) {
+    List<String> names = insert.columns();
+    if (names == null) {
+      names =
+          insert.rows().getFirst().values().isEmpty()
+              ? List.of()
+              : definition.columns().stream().map(Column::name).toList();
+    }
+    Set<Expression.Field> fields = new LinkedHashSet<>();
+    for (String name : names) {
+      if (!fields.add(binder.bindColumn(name, FIELD_LIST))) {
+        throw new SqlException(
+            SqlError.COLUMN_SPECIFIED_TWICE, "Column '" + name + "' specified twice");
+      }
+    }
+    if (insert.rows().stream().anyMatch(row -> row.values().size() != fields.size())) {
+      throw new SqlException(
+          SqlError.WRONG_VALUE_COUNT,
+          "Column count doesn't match value count: expected " + fields.size() + " values in a row");
+    }
+    return new Plan.Insert(List.copyOf(fields), bindAssignments(insert.onDuplicateKey()));
+  }
+
+  private List<Plan.Assignment> bindAssignments(List<Statement.Assignment> assignments) {
+    List<Plan.Assignment> bound = new ArrayList<>();
+    for (Statement.Assignment assignment : assignments) {
+      Expression value = assignment.value();
+      bound.add(
+          new Plan.Assignment(
+              binder.bindColumn(assignment.column(), FIELD_LIST),
+              value == null ? null : binder.bind(value, FIELD_LIST)));
+    }
+    return bound;
+  }
+}

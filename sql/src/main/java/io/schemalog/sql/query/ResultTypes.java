@@ -1,0 +1,152 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.plan.Arithmetic;
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.Operator;
+import io.schemalog.plan.Plan;
+import io.schemalog.plan.Refusals;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Infers the types of result columns, whose expressions are bound and have no parameters. */
+final class ResultTypes {
+  private static final ColumnType TEXT = ColumnType.of(TypeKind.MEDIUMTEXT);
+
+  private ResultTypes() {}
+
+  static ColumnType inferType(Plan.Aggregate aggregate) {
+    return switch (aggregate.function()) {
+      case COUNT -> ColumnType.BIGINT;
+      case MIN, MAX -> inferType(aggregate.argument());
+      case SUM -> {
+        ColumnType argument = inferNumericType(aggregate.argument());
+        yield argument.kind() == TypeKind.DOUBLE ? argument : createDecimal(argument.scale());
+      }
+    };
+  }
+
+  static ColumnType inferType(Expression expression) {
+    return switch (expression) {
+      case Expression.Field field -> field.type();
+      case Expression.Constant constant -> inferConstantType(constant.value());
+      case Expression.Call call -> inferCallType(call);
+      case Expression.Parameter _, Expression.Name _ ->
+          throw new IllegalArgumentException("no static type: " + expression);
+    };
+  }
+
+  private static ColumnType inferConstantType(@Nullable Object value) {
+    return switch (value) {
+      case null -> ColumnType.BIGINT;
+      case Long _ -> ColumnType.BIGINT;
+      case BigDecimal number ->
+          Arithmetic.isUnsignedLiteral(number)
+              ? ColumnType.BIGINT.withUnsigned(true)
+              : ColumnType.decimal(
+                  Math.clamp(number.precision(), number.scale(), Integer.MAX_VALUE),
+                  Math.min(number.scale(), Arithmetic.MAX_DECIMAL_SCALE));
+      case String text -> ColumnType.varchar(text.length());
+      default -> ColumnType.DOUBLE;
+    };
+  }
+
+  private static ColumnType inferCallType(Expression.Call call) {
+    return switch (call.operator()) {
+      case NEGATE -> inferNegationType(call.operands().getFirst());
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO -> inferArithmeticType(call);
+      case COALESCE -> inferCommonType(call.operands());
+      case CONCAT -> TEXT;
+      case NOW -> inferNowType(call.operands().getFirst());
+      case CURRENT_DATE -> ColumnType.of(TypeKind.DATE);
+      default -> ColumnType.BIGINT;
+    };
+  }
+
+  private static ColumnType inferNowType(Expression precision) {
+    if (precision instanceof Expression.Constant(Long scale) && scale >= 0 && scale <= 6) {
+      return ColumnType.of(TypeKind.DATETIME, 0, scale.intValue());
+    }
+    throw Refusals.create("NOW with a precision that is not an integer from 0 to 6");
+  }
+
+  private static ColumnType inferNegationType(Expression operand) {
+    ColumnType type = inferNumericType(operand);
+    return type.unsigned() && operand.isConstant() ? createDecimal(0) : type.withUnsigned(false);
+  }
+
+  private static ColumnType inferArithmeticType(Expression.Call call) {
+    Operator operator = call.operator();
+    ColumnType left = inferNumericType(call.operands().get(0));
+    ColumnType right = inferNumericType(call.operands().get(1));
+    boolean integers = left.kind() == TypeKind.BIGINT && right.kind() == TypeKind.BIGINT;
+    if (operator == Operator.INTEGER_DIVIDE || (integers && operator != Operator.DIVIDE)) {
+      return ColumnType.BIGINT.withUnsigned(
+          left.unsigned() || (right.unsigned() && operator != Operator.MODULO));
+    }
+    if (left.kind() == TypeKind.DOUBLE || right.kind() == TypeKind.DOUBLE) {
+      return ColumnType.DOUBLE;
+    }
+    return createDecimal(
+        switch (operator) {
+          case MULTIPLY -> left.scale() + right.scale();
+          case DIVIDE -> left.scale() + Arithmetic.DIVISION_SCALE_INCREMENT;
+          default -> Math.max(left.scale(), right.scale());
+        });
+  }
+
+  /** Returns BIGINT, BIGINT UNSIGNED, DECIMAL or DOUBLE. */
+  private static ColumnType inferNumericType(Expression expression) {
+    ColumnType type = inferType(expression);
+    return switch (type.family()) {
+      case INTEGER -> ColumnType.BIGINT.withUnsigned(type.unsigned());
+      case BIT, YEAR -> ColumnType.BIGINT.withUnsigned(true);
+      case DECIMAL -> createDecimal(type.scale());
+      case FLOAT, DOUBLE -> ColumnType.DOUBLE;
+      default -> throw Refusals.create("arithmetic on a value of type " + type.kind());
+    };
+  }
+
+  private static ColumnType inferCommonType(List<Expression> operands) {
+    ColumnType common = null;
+    for (Expression operand : operands) {
+      if (operand.equals(new Expression.Constant(null))) {
+        continue;
+      }
+      ColumnType type = inferType(operand);
+      if (!type.labels().isEmpty()) {
+        type = TEXT;
+      }
+      ColumnType widened = common == null ? type : findCoalescedType(common, type);
+      if (widened == null) {
+        throw Refusals.create("COALESCE or IFNULL of " + common + " and " + type);
+      }
+      common = widened;
+    }
+    return common == null ? ColumnType.BIGINT : common;
+  }
+
+  /** Unlike a merge of shards, COALESCE may lose precision. */
+  private static @Nullable ColumnType findCoalescedType(ColumnType first, ColumnType second) {
+    ColumnType lossless = CommonTypes.findCommonType(first, second);
+    if (lossless != null || !isNumber(first) || !isNumber(second)) {
+      return lossless;
+    }
+    return CommonTypes.isExactNumber(first) && CommonTypes.isExactNumber(second)
+        ? createDecimal(Math.max(first.scale(), second.scale()))
+        : ColumnType.DOUBLE;
+  }
+
+  private static boolean isNumber(ColumnType type) {
+    return CommonTypes.isExactNumber(type)
+        || type.kind() == TypeKind.FLOAT
+        || type.kind() == TypeKind.DOUBLE;
+  }
+
+  private static ColumnType createDecimal(int scale) {
+    return ColumnType.decimal(
+        Arithmetic.MAX_DECIMAL_PRECISION, Math.min(scale, Arithmetic.MAX_DECIMAL_SCALE));
+  }
+}

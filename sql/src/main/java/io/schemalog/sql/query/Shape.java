@@ -1,0 +1,89 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.plan.ColumnCondition;
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.Operator;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that queries differing only in their literals and their table have in common. Its
+ * identity keys their plans.
+ */
+final class Shape {
+  /** A longer statement is parsed and planned every time, so that it cannot fill the caches. */
+  private static final int MAX_CACHED_TEXT_BYTES = 16 * 1024;
+
+  private final Statement statement;
+  private final int textLength;
+  private final int parameterCount;
+  private final List<String> columnNames;
+  private final List<String> qualifiers;
+  private final List<ColumnCondition> equalities;
+
+  /**
+   * Creates a shape whose statement refers to the columns {@code columnNames}, and qualifies some
+   * with the table names {@code qualifiers}.
+   */
+  Shape(
+      Statement statement,
+      int textLength,
+      int parameterCount,
+      Collection<String> columnNames,
+      Collection<String> qualifiers) {
+    this.statement = statement;
+    this.textLength = textLength;
+    this.parameterCount = parameterCount;
+    this.columnNames = List.copyOf(columnNames);
+    this.qualifiers = List.copyOf(qualifiers);
+    List<Expression> conditions =
+        switch (statement) {
+          case Statement.Select select -> select.selection().conditions();
+          case Statement.Update update -> update.selection().conditions();
+          case Statement.Delete delete -> delete.selection().conditions();
+          case Statement.Insert _ -> List.of();
+        };
+    this.equalities =
+        ColumnCondition.findAll(conditions).stream()
+            .filter(condition -> condition.operator() == Operator.IN)
+            .toList();
+  }
+
+  Statement statement() {
+    return statement;
+  }
+
+  int textLength() {
+    return textLength;
+  }
+
+  int parameterCount() {
+    return parameterCount;
+  }
+
+  List<String> columnNames() {
+    return columnNames;
+  }
+
+  boolean isCacheable() {
+    return textLength <= MAX_CACHED_TEXT_BYTES;
+  }
+
+  /** Returns a condition that restricts {@code columnName} to a list of values. */
+  @Nullable ColumnCondition findEquality(String columnName) {
+    for (int index = 0; index < equalities.size(); index++) {
+      if (((Expression.Name) equalities.get(index).column()).name().equalsIgnoreCase(columnName)) {
+        return equalities.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** The table's name is not part of the shape, so each query checks the qualifiers against it. */
+  void checkQualifiers(String tableName) {
+    for (int index = 0; index < qualifiers.size(); index++) {
+      NameScope.checkQualifier(qualifiers.get(index), tableName);
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.row.ShardHash;
+import io.schemalog.plan.Arithmetic;
+import io.schemalog.plan.ColumnCondition;
+import io.schemalog.plan.ColumnValues;
+import io.schemalog.plan.Evaluator;
+import io.schemalog.plan.Parameters;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the route of one query from the values of its table's first primary-key column. */
+final class ShardSelector {
+  private static final int GENERATED_KEY = -1;
+  private static final int INVALID_KEY = -2;
+
+  private final Query query;
+  private final int keyOrdinal;
+  private final Column keyColumn;
+  private final int shardCount;
+  private final Evaluator evaluator;
+
+  ShardSelector(Query query, TableDefinition definition, int shardCount) {
+    this.query = query;
+    this.keyOrdinal = definition.primaryKeyOrdinals().getFirst();
+    this.keyColumn = definition.columns().get(keyOrdinal);
+    this.shardCount = shardCount;
+    this.evaluator = new Evaluator(query.parameters(), query.kind().isWrite());
+  }
+
+  static boolean routesAlike(Statement statement, TableDefinition first, TableDefinition second) {
+    int firstOrdinal = first.primaryKeyOrdinals().getFirst();
+    int secondOrdinal = second.primaryKeyOrdinals().getFirst();
+    Column firstKey = first.columns().get(firstOrdinal);
+    Column secondKey = second.columns().get(secondOrdinal);
+    boolean sameColumn =
+        (statement instanceof Statement.Insert insert && insert.columns() == null)
+            ? firstOrdinal == secondOrdinal
+            : firstKey.name().equalsIgnoreCase(secondKey.name());
+    return sameColumn
+        && firstKey.type().family() == secondKey.type().family()
+        && firstKey.type().scale() == secondKey.type().scale();
+  }
+
+  Route computeRoute() {
+    if (query.shape().statement() instanceof Statement.Insert insert) {
+      return routeRows(findKeyIndex(insert));
+    }
+    ColumnCondition equality = query.shape().findEquality(keyColumn.name());
+    List<Object> keyValues =
+        equality == null ? null : equality.evaluateKeyValues(evaluator, keyColumn.type());
+    if (keyValues == null) {
+      return toRoute(IntStream.range(0, shardCount).toArray());
+    }
+    if (keyValues.size() == 1) {
+      return new Route.OneShard(computeShard(keyValues.getFirst()));
+    }
+    return toRoute(keyValues.stream().mapToInt(this::computeShard).distinct().sorted().toArray());
+  }
+
+  private Route toRoute(int[] shards) {
+    return switch (shards.length) {
+      case 0 -> new Route.AnyShard();
+      case 1 -> new Route.OneShard(shards[0]);
+      default ->
+          new Route.ManyShards(
+              Arrays.stream(shards).mapToObj(shard -> new Route.Part(shard, query)).toList());
+    };
+  }
+
+  /** Returns the key's index within each row, or -1 if the INSERT omits it. */
+  private int findKeyIndex(Statement.Insert insert) {
+    List<String> columns = insert.columns();
+    if (columns == null) {
+      return keyOrdinal;
+    }
+    int index = columns.size() - 1;
+    while (index >= 0 && !columns.get(index).equalsIgnoreCase(keyColumn.name())) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Rows whose key is generated go with the first row that has one. */
+  private Route routeRows(int keyIndex) {
+    List<@Nullable Object[]> rows = query.parameters().rows();
+    int[] shards = new int[rows.size()];
+    int firstShard = GENERATED_KEY;
+    boolean spansShards = false;
+    for (int index = 0; index < shards.length; index++) {
+      @Nullable Object[] row = rows.get(index);
+      int shard =
+          findShard(keyIndex >= 0 && keyIndex < row.length ? row[keyIndex] : Parameters.DEFAULT);
+      if (shard == INVALID_KEY) {
+        // The statement fails as a whole, and a shard's guard confirms that the error is current.
+        return new Route.AnyShard();
+      }
+      shards[index] = shard;
+      firstShard = firstShard == GENERATED_KEY ? shard : firstShard;
+      spansShards |= shard != GENERATED_KEY && shard != firstShard;
+    }
+    if (!spansShards) {
+      return firstShard == GENERATED_KEY ? new Route.AnyShard() : new Route.OneShard(firstShard);
+    }
+    Map<Integer, List<@Nullable Object[]>> rowsByShard = new TreeMap<>();
+    for (int index = 0; index < shards.length; index++) {
+      int shard = shards[index] == GENERATED_KEY ? firstShard : shards[index];
+      rowsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(rows.get(index));
+    }
+    return new Route.ManyShards(
+        rowsByShard.entrySet().stream()
+            .map(entry -> new Route.Part(entry.getKey(), query.withRows(entry.getValue())))
+            .toList());
+  }
+
+  private int findShard(@Nullable Object given) {
+    boolean isDefault = Parameters.DEFAULT.equals(given);
+    if (keyColumn.autoIncrement() && (given == null || isDefault)) {
+      return GENERATED_KEY;
+    }
+    Object key;
+    try {
+      key = isDefault ? ColumnValues.getDefault(keyColumn, evaluator) : coerceKey(given);
+    } catch (SqlException invalid) {
+      return INVALID_KEY;
+    }
+    if (keyColumn.autoIncrement() && key instanceof Number number && number.doubleValue() == 0) {
+      return GENERATED_KEY;
+    }
+    return key == null ? INVALID_KEY : computeShard(key);
+  }
+
+  /** A key too large for this definition may fit on its own shard, which has been widened. */
+  private @Nullable Object coerceKey(@Nullable Object given) {
+    try {
+      return ColumnValues.coerce(given, keyColumn);
+    } catch (SqlException invalid) {
+      ColumnType widest =
+          switch (keyColumn.type().family()) {
+            case INTEGER, DECIMAL ->
+                ColumnType.decimal(Arithmetic.MAX_DECIMAL_PRECISION, keyColumn.type().scale());
+            case STRING, ENUM -> ColumnType.of(TypeKind.LONGTEXT);
+            case BYTES -> ColumnType.of(TypeKind.LONGBLOB);
+            default -> throw invalid;
+          };
+      return ColumnValues.coerce(given, keyColumn.withType(widest));
+    }
+  }
+
+  private int computeShard(Object key) {
+    return ShardHash.computeShard(key, keyColumn.type(), shardCount);
+  }
+}
