@@ -118,7 +118,13 @@ final class StatementParser {
     if (tokens.accept("SET")) {
       List<Statement.Assignment> assignments = tokens.readList(this::parseAssignment);
       columns = assignments.stream().map(Statement.Assignment::column).toList();
-      rows = List.of(createRow(assignments.stream().<@Nullable Expression>map(Statement.Assignment::value).toList(), 0));
+      rows =
+          List.of(
+              createRow(
+                  assignments.stream()
+                      .<@Nullable Expression>map(Statement.Assignment::value)
+                      .toList(),
+                  0));
     } else {
       if (tokens.isAt("(") && !tokens.accept("(", ")")) {
         columns = tokens.readParenthesizedList(expressions::parseColumnName);
