@@ -92,6 +92,9 @@ public final class Settings {
   public static final Setting<Long> ROUTER_HEAP =
       declare(Setting.ofSize("router_heap", "1GB", "Heap limit of each router."));
 
+  public static final Setting<Integer> MAX_TABLES =
+      declare(Setting.ofCount("max_tables", 50_000, "Tables that one shard may have."));
+
   public static final Settings DEFAULTS = new Settings(Map.of());
 
   private final Map<String, String> overrides;

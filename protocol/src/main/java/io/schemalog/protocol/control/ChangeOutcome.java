@@ -37,7 +37,7 @@ public sealed interface ChangeOutcome {
   /** The change is committed, by this request or by an earlier one with its change id. */
   record Saved(LogPosition position) implements ChangeOutcome {}
 
-  /** The change touches no table, so it was not logged. */
+  /** The change was not logged: it alters nothing, or it passed a validation-only request. */
   record NoEffect() implements ChangeOutcome {}
 
   /** Status only: the change is queued, being validated, or logged but not committed. */

@@ -6,6 +6,8 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.protocol.transport.Service;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ public sealed interface ControlRequest {
           .add(13, ListTables.class, (_, _) -> {}, _ -> new ListTables())
           .build();
 
+  RpcProtocol<ControlRequest, ControlResponse> PROTOCOL =
+      new RpcProtocol<>(Service.CONTROL, CODEC, ControlResponse.CODEC);
+
   /** Primary. Gets {@link ControlResponse.Tables} with those of {@code tables} that exist. */
   record DescribeTables(List<String> tables) implements ControlRequest {
     private void encode(ByteWriter writer) {
@@ -67,12 +72,19 @@ public sealed interface ControlRequest {
    * changes are independent of each other, and continue if the connection closes.
    *
    * @param epoch compared with the fence of each change's rollout; ignored outside a rollout
+   * @param validateOnly logs nothing: a change that would be saved gets {@link
+   *     ChangeOutcome.NoEffect}
    * @param encodedChanges encoded, so that the server can decode a large batch in slices
    */
-  record ApplySchemaChanges(long epoch, List<byte[]> encodedChanges) implements ControlRequest {
+  record ApplySchemaChanges(long epoch, boolean validateOnly, List<byte[]> encodedChanges)
+      implements ControlRequest {
     public static ApplySchemaChanges of(long epoch, List<SchemaChange> changes) {
       return new ApplySchemaChanges(
-          epoch, changes.stream().map(ApplySchemaChanges::encodeChange).toList());
+          epoch, false, changes.stream().map(ApplySchemaChanges::encodeChange).toList());
+    }
+
+    public ApplySchemaChanges toValidation() {
+      return new ApplySchemaChanges(epoch, true, encodedChanges);
     }
 
     private static byte[] encodeChange(SchemaChange change) {
@@ -83,11 +95,13 @@ public sealed interface ControlRequest {
 
     private void encode(ByteWriter writer) {
       writer.writeVarLong(epoch);
+      writer.writeBoolean(validateOnly);
       writer.writeList(encodedChanges, (change, output) -> output.writeBytes(change));
     }
 
     private static ApplySchemaChanges decode(ByteReader reader) {
-      return new ApplySchemaChanges(reader.readVarLong(), reader.readList(ByteReader::readBytes));
+      return new ApplySchemaChanges(
+          reader.readVarLong(), reader.readBoolean(), reader.readList(ByteReader::readBytes));
     }
   }
 
