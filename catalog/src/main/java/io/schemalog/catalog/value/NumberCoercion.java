@@ -9,6 +9,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,10 @@ final class NumberCoercion {
       }
       return number;
     }
-    BigDecimal exact = toExact(value, target, SqlError.DATA_TRUNCATED, "integer");
+    BigDecimal exact =
+        value instanceof LocalDateTime || value instanceof Duration
+            ? toTemporalInteger(value)
+            : toExact(value, target, SqlError.DATA_TRUNCATED, "integer");
     BigInteger integer = round(value, exact);
     boolean negative = (value instanceof BigDecimal ? exact.signum() : integer.signum()) < 0;
     if ((negative && type.unsigned()) || integer.bitLength() > bitCount) {
@@ -80,6 +84,9 @@ final class NumberCoercion {
     BigInteger bits;
     if (value instanceof Number) {
       BigDecimal exact = toExact(value, target, SqlError.DATA_TRUNCATED, "integer");
+      if (value instanceof BigDecimal && exact.signum() < 0) {
+        throw target.createOutOfRangeError();
+      }
       bits = isApproximate(value) ? exact.toBigInteger() : round(value, exact);
       if (bits.signum() < 0 && bits.bitLength() < Long.SIZE) {
         bits = bits.add(BigInteger.ONE.shiftLeft(Long.SIZE));
@@ -98,7 +105,13 @@ final class NumberCoercion {
         switch (value) {
           case LocalDate date -> BigInteger.valueOf(date.getYear());
           case LocalDateTime dateTime -> BigInteger.valueOf(dateTime.getYear());
-          default -> round(value, toExact(value, target, SqlError.DATA_TRUNCATED, "integer"));
+          default -> {
+            BigDecimal exact = toExact(value, target, SqlError.DATA_TRUNCATED, "integer");
+            if (exact.signum() < 0) {
+              throw target.createOutOfRangeError();
+            }
+            yield isApproximate(value) ? exact.toBigInteger() : round(value, exact);
+          }
         };
     long year = integer.bitLength() < Long.SIZE ? integer.longValue() : -1;
     if (year == 0 && (value instanceof Number || ValueText.format(value).length() == 4)) {
@@ -114,12 +127,23 @@ final class NumberCoercion {
   }
 
   /** Returns a temporal value's digits as a number, such as 20270107182400.5. */
-  static BigDecimal toTemporalNumber(Object value) {
+  private static BigDecimal toTemporalNumber(Object value) {
     String text = ValueText.format(value);
     return new BigDecimal((text.startsWith("-") ? "-" : "") + text.replaceAll("[-: ]", ""));
   }
 
-  static boolean isApproximate(Object value) {
+  /** Rounds to whole seconds first, so that 23:59:59.9 does not become 235960. */
+  static BigDecimal toTemporalInteger(Object value) {
+    return toTemporalNumber(
+        switch (value) {
+          case LocalDateTime dateTime -> dateTime.plusNanos(500_000_000).withNano(0);
+          case Duration time ->
+              time.plusMillis(time.isNegative() ? -500 : 500).truncatedTo(ChronoUnit.SECONDS);
+          default -> value;
+        });
+  }
+
+  private static boolean isApproximate(Object value) {
     return value instanceof Float || value instanceof Double;
   }
 

@@ -139,7 +139,7 @@ final class TemporalCoercion {
           parseGroup(matcher, 5),
           matcher.group(6));
     }
-    LocalDateTime dateTime = text.length() < 12 ? null : parseDateTime(text);
+    LocalDateTime dateTime = text.length() < 12 || text.contains("T") ? null : parseDateTime(text);
     return dateTime == null ? null : getTimeOfDay(dateTime);
   }
 

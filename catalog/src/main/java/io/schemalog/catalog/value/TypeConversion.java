@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -22,7 +25,18 @@ public final class TypeConversion {
    */
   public static Object convert(
       Object value, ColumnType source, ColumnType target, String columnName) {
-    return ValueCoercion.coerce(toIntermediate(value, source, target), target, columnName);
+    Object converted =
+        ValueCoercion.coerce(
+            toIntermediate(value, source, new CoercionTarget(target, columnName)),
+            target,
+            columnName);
+    // INSERT drops the trailing spaces that do not fit, but shortening a VARCHAR does not.
+    if (source.kind() == TypeKind.VARCHAR
+        && target.kind() == TypeKind.VARCHAR
+        && !converted.equals(value)) {
+      throw new CoercionTarget(target, columnName).createTruncatedError();
+    }
+    return converted;
   }
 
   /**
@@ -57,7 +71,8 @@ public final class TypeConversion {
         };
   }
 
-  private static Object toIntermediate(Object value, ColumnType source, ColumnType target) {
+  private static Object toIntermediate(Object value, ColumnType source, CoercionTarget column) {
+    ColumnType target = column.type();
     TypeKind.Family from = source.family();
     TypeKind.Family to = target.family();
     if (from == TypeKind.Family.BIT) {
@@ -66,10 +81,7 @@ public final class TypeConversion {
           : value;
     }
     if (isNumeric(to)) {
-      return value instanceof String labels
-              && (from == TypeKind.Family.ENUM || from == TypeKind.Family.SET)
-          ? Values.fromUnsignedBits(ValueCoercion.toLabelNumber(labels, source))
-          : value;
+      return toNumericIntermediate(value, source, column);
     }
     if (value instanceof byte[] || (isTemporal(from) && isTemporal(to))) {
       return value;
@@ -78,6 +90,29 @@ public final class TypeConversion {
     return to == TypeKind.Family.BYTES && source.collation() != null
         ? StringCoercion.encode(text, source.collation())
         : text;
+  }
+
+  private static Object toNumericIntermediate(
+      Object value, ColumnType source, CoercionTarget column) {
+    TypeKind.Family to = column.type().family();
+    boolean isIntegral =
+        to == TypeKind.Family.INTEGER || to == TypeKind.Family.BIT || to == TypeKind.Family.YEAR;
+    return switch (source.family()) {
+      case ENUM, SET ->
+          Values.fromUnsignedBits(ValueCoercion.toLabelNumber((String) value, source));
+      case DECIMAL -> isIntegral ? ((BigDecimal) value).setScale(0, RoundingMode.HALF_UP) : value;
+      case FLOAT, DOUBLE -> isIntegral ? (Object) Math.rint(((Number) value).doubleValue()) : value;
+      case DATE, TIME, DATETIME -> isIntegral ? NumberCoercion.toTemporalInteger(value) : value;
+      case STRING, BYTES, JSON -> to == TypeKind.Family.BIT ? parseDigits(value, column) : value;
+      case INTEGER, BIT, YEAR -> value;
+    };
+  }
+
+  private static Object parseDigits(Object value, CoercionTarget column) {
+    if (!ValueText.format(value).matches("\\d{1,18}")) {
+      throw column.createIncorrectValueError(SqlError.TRUNCATED_WRONG_VALUE, "integer", value);
+    }
+    return Long.parseLong(ValueText.format(value));
   }
 
   /** Returns a BIT value as the big-endian bytes that MySQL sends for it. */

@@ -1,0 +1,135 @@
+package io.schemalog.tracker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.tracker.TrackerMessage.Delta;
+import io.schemalog.tracker.TrackerMessage.Fetch;
+import io.schemalog.tracker.TrackerMessage.Fetched;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NotificationCostTest {
+  /** Scenario Q9. The difference allowed is the width of larger log indexes. */
+  @Test
+  void sendsAsManyBytesWithFiftyTablesAsWithFiveThousand() {
+    assertThat(measureOneChange(5000))
+        .isLessThan(300)
+        .isLessThanOrEqualTo(measureOneChange(50) + 8);
+  }
+
+  @Test
+  void fetchesEachObjectOnceForAllShards() {
+    ScriptedCluster cluster = new ScriptedCluster(16, 1000);
+    for (int shard = 0; shard < 8; shard++) {
+      cluster.alter(shard, "table1", 500);
+    }
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    for (int shard = 0; shard < 16; shard++) {
+      cluster.alter(shard, "table2", 501);
+    }
+    cluster.runUntilCurrent(router);
+    List<Fetched> replies = cluster.getSent(Fetched.class);
+    assertThat(replies.stream().flatMap(reply -> reply.definitions().stream()))
+        .doesNotHaveDuplicates()
+        .hasSize(102);
+    assertThat(replies.stream().flatMap(reply -> reply.manifests().stream()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void fetchesNothingAfterReconnecting() {
+    ScriptedCluster cluster = new ScriptedCluster(1, 200);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.sentMessages.clear();
+    IntStream.range(0, 3).forEach(member -> cluster.getServer(0, member).crash());
+    cluster.runUntil(() -> !router.view().getShardStatus(0).isConnected());
+    cluster.alter(0, "table1", 2);
+    IntStream.range(0, 3).forEach(member -> cluster.getServer(0, member).start());
+    cluster.runUntilCurrent(router);
+    assertThat(cluster.getSent(Fetch.class)).isEmpty();
+  }
+
+  @Test
+  void coalescesChangesForASubscriberThatIsBehind() {
+    ScriptedCluster cluster = new ScriptedCluster(1, 5);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    long truncateIndex = cluster.save(0, history -> TestChanges.create(history, "table1", 1));
+    for (int shape = 200; shape < 300; shape++) {
+      cluster.alter(0, "table1", shape);
+    }
+    cluster.runUntilCurrent(router);
+    assertThat(cluster.getSent(Delta.class))
+        .singleElement()
+        .satisfies(delta -> assertThat(delta.tables()).hasSize(1));
+    assertThat(router.view().getShardView(0).getLastReplacedIndex("table1"))
+        .isEqualTo(truncateIndex);
+    assertThat(router.view().getShardView(0).getLastReplacedIndex("table2"))
+        .isLessThan(truncateIndex);
+  }
+
+  @Test
+  void sharesSubtreesBetweenShardsThatMigratedInDifferentOrders() {
+    ScriptedCluster cluster = new ScriptedCluster(2, 1500);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    for (int number = 0; number < 1500; number++) {
+      cluster.alter(0, "table" + number, 500 + number % 100);
+      cluster.alter(1, "table" + (1499 - number), 500 + (1499 - number) % 100);
+      cluster.runFor(5);
+    }
+    cluster.alter(1, "table7", 900);
+    cluster.runUntilCurrent(router);
+    Set<Catalog> nodes = Collections.newSetFromMap(new IdentityHashMap<>());
+    collectNodes(router.view().getShardView(0).catalog(), nodes);
+    int nodeCount = nodes.size();
+    collectNodes(router.view().getShardView(1).catalog(), nodes);
+    assertThat(nodes.size() - nodeCount).isBetween(2, 4);
+  }
+
+  @Test
+  void splitsALargeTransferIntoChunks() {
+    ScriptedCluster cluster = new ScriptedCluster(1, 0);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    for (int number = 0; number < 600; number++) {
+      TableDefinition shape = TestChanges.createShape(number);
+      TableChange create =
+          new TableChange.Create(
+              "table" + number,
+              TableChange.ABSENT,
+              TableDefinition.of(
+                  shape.columns(),
+                  shape.indexes(),
+                  List.of(),
+                  Collation.DEFAULT,
+                  "x".repeat(2000)));
+      cluster.save(0, _ -> create);
+    }
+    cluster.runUntilCurrent(router);
+    assertThat(cluster.getSent(Fetched.class))
+        .hasSizeGreaterThan(8)
+        .allMatch(reply ->
+            TrackerMessage.PROTOCOL.codec().toBytes(reply).length
+                < PublisherSession.CHUNK_BYTES + 4096);
+  }
+
+  private static int measureOneChange(int tableCount) {
+    ScriptedCluster cluster = new ScriptedCluster(1, tableCount);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.sentMessages.clear();
+    cluster.alter(0, "table1", 500);
+    cluster.runUntilCurrent(router);
+    return cluster.countBytesExceptHeartbeats();
+  }
+
+  private static void collectNodes(Catalog node, Set<Catalog> nodes) {
+    nodes.add(node);
+    node.children().forEach(child -> collectNodes(child, nodes));
+  }
+}
