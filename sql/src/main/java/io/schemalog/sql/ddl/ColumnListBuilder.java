@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl;
 
+import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.SqlError;
@@ -67,7 +68,7 @@ final class ColumnListBuilder {
     return columns;
   }
 
-  /** The columns whose definition in this statement says {@code NULL}. */
+  /** The columns whose definition in this statement says {@code NULL} or {@code DEFAULT NULL}. */
   Set<Integer> getExplicitlyNullableIds() {
     return explicitlyNullableIds;
   }
@@ -79,6 +80,9 @@ final class ColumnListBuilder {
     ChangeColumn change = clauses.takeByName(ChangeColumn.class, ChangeColumn::oldName, old.name());
     if (change != null) {
       Column changed = resolveColumn(old.id(), change.column());
+if (change.column().type().arguments().isEmpty()) {
+changed = resolver.resizeConvertedColumn(old, changed);
+}
       changedColumns.put(change, changed);
       columns.add(changed);
       return;
@@ -86,10 +90,10 @@ final class ColumnListBuilder {
     Column column = resolver.convertColumn(old);
     AlterDefault alter = clauses.takeByName(AlterDefault.class, AlterDefault::name, old.name());
     if (alter != null) {
-      columns.add(
-          alter.value() == null
-              ? column.withDefault(ColumnDefault.NONE)
-              : resolver.applyDefault(column, alter.value()));
+      if (DefaultSpec.NULL.equals(alter.value())) {
+explicitlyNullableIds.add(column.id());
+}
+columns.add(resolver.alterDefault(column, alter.value()));
       return;
     }
     RenameColumn rename = clauses.takeByName(RenameColumn.class, RenameColumn::oldName, old.name());
@@ -101,7 +105,7 @@ final class ColumnListBuilder {
   }
 
   private Column resolveColumn(int id, ColumnSpec spec) {
-    if (Boolean.TRUE.equals(spec.nullable())) {
+    if (Boolean.TRUE.equals(spec.nullable()) || DefaultSpec.NULL.equals(spec.defaultValue())) {
       explicitlyNullableIds.add(id);
     }
     return resolver.resolveColumn(id, spec);

@@ -65,7 +65,7 @@ final class DefinitionBuilder {
     TableDefinition definition =
         TableDefinition.of(
             finalColumns,
-            sortIndexes(indexes, finalColumns),
+            sortIndexes(indexes, columns, finalColumns),
             List.of(),
             columnResolver.tableCollation(),
             resolveComment(old));
@@ -168,12 +168,13 @@ final class DefinitionBuilder {
     }
   }
 
-  /** MySQL's order: primary, unique over NOT NULL columns, other unique, plain, full-text. */
+  /** MySQL's order: primary, unique over NOT NULL columns, other unique, plain, full-text. A primary key makes its columns NOT NULL only for the indexes written after it. */
   private static List<IndexDefinition> sortIndexes(
-      List<IndexDefinition> indexes, List<Column> columns) {
+      List<IndexDefinition> indexes, List<Column> declaredColumns, List<Column> finalColumns) {
+    List<IndexDefinition> beforePrimaryKey = indexes.stream().takeWhile(index -> index.kind() != Kind.PRIMARY).toList();
     Predicate<IndexDefinition> hasNullablePart =
         index ->
-            columns.stream().anyMatch(column -> column.nullable() && containsColumn(index, column));
+            (beforePrimaryKey.contains(index) ? declaredColumns : finalColumns).stream().anyMatch(column -> column.nullable() && containsColumn(index, column));
     Predicate<IndexDefinition> hasPrefix =
         index -> index.parts().stream().mapToInt(KeyPart::prefixLength).sum() > 0;
     return indexes.stream()

@@ -36,7 +36,12 @@ final class IndexResolver {
     return type.family() == TypeKind.Family.STRING || type.family() == TypeKind.Family.BYTES;
   }
 
-  List<IndexDefinition> resolveIndexes(List<IndexSpec> specs) {
+  /** The length of a key part without a prefix: characters for a string, otherwise bytes. */
+static int getFullLength(ColumnType type) {
+return (int) StorageSize.countValueBytes(type) / StorageSize.getBytesPerCharacter(type);
+}
+
+List<IndexDefinition> resolveIndexes(List<IndexSpec> specs) {
     if (specs.size() > DdlLimits.MAX_INDEX_COUNT) {
       throw DdlErrors.create(
           SqlError.TOO_MANY_KEYS,
@@ -133,7 +138,8 @@ final class IndexResolver {
           Math.min(type.maxByteLength(), DdlLimits.MAX_KEY_BYTES));
       return prefixLength;
     }
-    if (prefixLength > 0 && (!acceptsPrefix(type) || prefixLength > type.length())) {
+    int fullLength = getFullLength(type);
+if (prefixLength > fullLength || (prefixLength > 0 && prefixLength < fullLength && !acceptsPrefix(type))) {
       throw DdlErrors.create(
           SqlError.WRONG_PREFIX_KEY,
           "Incorrect prefix key: '%s' is not a string, or is shorter than the prefix",
@@ -145,7 +151,7 @@ final class IndexResolver {
           "Column '%s' has length 0 and cannot be indexed",
           column.name());
     }
-    return prefixLength == type.length() ? 0 : prefixLength;
+    return prefixLength == fullLength ? 0 : prefixLength;
   }
 
   private static void checkKeyBytes(long keyBytes, long maxBytes) {

@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl;
 
+import io.schemalog.catalog.ColumnDefault;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -47,6 +48,7 @@ public record Revert(List<String> statements, List<String> notes) {
         case TableChange.Drop _ when sourceNames.contains(table) -> {}
         case TableChange.Drop _ -> {
           statements.add(CreateTableText.format(table, getDefinition(tables, table)));
+addDropDefaults(table, getDefinition(tables, table), statements);
           notes.add("table " + table + " is recreated empty; its rows cannot be restored");
         }
         case TableChange.Alter alter -> {
@@ -60,8 +62,8 @@ public record Revert(List<String> statements, List<String> notes) {
                 "ALTER TABLE "
                     + quoteIdentifier(table)
                     + " "
-                    + String.join(", ", clauses)
-                    + rename);
+                    + String.join(", ", clauses) + rename);
+addDropDefaults(alter.sourceName(), old, statements);
           } else if (alter.isRename()) {
             oldNames.put(table, alter.sourceName());
           }
@@ -74,7 +76,14 @@ public record Revert(List<String> statements, List<String> notes) {
     return new Revert(statements, notes);
   }
 
-  /** Orders the steps so that each target is free, and breaks cycles with a temporary name. */
+  /** No column definition can say that a nullable column has no default. */
+private static void addDropDefaults(String table, TableDefinition old, List<String> statements) {
+for (Column column : old.columns()) {
+if (column.nullable() && column.defaultValue().equals(ColumnDefault.NONE)) {
+statements.add("ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT".formatted(quoteIdentifier(table), quoteIdentifier(column.name())));
+}}}
+
+/** Orders the steps so that each target is free, and breaks cycles with a temporary name. */
   private static List<String> listRenameSteps(Map<String, String> targetsByName) {
     Map<String, String> namesByTarget = new LinkedHashMap<>();
     targetsByName.forEach((name, target) -> namesByTarget.put(target, name));

@@ -95,11 +95,15 @@ final class StringTypes {
     }
     return type.kind().isLargeObject()
         ? createLargeObjectType(
-            type.maxByteLength() / StorageSize.getBytesPerCharacter(type), collation)
+            countCharacters(type), collation)
         : createStringType(type.kind(), type.length(), collation, column);
   }
 
-  private static ColumnType applyCollation(TypeKind kind, int length, Collation collation) {
+  static long countCharacters(ColumnType type) {
+return type.maxByteLength() / StorageSize.getBytesPerCharacter(type);
+}
+
+private static ColumnType applyCollation(TypeKind kind, int length, Collation collation) {
     return collation.equals(Collations.BINARY)
         ? ColumnType.of(BINARY_KINDS.getOrDefault(kind, kind), length, 0)
         : ColumnType.of(kind, length, 0).withCollation(collation);

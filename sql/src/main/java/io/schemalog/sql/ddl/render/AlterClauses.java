@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl.render;
 
+import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.IndexDefinition;
@@ -16,7 +17,7 @@ public final class AlterClauses {
     ColumnMapping mapping = ColumnMapping.matchById(from, to);
     List<String> clauses = new ArrayList<>();
     for (IndexDefinition index : from.indexes()) {
-      if (!containsIndex(to, index)) {
+      if (!isRetained(index, from, to)) {
         clauses.add("DROP INDEX " + SqlText.quoteIdentifier(index.name()));
       }
     }
@@ -34,17 +35,11 @@ public final class AlterClauses {
       }
       String oldName = SqlText.quoteIdentifier(source.name());
       if (!position.isEmpty() || !column.equals(source)) {
-        // Only DROP DEFAULT can leave a nullable column without a default.
-        boolean onlyDropsDefault =
-            position.isEmpty() && column.equals(source.withDefault(ColumnDefault.NONE));
-        clauses.add(
-            onlyDropsDefault
-                ? "ALTER COLUMN " + oldName + " DROP DEFAULT"
-                : "CHANGE COLUMN " + oldName + " " + text + position);
+        clauses.add("CHANGE COLUMN " + oldName + " " + text + position);
       }
     }
     for (IndexDefinition index : to.indexes()) {
-      if (!containsIndex(from, index)) {
+      if (!isRetained(index, from, to)) {
         clauses.add("ADD " + SqlText.formatIndex(index, to));
       }
     }
@@ -57,7 +52,10 @@ public final class AlterClauses {
     return clauses;
   }
 
-  private static boolean containsIndex(TableDefinition definition, IndexDefinition index) {
-    return definition.indexes().contains(index);
-  }
+  /** An added column would take over the indexes of the column that had its name. */
+private static boolean isRetained(IndexDefinition index, TableDefinition from, TableDefinition to) {
+return from.indexes().contains(index) && to.indexes().contains(index)
+ && index.parts().stream().map(part -> to.findColumn(requireNonNull(from.findColumnById(part.columnId())).name()))
+   .allMatch(namesake -> namesake == null || from.findColumnById(namesake.id()) != null);
+}
 }

@@ -50,16 +50,12 @@ public record ColumnDescription(
     if (definition.primaryKeyOrdinals().contains(definition.findOrdinalById(column.id()))) {
       return "PRI";
     }
-    String key = "";
     for (IndexDefinition index : definition.indexes()) {
       if (index.parts().getFirst().columnId() == column.id()) {
-        if (index.isUnique() && index.parts().size() == 1) {
-          return "UNI";
-        }
-        key = "MUL";
+        return index.isUnique() && index.parts().size() == 1 ? "UNI" : "MUL";
       }
     }
-    return key;
+    return "";
   }
 
   private static @Nullable String describeDefault(Column column) {

@@ -55,7 +55,7 @@ final class DefaultParser {
 
   private static @Nullable DefaultSpec acceptConstant(TokenCursor cursor) {
     if (cursor.accept("NULL")) {
-      return new Literal(null);
+      return DefaultSpec.NULL;
     }
     if (cursor.isAtAny("TRUE", "FALSE")) {
       return new Literal(cursor.readToken().matches("TRUE") ? BigDecimal.ONE : BigDecimal.ZERO);
