@@ -179,6 +179,7 @@ public final class SegmentLog implements RaftLog {
     List<Segment> obsolete = reader.segments.segments();
     Segment segment = new Segment(baseIndex + 1, baseTerm, baseTerm, baseTimestampMillis);
     reader.segments = new SegmentList(List.of(segment));
+    reader.readableIndex = baseIndex;
     obsolete.reversed().forEach(old -> old.delete(disk));
     replaceWriter(openWriter(segment, baseIndex));
     activateWriter();

@@ -1,0 +1,59 @@
+package io.schemalog.replication.simulation;
+
+import io.schemalog.replication.Role;
+import io.schemalog.replication.member.Member;
+
+/** A read that is accepted, by read index or by a term witness, sees every acknowledged write. */
+final class LinearizableReads implements Invariant {
+  private final Simulation simulation;
+  private long acknowledgedIndex;
+
+  LinearizableReads(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  @Override
+  public void check() {
+    for (SimulatedProcess process : simulation.processes()) {
+      if (process.member().role() == Role.PRIMARY) {
+        acknowledgedIndex = Math.max(acknowledgedIndex, process.member().appliedIndex());
+      }
+    }
+  }
+
+  /** Reads in both modes from {@code primary}, which may have been deposed without knowing it. */
+  void issueReads(SimulatedProcess primary) {
+    long requiredIndex = acknowledgedIndex;
+    Member member = primary.member();
+    member.confirmLeadership(confirmed -> {
+      if (confirmed) {
+        requireFresh("read index", member.appliedIndex(), requiredIndex);
+      }
+    });
+    long term = member.term();
+    long appliedIndex = member.appliedIndex();
+    for (SimulatedProcess witness : simulation.processes()) {
+      if (witness.memberIndex() != primary.memberIndex()) {
+        witness.execute(() -> {
+          if (witness.member().witnessTerm() == term) {
+            requireFresh("term witness", appliedIndex, requiredIndex);
+          }
+        });
+      }
+    }
+  }
+
+  private void requireFresh(String mode, long appliedIndex, long requiredIndex) {
+    simulation.count("read by " + mode);
+    if (appliedIndex < requiredIndex) {
+      throw new AssertionError(
+          "a read by "
+              + mode
+              + " saw index "
+              + appliedIndex
+              + " after "
+              + requiredIndex
+              + " was acknowledged");
+    }
+  }
+}

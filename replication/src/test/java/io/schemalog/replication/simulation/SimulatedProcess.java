@@ -1,0 +1,162 @@
+package io.schemalog.replication.simulation;
+
+import io.schemalog.replication.member.Member;
+import io.schemalog.replication.member.MemberConfig;
+import io.schemalog.replication.member.MemberEnvironment;
+import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.storage.Disk;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+
+/** One run of one member, from its start to its crash, with three threads and its own clocks. */
+public final class SimulatedProcess implements MemberEnvironment {
+  private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_000_000;
+
+  private final Simulation simulation;
+  private final int memberIndex;
+  private final SimulatedThread loop = new SimulatedThread(() -> 0);
+  private final SimulatedThread syncThread;
+  private final SimulatedThread backgroundThread;
+  private final long clockSkewMillis;
+  private final Member member;
+  private boolean alive = true;
+  private boolean replaced;
+  private long pausedUntilMillis;
+  private long stoppedClockMillis;
+  private long timerCount;
+
+  SimulatedProcess(Simulation simulation, MemberConfig config, Disk disk) {
+    this.simulation = simulation;
+    memberIndex = config.member();
+    syncThread =
+        new SimulatedThread(() -> random().nextInt(simulation.conditions().maxSyncMillis() + 1));
+    backgroundThread =
+        new SimulatedThread(
+            () -> random().nextInt(simulation.conditions().maxBackgroundMillis() + 1));
+    clockSkewMillis = random().nextInt(200);
+    member = new Member(config, disk, this);
+  }
+
+  public int memberIndex() {
+    return memberIndex;
+  }
+
+  public Member member() {
+    return member;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  /** Returns whether an operator has replaced this process although it still runs. */
+  public boolean isReplaced() {
+    return replaced;
+  }
+
+  /** Runs {@code task} on the event loop after a delay, unless the process has crashed by then. */
+  public void schedule(long delayMillis, Runnable task) {
+    simulation.scheduler().schedule(delayMillis, () -> execute(task));
+  }
+
+  void markReplaced() {
+    replaced = true;
+  }
+
+  void kill() {
+    alive = false;
+  }
+
+  /** Freezes all threads, and the monotonic clock too if {@code stopsClock}. */
+  void pause(long durationMillis, boolean stopsClock) {
+    if (simulation.scheduler().nowMillis() >= pausedUntilMillis) {
+      pausedUntilMillis = simulation.scheduler().nowMillis() + durationMillis;
+      stoppedClockMillis += stopsClock ? durationMillis : 0;
+    }
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return simulation.scheduler().nowMillis() - stoppedClockMillis;
+  }
+
+  @Override
+  public long wallClockMillis() {
+    return WALL_CLOCK_ORIGIN_MILLIS + monotonicMillis() + clockSkewMillis;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return simulation.random();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public void setTimer(long delayMillis, Runnable task) {
+    long timer = ++timerCount;
+    schedule(
+        delayMillis,
+        () -> {
+          if (timer == timerCount) {
+            task.run();
+          }
+        });
+  }
+
+  @Override
+  public Executor syncExecutor() {
+    return syncThread;
+  }
+
+  @Override
+  public Executor backgroundExecutor() {
+    return backgroundThread;
+  }
+
+  @Override
+  public void send(int peer, Envelope envelope) {
+    simulation.invariants().forEach(invariant -> invariant.onSent(this, envelope.message()));
+    if (!replaced || random().nextInt(20) == 0) {
+      simulation.network().send(peer, envelope);
+    }
+  }
+
+  /** Runs tasks in order, each as one step of the simulation. */
+  private final class SimulatedThread implements Executor {
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final IntSupplier latencyMillis;
+
+    SimulatedThread(IntSupplier latencyMillis) {
+      this.latencyMillis = latencyMillis;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      if (alive) {
+        tasks.add(task);
+        if (tasks.size() == 1) {
+          simulation.scheduler().schedule(latencyMillis.getAsInt(), this::runNextTask);
+        }
+      }
+    }
+
+    private void runNextTask() {
+      long pauseMillis = pausedUntilMillis - simulation.scheduler().nowMillis();
+      if (pauseMillis > 0) {
+        simulation.scheduler().schedule(pauseMillis, this::runNextTask);
+      } else if (alive) {
+        tasks.getFirst().run();
+        tasks.removeFirst();
+        if (!tasks.isEmpty()) {
+          simulation.scheduler().schedule(latencyMillis.getAsInt(), this::runNextTask);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.schemalog.replication.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.replication.message.PeerMessage;
+import io.schemalog.replication.message.PeerMessage.Append;
+import io.schemalog.replication.message.PeerMessage.AppendAccepted;
+import io.schemalog.replication.message.PeerMessage.ProbeReply;
+import io.schemalog.replication.message.PeerMessage.VoteReply;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Runs the simulator. {@code -Dsimulation.seeds=N} sets the number of seeds and {@code
+ * -Dsimulation.firstSeed=S} the first, so a failure is repeated with its seed and a count of 1.
+ */
+final class SimulationTest {
+  private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
+  private static final long SEED_COUNT = Long.getLong("simulation.seeds", 3000);
+  private static final long PLANTED_FAULT_SEED_COUNT = 20_000;
+
+  /** A broken protocol rule, planted by rewriting messages. */
+  enum PlantedFault {
+    ACKNOWLEDGE_BEFORE_SYNC,
+    RECOVERING_MEMBER_VOTES,
+    RECOVERY_ENDS_AT_COMMIT_INDEX,
+    RESTART_FORGETS_TERM,
+    COMMIT_ANNOUNCED_EARLY,
+    READ_ROUND_CONFIRMED_EARLY;
+
+    PeerMessage rewrite(PeerMessage message) {
+      return switch (message) {
+        case AppendAccepted reply when this == ACKNOWLEDGE_BEFORE_SYNC ->
+            new AppendAccepted(
+                reply.term(),
+                reply.matchIndex(),
+                reply.matchIndex(),
+                reply.readRound(),
+                reply.recovering());
+        case AppendAccepted reply when this == READ_ROUND_CONFIRMED_EARLY ->
+            new AppendAccepted(
+                reply.term(),
+                reply.matchIndex(),
+                reply.durableIndex(),
+                reply.readRound() + 1,
+                reply.recovering());
+        case VoteReply reply when this == RECOVERING_MEMBER_VOTES ->
+            new VoteReply(
+                reply.recipientIncarnation(),
+                reply.term(),
+                reply.requestedTerm(),
+                reply.preVote(),
+                reply.granted(),
+                false);
+        case ProbeReply reply when this == RESTART_FORGETS_TERM ->
+            new ProbeReply(reply.recipientIncarnation(), 0);
+        case Append append when this == RECOVERY_ENDS_AT_COMMIT_INDEX ->
+            withIndexes(append, append.commitIndex(), append.commitIndex());
+        case Append append when this == COMMIT_ANNOUNCED_EARLY ->
+            withIndexes(append, append.leaderLastIndex(), append.leaderLastIndex());
+        default -> message;
+      };
+    }
+
+    private static Append withIndexes(Append append, long lastIndex, long commitIndex) {
+      return new Append(
+          append.recipientIncarnation(),
+          append.term(),
+          append.previousIndex(),
+          append.previousTerm(),
+          append.baseTimestampMillis(),
+          lastIndex,
+          commitIndex,
+          append.readRound(),
+          append.entries());
+    }
+  }
+
+  @Test
+  void invariantsHoldAndProgressResumes() {
+    Map<String, Long> totals = new ConcurrentHashMap<>();
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        .parallel()
+        .forEach(seed ->
+            runSeed(seed, UnaryOperator.identity())
+                .forEach((event, count) -> totals.merge(event, count, Long::sum)));
+    System.out.println(SEED_COUNT + " seeds: " + new TreeMap<>(totals));
+    if (SEED_COUNT >= 100) {
+      assertThat(totals)
+          .containsKeys(
+              "OLD_DISK",
+              "EMPTY_DISK",
+              "FLIP_BIT",
+              "REPLACE",
+              "fenced",
+              "fail-stop",
+              "checkpoint restored",
+              "leadership transferred",
+              "read by read index",
+              "read by term witness");
+    }
+  }
+
+  @Test
+  void seedDeterminesTheRun() {
+    assertThat(runSeed(7, UnaryOperator.identity()))
+        .isEqualTo(runSeed(7, UnaryOperator.identity()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void plantedFaultIsCaught(PlantedFault fault) {
+    assertThatThrownBy(() ->
+            LongStream.range(0, PLANTED_FAULT_SEED_COUNT)
+                .forEach(seed -> runSeed(seed, fault::rewrite)))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageStartingWith("seed ")
+        .hasMessageNotContaining("no progress")
+        .satisfies(failure ->
+            System.out.println(
+                fault + ": " + failure.getMessage().lines().findFirst().orElseThrow()));
+  }
+
+  static Map<String, Long> runSeed(long seed, UnaryOperator<PeerMessage> rewriter) {
+    Simulation simulation = new Simulation(seed);
+    simulation.rewriteMessages(rewriter);
+    return simulation.run(new HashChainApplication(simulation));
+  }
+}
