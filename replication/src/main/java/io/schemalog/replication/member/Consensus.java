@@ -56,13 +56,19 @@ final class Consensus implements RaftHost, Peers {
     }
   }
 
-  Role computeRole(Role currentRole, long appliedIndex) {
+  Role computeRole(Role currentRole, long appliedIndex, long appliedTerm) {
     if (raft.isRecovering()) {
       return Role.RECOVERING;
     }
     recoveredIndex = Math.min(recoveredIndex, log.lastIndex());
     Leader leader = raft.asLeader();
     if (leader != null && appliedIndex >= leader.firstIndex()) {
+      if (appliedTerm != raft.term()) {
+        throw new IllegalStateException(
+            "elected with a log that lacks applied entry "
+                + appliedIndex
+                + ": more than one member has lost data");
+      }
       return Role.PRIMARY;
     }
     return currentRole == Role.RECOVERING && appliedIndex < recoveredIndex

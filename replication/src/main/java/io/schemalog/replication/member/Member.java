@@ -293,7 +293,7 @@ public final class Member implements ReplicatedLog {
 
   private void updateRole(StateMachine listener) {
     RaftNode raft = consensus.raft();
-    Role newRole = consensus.computeRole(role, applier.appliedIndex());
+    Role newRole = consensus.computeRole(role, applier.appliedIndex(), applier.appliedTerm());
     if (newRole != role || raft.term() != term || raft.leaderMember() != leader) {
       role = newRole;
       term = raft.term();

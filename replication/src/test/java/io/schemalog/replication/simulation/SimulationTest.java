@@ -1,7 +1,6 @@
 package io.schemalog.replication.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.message.PeerMessage.Append;
@@ -9,6 +8,7 @@ import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
 import io.schemalog.replication.message.PeerMessage.VoteReply;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -117,15 +117,23 @@ final class SimulationTest {
   @ParameterizedTest
   @EnumSource
   void plantedFaultIsCaught(PlantedFault fault) {
-    assertThatThrownBy(() ->
-            LongStream.range(0, PLANTED_FAULT_SEED_COUNT)
-                .forEach(seed -> runSeed(seed, fault::rewrite)))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageStartingWith("seed ")
-        .hasMessageNotContaining("no progress")
-        .satisfies(failure ->
-            System.out.println(
-                fault + ": " + failure.getMessage().lines().findFirst().orElseThrow()));
+    Optional<String> violation =
+        LongStream.range(0, PLANTED_FAULT_SEED_COUNT)
+            .mapToObj(seed -> findSafetyViolation(seed, fault))
+            .flatMap(Optional::stream)
+            .findFirst();
+    assertThat(violation).get().asString().startsWith("seed ");
+    System.out.println(fault + ": " + violation.orElseThrow());
+  }
+
+  /** A run that merely stops making progress does not show that the safety invariants work. */
+  private static Optional<String> findSafetyViolation(long seed, PlantedFault fault) {
+    try {
+      runSeed(seed, fault::rewrite);
+      return Optional.empty();
+    } catch (AssertionError e) {
+      return e.getMessage().lines().findFirst().filter(line -> !line.contains("no progress"));
+    }
   }
 
   static Map<String, Long> runSeed(long seed, UnaryOperator<PeerMessage> rewriter) {
