@@ -2,6 +2,8 @@ package io.schemalog.cli;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.cli.bench.BenchCommand;
+import io.schemalog.cli.bench.DemoCommand;
 import io.schemalog.cli.cluster.ClusterCommand;
 import io.schemalog.cli.cluster.NodeCommands;
 import io.schemalog.cli.cluster.ReplicaCommand;
@@ -15,10 +17,10 @@ import io.schemalog.protocol.transport.HandshakeException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Function;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine;
 
 /** The entry point of {@code bin/schemalog}. */
 @Command(
@@ -30,11 +32,13 @@ import picocli.CommandLine;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       NodeCommands.Server.class,
       NodeCommands.Router.class,
       ReplicaCommand.class,
       StreamCommand.class,
+      BenchCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -64,14 +68,23 @@ public final class Main {
     };
   }
 
-  /** Prints the message of an expected failure; anything else is a bug and keeps its stack trace. */
+  /**
+   * Prints the message of an expected failure; anything else is a bug and keeps its stack trace.
+   */
   private static int reportFailure(Exception failure) throws Exception {
-    int status = switch (failure) {
-      case CommandException e -> e.getExitStatus();
-      case IllegalArgumentException _ -> ExitStatus.USAGE;
-      case ClusterConfigException _, LaunchException _, HandshakeException _, RolloutException _, SqlException _, UncheckedIOException _ -> ExitStatus.FAILURE;
-      default -> throw failure;
-    };
+    int status =
+        switch (failure) {
+          case CommandException e -> e.getExitStatus();
+          case IllegalArgumentException _ -> ExitStatus.USAGE;
+          case ClusterConfigException _,
+              LaunchException _,
+              HandshakeException _,
+              RolloutException _,
+              SqlException _,
+              UncheckedIOException _ ->
+              ExitStatus.FAILURE;
+          default -> throw failure;
+        };
     System.err.println("schemalog: " + failure.getMessage());
     return status;
   }

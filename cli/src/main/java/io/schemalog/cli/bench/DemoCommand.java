@@ -1,0 +1,69 @@
+package io.schemalog.cli.bench;
+
+import io.schemalog.cli.ExitStatus;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.workload.faults.Demo;
+import io.schemalog.workload.faults.TemporaryCluster;
+import io.schemalog.workload.result.Report;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the main job on a temporary cluster. */
+@Command(
+    name = "demo",
+    description =
+        "Rolls out a change under load on a temporary cluster while a replica lags, a primary is killed and a consumer restarts. Checks every answer, and exits with 1 on a violation.",
+    footer = "%nExample:%n  schemalog demo")
+public final class DemoCommand implements Callable<Integer> {
+  private static final int ROUTER_COUNT = 2;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      description = "How long the load runs (default: 30s).")
+  private Duration duration = Duration.ofSeconds(30);
+
+  /** A run whose history is checked. */
+  interface Scenario {
+    Report run(LocalCluster cluster) throws InterruptedException;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Consumer<String> progress =
+        text ->
+            System.err.printf(
+                Locale.ROOT, "%5.1fs  %s%n", (System.nanoTime() - startNanos) / 1e9, text);
+    return runOnTemporaryCluster(
+        Demo.SHARD_COUNT,
+        Settings.DEFAULTS,
+        progress,
+        cluster -> new Demo(cluster, duration, progress).run());
+  }
+
+  /** Prints the scenario's report and returns the exit status. A failure keeps the nodes' logs. */
+  static int runOnTemporaryCluster(
+      int shardCount, Settings settings, Consumer<String> progress, Scenario scenario)
+      throws IOException, InterruptedException {
+    progress.accept(
+        "starting " + shardCount + " shards of 3 servers, and " + ROUTER_COUNT + " routers");
+    try (TemporaryCluster cluster = TemporaryCluster.start(shardCount, ROUTER_COUNT, settings)) {
+      int status = ExitStatus.FAILURE;
+      try {
+        status = ReportCommand.printReport(scenario.run(cluster.getProcesses()));
+        return status;
+      } finally {
+        if (status != ExitStatus.SUCCESS) {
+          progress.accept("the nodes' data and logs are kept in " + cluster.keepDirectory());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.schemalog.cli.bench;
+
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.workload.faults.FaultHarness;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the fault harness. */
+@Command(
+    name = "faults",
+    description =
+        "Runs load, rollouts, readers and random faults on a temporary cluster, and checks the recorded history. Exits with 1 on a violation.",
+    footer = "%nExample:%n  schemalog bench faults --duration 30m")
+final class FaultsCommand implements Callable<Integer> {
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      description =
+          "Uses this running cluster, which must have no tables, and injects no faults: they come from outside.")
+  private @Nullable Path externalCluster;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      description = "How long faults go on (default: 2m).")
+  private Duration duration = Duration.ofMinutes(2);
+
+  @Option(names = "--rate", paramLabel = "N", description = "Requests a second (default: 1000).")
+  private double rate = 1_000;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shards of the temporary cluster (default: 4).")
+  private int shardCount = 4;
+
+  @Option(
+      names = "--concurrent-faults",
+      paramLabel = "N",
+      description = "Shards or routers that may have a fault at once (default: 2).")
+  private int concurrentFaultCount = 2;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A setting of the temporary cluster.")
+  private Map<String, String> settingOverrides = Map.of();
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seeds the requests and the faults (default: random).")
+  private long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
+
+  @Override
+  public Integer call() throws Exception {
+    Consumer<String> progress = text -> System.err.println(Instant.now() + " " + text);
+    if (externalCluster != null) {
+      FaultHarness.Options options = new FaultHarness.Options(duration, rate, 0, seed);
+      return ReportCommand.printReport(
+          new FaultHarness(ClusterDirectory.open(externalCluster), options, progress).run());
+    }
+    Settings settings = Settings.DEFAULTS;
+    for (Map.Entry<String, String> override : settingOverrides.entrySet()) {
+      settings = settings.with(override.getKey(), override.getValue());
+    }
+    FaultHarness.Options options =
+        new FaultHarness.Options(duration, rate, concurrentFaultCount, seed);
+    return DemoCommand.runOnTemporaryCluster(
+        shardCount,
+        settings,
+        progress,
+        cluster -> new FaultHarness(cluster.getDirectory(), options, progress).run());
+  }
+}

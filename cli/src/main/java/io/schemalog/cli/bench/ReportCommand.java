@@ -1,0 +1,65 @@
+package io.schemalog.cli.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.cli.ExitStatus;
+import io.schemalog.workload.result.Measurements;
+import io.schemalog.workload.result.Report;
+import io.schemalog.workload.result.ResultFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Merges result files. */
+@Command(
+    name = "report",
+    description =
+        "Merges the result files of one run, and checks it for lost writes. Exits with 1 on a violation.",
+    footer = "%nExample:%n  schemalog bench report results/*.json --series latency.csv")
+final class ReportCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Result files of generators, consumers and monitors.")
+  private List<Path> files = List.of();
+
+  @Option(
+      names = "--series",
+      paramLabel = "CSV",
+      description = "Writes the percentiles of each second to CSV.")
+  private @Nullable Path seriesFile;
+
+  @Override
+  public Integer call() throws IOException {
+    Measurements merged = new Measurements();
+    for (Path file : files) {
+      try {
+        ResultFile.readInto(file, merged);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(
+            "cannot read the result file " + file + ": " + exception.getMessage(), exception);
+      }
+    }
+    Report report = new Report(merged);
+    if (seriesFile != null) {
+      try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(seriesFile))) {
+        report.printSeries(out);
+      }
+    }
+    return printReport(report);
+  }
+
+  /** Prints {@code report} to standard output and returns the exit status. */
+  static int printReport(Report report) {
+    report.print(new PrintWriter(System.out, false, UTF_8));
+    return report.hasViolations() ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
+  }
+}

@@ -1,0 +1,123 @@
+package io.schemalog.cli.bench;
+
+import io.schemalog.cli.ClusterOption;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.workload.client.MysqlEndpoint;
+import io.schemalog.workload.dataset.DatasetLoader;
+import io.schemalog.workload.load.LoadGenerator;
+import io.schemalog.workload.load.LoadSettings;
+import io.schemalog.workload.load.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one process's share of an open-loop load. */
+@Command(
+    name = "run",
+    description =
+        "Sends open-loop load, checks every answer and prints latencies. Exits with 1 on a violation.",
+    footer =
+        "%nExample:%n  schemalog bench run --rate 300000 --duration 20m --generator 3/40 --routers router3 \\%n      --start-at 1800000000 --output generator3.json")
+final class RunCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+  @Mixin private ShareOptions share = new ShareOptions();
+  @Mixin private MeasurementOptions measurement = new MeasurementOptions();
+
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "One of ${COMPLETION-CANDIDATES}, in any case (default: steady).")
+  private Workload workload = Workload.STEADY;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Requests a second, from all generators together (default: 2000).")
+  private double totalRate = 2_000;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Generator threads (default: 1).")
+  private int threadCount = 1;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Connections for primaries; half as many more read replicas (default: 256).")
+  private int connectionCount = 256;
+
+  @Option(
+      names = "--changing-tables",
+      paramLabel = "N",
+      description = "How many of the busiest tables are reported as changing (default: 10).")
+  private int changingTableCount = StatementsCommand.DEFAULT_TABLE_COUNT;
+
+  @Option(
+      names = "--view-interval",
+      paramLabel = "DURATION",
+      description =
+          "How often the routers' views are polled, to detect changes and failovers (default: 20ms).")
+  private Duration viewInterval = Duration.ofMillis(20);
+
+  @Option(
+      names = "--no-audit",
+      description =
+          "Skips the check for lost writes, which fails if other clients write to the tables.")
+  private boolean skipAudit;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Seeds the requests (default: random).")
+  private long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (share.getCount() > 1 && !measurement.hasCommonStart()) {
+      throw new IllegalArgumentException("several generators need a common --start-at");
+    }
+    measurement.checkOutput();
+    ClusterDirectory directory = cluster.open();
+    List<MysqlEndpoint> routers = share.getRouters(directory);
+    LoadSettings settings =
+        new LoadSettings(
+            workload,
+            totalRate / share.getCount(),
+            threadCount,
+            connectionCount,
+            changingTableCount,
+            0,
+            share.getIndex(),
+            share.getCount(),
+            seed);
+    try (IoThread loop = new IoThread("progress");
+        LoadGenerator generator =
+            new LoadGenerator(
+                routers,
+                DatasetLoader.readDataset(
+                    loop, routers.getFirst(), directory.config().shardCount()),
+                settings,
+                _ -> {})) {
+      if (!skipAudit) {
+        generator.beginAudit();
+      }
+      generator.pollViews(viewInterval, _ -> {});
+      // Moves the set-up's objects out of the young generation, which keeps later pauses short.
+      System.gc();
+      System.err.println("seed " + seed + "; starting at " + measurement.resolveStart());
+      generator.start(
+          measurement.resolveStart(), measurement.getWarmUp(), measurement.getDuration());
+      Runnable printProgress =
+          () ->
+              System.err.println(
+                  generator.getCompletedCount()
+                      + " requests, "
+                      + generator.getViolations().getCount()
+                      + " violations");
+      loop.getNettyLoop().scheduleAtFixedRate(printProgress, 10, 10, TimeUnit.SECONDS);
+      return measurement.publish(generator.awaitMeasurements());
+    }
+  }
+}

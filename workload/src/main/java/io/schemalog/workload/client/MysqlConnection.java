@@ -1,0 +1,235 @@
+package io.schemalog.workload.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.schemalog.mysql.wire.Command;
+import io.schemalog.mysql.wire.Marker;
+import io.schemalog.mysql.wire.PacketAssembler;
+import io.schemalog.mysql.wire.PacketReader;
+import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.protocol.transport.IoThread;
+import java.io.IOException;
+import java.util.IdentityHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One session, which runs one statement at a time. Its {@link IoThread} owns all its state. */
+public final class MysqlConnection extends ChannelInboundHandlerAdapter {
+  private static final int MAX_PAYLOAD_LENGTH = 64 << 20;
+  private static final int LOGIN_TIMEOUT_SECONDS = 10;
+
+  private enum State {
+    LOGIN,
+    IDLE,
+    PREPARE_REPLY,
+    PREPARE_DEFINITIONS,
+    RESULT_HEADER,
+    RESULT_COLUMNS,
+    RESULT_ROWS
+  }
+
+  private final MysqlEndpoint endpoint;
+  private final Login login;
+  private final CompletableFuture<MysqlConnection> loginFuture = new CompletableFuture<>();
+  private final PacketAssembler assembler = new PacketAssembler();
+  private final PacketWriter writer = new PacketWriter();
+  private final ResultRow row = new ResultRow();
+  private final IdentityHashMap<SqlTemplate, Integer> statementIds = new IdentityHashMap<>();
+  private State state = State.LOGIN;
+  private @Nullable Channel channel;
+  private @Nullable ResponseHandler handler;
+  private @Nullable SqlTemplate preparingTemplate;
+  private long[] preparingParameters = {};
+  private @Nullable Throwable closeCause;
+  private boolean binaryResult;
+  private int unreadDefinitionCount;
+
+  private MysqlConnection(MysqlEndpoint endpoint, String database) {
+    this.endpoint = endpoint;
+    this.login = new Login(endpoint, database);
+  }
+
+  /** Connects and logs in. */
+  public static CompletableFuture<MysqlConnection> open(
+      IoThread loop, MysqlEndpoint endpoint, String database) {
+    MysqlConnection connection = new MysqlConnection(endpoint, database);
+    ChannelFuture connected =
+        loop.createBootstrap().handler(connection).connect(endpoint.address().resolve());
+    connected.addListener(result -> {
+      if (!result.isSuccess()) {
+        connection.loginFuture.completeExceptionally(result.cause());
+      }
+    });
+    return connection.loginFuture;
+  }
+
+  public void sendText(String sql, ResponseHandler handler) {
+    beginCommand(Command.QUERY).writeString(sql);
+    sendCommand(State.RESULT_HEADER, false, handler);
+  }
+
+  public void sendText(SqlTemplate template, long[] parameters, ResponseHandler handler) {
+    template.writeText(beginCommand(Command.QUERY), parameters);
+    sendCommand(State.RESULT_HEADER, false, handler);
+  }
+
+  /** Prepares {@code template} on its first use. It stays prepared until the connection closes. */
+  public void sendPrepared(SqlTemplate template, long[] parameters, ResponseHandler handler) {
+    Integer statementId = statementIds.get(template);
+    if (statementId == null) {
+      preparingTemplate = template;
+      preparingParameters = parameters.clone();
+      beginCommand(Command.STMT_PREPARE).writeString(template.toString());
+      sendCommand(State.PREPARE_REPLY, false, handler);
+      return;
+    }
+    beginCommand(Command.STMT_EXECUTE).writeInt4(statementId).writeInt1(0).writeInt4(1);
+    template.writeBinaryParameters(writer, parameters);
+    sendCommand(State.RESULT_HEADER, true, handler);
+  }
+
+  public boolean isOpen() {
+    return requireNonNull(channel).isActive();
+  }
+
+  /** Runs {@code action} once the connection has closed, for any reason. */
+  public void addCloseListener(Runnable action) {
+    requireNonNull(channel).closeFuture().addListener(_ -> action.run());
+  }
+
+  /**
+   * Closes the connection. A statement in progress ends with {@link ResponseHandler#onDisconnect}.
+   */
+  public void close() {
+    requireNonNull(channel).close();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    channel = context.channel();
+    Runnable enforceLoginTimeout =
+        () -> {
+          if (state == State.LOGIN) {
+            context.close();
+          }
+        };
+    context.executor().schedule(enforceLoginTimeout, LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      for (PacketReader packet;
+          (packet = assembler.readPacket(input, MAX_PAYLOAD_LENGTH)) != null; ) {
+        handlePacket(packet);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeCause = cause;
+    context.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    Throwable cause =
+        closeCause != null ? closeCause : new IOException("connection to " + endpoint + " closed");
+    loginFuture.completeExceptionally(cause);
+    if (handler != null) {
+      takeHandler().onDisconnect(cause);
+    }
+  }
+
+  private PacketWriter beginCommand(int command) {
+    return writer.setSequence(0).beginPacket().writeInt1(command);
+  }
+
+  private void sendCommand(State nextState, boolean binaryResult, ResponseHandler handler) {
+    this.state = nextState;
+    this.binaryResult = binaryResult;
+    this.handler = handler;
+    Channel target = requireNonNull(channel);
+    writer.endPacket();
+    target.writeAndFlush(writer.drain(target.alloc()), target.voidPromise());
+  }
+
+  private void handlePacket(PacketReader packet) throws IOException {
+    if (handler != null && packet.peekInt1() == Marker.ERROR) {
+      ServerError error = ServerError.decode(packet);
+      takeHandler().onError(error);
+      return;
+    }
+    switch (state) {
+      case LOGIN -> {
+        if (login.handlePacket(requireNonNull(channel), packet)) {
+          state = State.IDLE;
+          loginFuture.complete(this);
+        }
+      }
+      case IDLE ->
+          throw new IOException(endpoint + " sent a packet while no statement was running");
+      case PREPARE_REPLY -> {
+        packet.skip(1);
+        statementIds.put(requireNonNull(preparingTemplate), packet.readInt4());
+        unreadDefinitionCount = packet.readInt2() + packet.readInt2();
+        state = State.PREPARE_DEFINITIONS;
+        executeOncePrepared();
+      }
+      case PREPARE_DEFINITIONS -> {
+        unreadDefinitionCount--;
+        executeOncePrepared();
+      }
+      case RESULT_HEADER -> handleResultHeader(packet);
+      case RESULT_COLUMNS -> {
+        row.decodeColumn(row.getColumnCount() - unreadDefinitionCount, packet);
+        if (--unreadDefinitionCount == 0) {
+          state = State.RESULT_ROWS;
+        }
+      }
+      case RESULT_ROWS -> {
+        if (packet.peekInt1() == Marker.EOF) {
+          takeHandler().onSuccess(0);
+        } else {
+          row.decodeValues(packet);
+          requireNonNull(handler).onRow(row);
+        }
+      }
+    }
+  }
+
+  private void handleResultHeader(PacketReader packet) {
+    long columnCount = packet.readLengthEncodedInteger();
+    if (columnCount == Marker.OK) {
+      long affectedRowCount = packet.readLengthEncodedInteger();
+      takeHandler().onSuccess(affectedRowCount);
+      return;
+    }
+    row.beginResult(columnCount, binaryResult);
+    unreadDefinitionCount = row.getColumnCount();
+    state = State.RESULT_COLUMNS;
+  }
+
+  private void executeOncePrepared() {
+    if (unreadDefinitionCount == 0) {
+      sendPrepared(requireNonNull(preparingTemplate), preparingParameters, takeHandler());
+    }
+  }
+
+  private ResponseHandler takeHandler() {
+    ResponseHandler taken = requireNonNull(handler);
+    handler = null;
+    state = State.IDLE;
+    return taken;
+  }
+}

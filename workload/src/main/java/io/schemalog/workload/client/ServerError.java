@@ -1,0 +1,27 @@
+package io.schemalog.workload.client;
+
+import io.schemalog.mysql.wire.PacketReader;
+
+/** The content of an ERR packet. */
+public record ServerError(int number, String sqlState, String message) {
+  static ServerError decode(PacketReader packet) {
+    packet.skip(1);
+    int number = packet.readInt2();
+    String sqlState = packet.peekInt1() == '#' ? packet.readString(6).substring(1) : "HY000";
+    return new ServerError(number, sqlState, packet.readString(packet.remaining()));
+  }
+
+  /** Returns whether the server promises that the statement had no effect and may succeed later. */
+  public boolean isRetryable() {
+    return sqlState.equals("40001");
+  }
+
+  public boolean isOutcomeUnknown() {
+    return sqlState.equals("08007");
+  }
+
+  @Override
+  public String toString() {
+    return "error " + number + " (" + sqlState + "): " + message;
+  }
+}

@@ -1,0 +1,130 @@
+package io.schemalog.workload.dataset;
+
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.workload.client.BlockingSession;
+import io.schemalog.workload.client.MysqlEndpoint;
+import io.schemalog.workload.client.ParallelTasks;
+import io.schemalog.workload.client.StatementException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Creates and fills the tables through shard-targeted sessions. Loading is idempotent, and
+ * processes that load different shards need no coordination.
+ */
+public final class DatasetLoader {
+  /** Holds one row on each completely loaded shard, with the dataset's parameters. */
+  private static final String PARAMETER_TABLE = "bench_dataset";
+
+  private static final int ROWS_PER_INSERT = 100;
+  private static final int DUPLICATE_KEY_ERROR = 1062;
+
+  private final IoThread loop;
+  private final List<MysqlEndpoint> routers;
+  private final Dataset dataset;
+  private final AtomicLong loadedTableCount = new AtomicLong();
+
+  public DatasetLoader(IoThread loop, List<MysqlEndpoint> routers, Dataset dataset) {
+    this.loop = loop;
+    this.routers = routers;
+    this.dataset = dataset;
+  }
+
+  /** Returns the dataset that was loaded into the cluster. */
+  public static Dataset readDataset(IoThread loop, MysqlEndpoint router, int shardCount) {
+    try (BlockingSession session = new BlockingSession(loop, router, ClusterDirectory.DATABASE)) {
+      List<List<String>> rows =
+          session.executeIdempotent("SHOW TABLES").contains(List.of(PARAMETER_TABLE))
+              ? session.executeIdempotent(
+                  "SELECT table_count, rows_per_shard FROM " + PARAMETER_TABLE)
+              : List.of();
+      if (rows.size() != shardCount || Set.copyOf(rows).size() != 1) {
+        throw new IllegalArgumentException(
+            "%d of %d shards are loaded, with %d different datasets; run `schemalog bench prepare`"
+                .formatted(rows.size(), shardCount, Set.copyOf(rows).size()));
+      }
+      List<String> row = rows.getFirst();
+      return new Dataset(shardCount, Integer.parseInt(row.get(0)), Integer.parseInt(row.get(1)));
+    }
+  }
+
+  /** Returns how many (table, shard) pairs are loaded. Thread-safe. */
+  public long getLoadedTableCount() {
+    return loadedTableCount.get();
+  }
+
+  /** Loads {@code shards} in parallel, each through {@code sessionsPerShard} sessions. */
+  public void loadShards(List<Integer> shards, int sessionsPerShard) {
+    ParallelTasks.runInParallel(
+        shards.size(), index -> loadShard(shards.get(index), sessionsPerShard));
+  }
+
+  /** Inserts the shard's rows of {@code table} at {@code revision}, except those that exist. */
+  public void insertRows(BlockingSession session, Table table, int shard, long revision) {
+    int rowCount = dataset.getRowCount(table.index());
+    for (int rank = 0; rank < rowCount; rank += ROWS_PER_INSERT) {
+      long[] ids = dataset.getIds(shard, rank, Math.min(rowCount, rank + ROWS_PER_INSERT));
+      insertIfAbsent(session, table.buildInsert(ids, revision));
+    }
+  }
+
+  private void loadShard(int shard, int sessionCount) {
+    try (BlockingSession session = openSession(shard, 0)) {
+      Set<List<String>> existingTables = new HashSet<>(session.executeIdempotent("SHOW TABLES"));
+      AtomicInteger nextTable = new AtomicInteger();
+      ParallelTasks.runInParallel(
+          sessionCount, index -> loadTables(shard, index, nextTable, existingTables));
+      session.executeIdempotent(
+          "CREATE TABLE IF NOT EXISTS "
+              + PARAMETER_TABLE
+              + " (id BIGINT PRIMARY KEY, table_count INT NOT NULL, rows_per_shard INT NOT NULL)");
+      insertIfAbsent(
+          session,
+          "INSERT INTO %s VALUES (%d, %d, %d)"
+              .formatted(
+                  PARAMETER_TABLE,
+                  dataset.getId(shard, 0),
+                  dataset.getTables().size(),
+                  dataset.getRowsPerShard()));
+    }
+  }
+
+  private void loadTables(
+      int shard, int sessionIndex, AtomicInteger nextTable, Set<List<String>> existingTables) {
+    List<Table> tables = dataset.getTables();
+    try (BlockingSession session = openSession(shard, sessionIndex)) {
+      for (int index; (index = nextTable.getAndIncrement()) < tables.size(); ) {
+        Table table = tables.get(index);
+        if (!existingTables.contains(List.of(table.name()))) {
+          session.executeIdempotent(table.buildCreate());
+        }
+        insertRows(session, table, shard, 0);
+        loadedTableCount.incrementAndGet();
+      }
+    }
+  }
+
+  private BlockingSession openSession(int shard, int sessionIndex) {
+    return new BlockingSession(
+        loop,
+        routers.get((shard + sessionIndex) % routers.size()),
+        ClusterDirectory.DATABASE + ":" + shard);
+  }
+
+  /**
+   * An INSERT is atomic, so a duplicate key means that an earlier attempt inserted all its rows.
+   */
+  private static void insertIfAbsent(BlockingSession session, String sql) {
+    try {
+      session.executeIdempotent(sql);
+    } catch (StatementException exception) {
+      if (exception.getError().filter(error -> error.number() == DUPLICATE_KEY_ERROR).isEmpty()) {
+        throw exception;
+      }
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.schemalog.workload.faults;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.stream.StreamRefusedException;
+import io.schemalog.workload.client.BlockingSession;
+import io.schemalog.workload.client.MysqlEndpoint;
+import io.schemalog.workload.consume.RecordingReader;
+import io.schemalog.workload.dataset.Dataset;
+import io.schemalog.workload.dataset.DatasetLoader;
+import io.schemalog.workload.dataset.Table;
+import io.schemalog.workload.history.FinalState;
+import io.schemalog.workload.history.History;
+import io.schemalog.workload.history.HistoryChecker;
+import io.schemalog.workload.history.ReaderSession;
+import io.schemalog.workload.load.LoadGenerator;
+import io.schemalog.workload.load.LoadSettings;
+import io.schemalog.workload.load.Workload;
+import io.schemalog.workload.result.Measurements;
+import io.schemalog.workload.result.Metric;
+import io.schemalog.workload.result.Report;
+import io.schemalog.workload.result.ViolationKind;
+import io.schemalog.workload.result.Violations;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Load on a small dataset, with everything that clients, routers and readers see recorded in a
+ * {@link History}. The caller adds schema changes and faults, then calls {@link #finish}.
+ * Thread-safe.
+ */
+public final class CheckedRun implements AutoCloseable {
+  private static final int TABLE_COUNT = 12;
+  private static final int ROWS_PER_SHARD = 600;
+  private static final int CHANGING_TABLE_COUNT = 2;
+  private static final int CONNECTION_COUNT = 96;
+  private static final Duration VIEW_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration FULL_STREAM_TIMEOUT = Duration.ofMinutes(2);
+
+  private final ClusterDirectory cluster;
+  private final NettyEventLoop loop;
+  private final ControlClient control;
+  private final RolloutClient rollouts;
+  private final List<MysqlEndpoint> routers;
+  private final Dataset dataset;
+  private final DatasetLoader loader;
+  private final LoadSettings settings;
+  private final History history = new History();
+  private final LongAdder rowEventCount = new LongAdder();
+  private final List<LogPosition> startPositions;
+  private final LoadGenerator generator;
+
+  /** Loads the dataset into {@code cluster}, which must have no tables, and starts the load. */
+  public CheckedRun(
+      ClusterDirectory cluster, Workload workload, double requestsPerSecond, long seed) {
+    this.cluster = cluster;
+    loop = NettyEventLoop.start(cluster, Credential.ADMIN, "checked-run");
+    control = new ControlClient(loop);
+    rollouts = new RolloutClient(loop, cluster.config());
+    routers = MysqlEndpoint.ofAllRouters(cluster);
+    dataset = new Dataset(cluster.config().shardCount(), TABLE_COUNT, ROWS_PER_SHARD);
+    if (!control
+        .callPrimary(0, new ControlRequest.ListTables(), ControlResponse.Tables.class)
+        .tables()
+        .isEmpty()) {
+      throw new IllegalStateException(
+          "the history is checked from its start, so the cluster must have no tables");
+    }
+    loader = new DatasetLoader(loop.getThread(), routers, dataset);
+    loader.loadShards(IntStream.range(0, dataset.getShardCount()).boxed().toList(), 2);
+    settings =
+        new LoadSettings(
+            workload, requestsPerSecond, 1, CONNECTION_COUNT, CHANGING_TABLE_COUNT, 1, 0, 1, seed);
+    generator = new LoadGenerator(routers, dataset, settings, history::addOperation);
+    generator.beginAudit();
+    startPositions = new FinalStateReader(this).readPositions();
+    generator.pollViews(VIEW_POLL_INTERVAL, history::addViewSample);
+    generator.start(Instant.now(), Duration.ZERO, LoadGenerator.MAX_DURATION);
+  }
+
+  /** Returns the busiest tables, which schema changes are meant for. */
+  public List<Table> getChangingTables() {
+    return dataset.getTables().subList(0, CHANGING_TABLE_COUNT);
+  }
+
+  public long getCompletedCount() {
+    return generator.getCompletedCount();
+  }
+
+  /** Returns the violations found so far. Those that need the whole history come at the end. */
+  public Violations getViolations() {
+    return generator.getViolations();
+  }
+
+  /** Returns each shard's position from before the load. */
+  public List<LogPosition> getStartPositions() {
+    return startPositions;
+  }
+
+  /**
+   * Runs one reader from {@code start} until {@code stopCondition} holds, and returns its
+   * checkpoint.
+   */
+  public List<LogPosition> readStream(
+      String name, List<LogPosition> start, BooleanSupplier stopCondition) {
+    try (RecordingReader reader =
+        new RecordingReader(cluster, name, start, false, getViolations())) {
+      history.addReaderSession(reader.getSession());
+      reader.readUntil(stopCondition);
+      rowEventCount.add(reader.getRowEventCount());
+      return reader.getPositions();
+    } catch (StreamRefusedException | InterruptedException exception) {
+      throw new IllegalStateException(
+          name + " could not read from " + start + ": " + exception, exception);
+    }
+  }
+
+  /** Runs {@code activity}, and records its failure as a violation instead of throwing it. */
+  public void runActivity(Runnable activity) {
+    try {
+      activity.run();
+    } catch (RuntimeException exception) {
+      getViolations().add(ViolationKind.NO_PROGRESS, exception.toString());
+    }
+  }
+
+  /**
+   * Stops the load and checks the history. Schema changes, readers and faults must have ended.
+   *
+   * @param faultsRecorded false if faults came from outside this process
+   */
+  public Report finish(boolean faultsRecorded) throws InterruptedException {
+    generator.stopArrivals();
+    Measurements measurements = generator.awaitMeasurements();
+    runActivity(() -> {
+      FinalState state = new FinalStateReader(this).readState(readFullStream());
+      HistoryChecker.check(history, state, dataset, settings, faultsRecorded, measurements);
+    });
+    measurements.addToCounter(Metric.EVENTS, rowEventCount.sum());
+    return new Report(measurements);
+  }
+
+  private ReaderSession readFullStream() {
+    Deadline deadline = Deadline.after(FULL_STREAM_TIMEOUT);
+    try (RecordingReader reader =
+        new RecordingReader(cluster, "full-stream", startPositions, true, getViolations())) {
+      if (!reader.readUntil(deadline::hasPassed)) {
+        throw new IllegalStateException(
+            "the full stream did not end; it reached " + reader.getPositions());
+      }
+      rowEventCount.add(reader.getRowEventCount());
+      return reader.getSession();
+    } catch (StreamRefusedException | InterruptedException exception) {
+      throw new IllegalStateException("the full stream could not be read: " + exception, exception);
+    }
+  }
+
+  /** Returns the table that gets no writes, so that it can be swapped with a shadow. */
+  Table getReadOnlyTable() {
+    return dataset.getTables().getLast();
+  }
+
+  BlockingSession openSession(int routerIndex, int shard) {
+    return new BlockingSession(
+        loop.getThread(),
+        routers.get(routerIndex % routers.size()),
+        ClusterDirectory.DATABASE + ":" + shard);
+  }
+
+  History getHistory() {
+    return history;
+  }
+
+  Dataset getDataset() {
+    return dataset;
+  }
+
+  DatasetLoader getLoader() {
+    return loader;
+  }
+
+  ControlClient getControl() {
+    return control;
+  }
+
+  RolloutClient getRollouts() {
+    return rollouts;
+  }
+
+  @Override
+  public void close() {
+    generator.close();
+    loop.close();
+  }
+}

@@ -1,0 +1,194 @@
+package io.schemalog.workload.faults;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.workload.client.ParallelTasks;
+import io.schemalog.workload.dataset.SchemaChangeKind;
+import io.schemalog.workload.dataset.Table;
+import io.schemalog.workload.history.FaultKind;
+import io.schemalog.workload.load.Workload;
+import io.schemalog.workload.result.Report;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs random schema changes, reader restarts and faults side by side under a {@link CheckedRun}.
+ */
+public final class FaultHarness {
+  private static final int READER_COUNT = 2;
+  private static final int REMEMBERED_CHECKPOINT_COUNT = 8;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+  /** Primary losses are listed several times, since they are the likeliest to break a guarantee. */
+  private static final List<FaultKind> FAULT_KINDS =
+      Stream.concat(
+              Stream.of(FaultKind.values()),
+              Stream.of(FaultKind.KILL_PRIMARY, FaultKind.KILL_PRIMARY, FaultKind.PAUSE_PRIMARY))
+          .toList();
+
+  private final ClusterDirectory cluster;
+  private final Options options;
+  private final Consumer<String> progress;
+
+  /**
+   * The nodes that have a fault: a shard's member a stands for it, and router 0 for all routers.
+   */
+  private final Set<NodeName> busyTargets = ConcurrentHashMap.newKeySet();
+
+  /**
+   * The parameters of a run.
+   *
+   * @param concurrentFaultCount how many shards or routers may have a fault at once; 0 if faults
+   *     come from outside
+   */
+  public record Options(
+      Duration duration, double requestsPerSecond, int concurrentFaultCount, long seed) {}
+
+  /** {@code progress} is called from several threads. */
+  public FaultHarness(ClusterDirectory cluster, Options options, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  public Report run() throws InterruptedException {
+    try (CheckedRun run =
+        new CheckedRun(cluster, Workload.MIXED, options.requestsPerSecond, options.seed)) {
+      progress.accept("load started with seed " + options.seed);
+      Deadline end = Deadline.after(options.duration);
+      List<Consumer<SplittableRandom>> activities = new ArrayList<>();
+      activities.add(random -> changeSchemas(run, random, end));
+      activities.add(_ -> reportProgress(run, end));
+      IntStream.range(0, READER_COUNT)
+          .forEach(index ->
+              activities.add(random -> restartReaders(run, "reader" + index, random, end)));
+      activities.addAll(
+          Collections.nCopies(
+              options.concurrentFaultCount, random -> injectFaults(run, random, end)));
+      List<SplittableRandom> randoms =
+          new SplittableRandom(options.seed)
+              .splits(activities.size())
+              .map(SplittableRandom.class::cast)
+              .toList();
+      ParallelTasks.runInParallel(
+          activities.size(),
+          index -> run.runActivity(() -> activities.get(index).accept(randoms.get(index))));
+      progress.accept("checking the recorded history");
+      return run.finish(options.concurrentFaultCount > 0);
+    }
+  }
+
+  private void changeSchemas(CheckedRun run, SplittableRandom random, Deadline end) {
+    SchemaDriver driver = new SchemaDriver(run);
+    List<Table> tables = run.getChangingTables();
+    for (int round = 1; !end.hasPassed(); round++) {
+      int currentRound = round;
+      Function<SchemaChangeKind, Runnable> rollOut =
+          kind ->
+              () ->
+                  driver.rollOut(
+                      kind.buildScript(tables, currentRound), drawDuration(random, 0, 3), _ -> {});
+      List<Runnable> steps = new ArrayList<>();
+      steps.add(rollOut.apply(SchemaChangeKind.EXPAND));
+      steps.add(() ->
+          driver.cutOver(
+              run.getReadOnlyTable(),
+              currentRound,
+              random.nextBoolean(),
+              drawDuration(random, 0, 2)));
+      steps.add(() -> widenShardByShard(run, driver, currentRound, random));
+      if (round % 2 == 1) {
+        steps.add(rollOut.apply(SchemaChangeKind.RENAME));
+      }
+      steps.add(() -> driver.swapWithShadow(run.getReadOnlyTable(), drawDuration(random, 0, 2)));
+      steps.add(
+          rollOut.apply(
+              round % 2 == 1 ? SchemaChangeKind.CONTRACT_RENAMED : SchemaChangeKind.CONTRACT));
+      steps.stream().takeWhile(_ -> !end.hasPassed()).forEach(Runnable::run);
+    }
+  }
+
+  private void widenShardByShard(
+      CheckedRun run, SchemaDriver driver, int round, SplittableRandom random) {
+    String sql = SchemaChangeKind.WIDEN.buildStatement(run.getChangingTables().getFirst(), round);
+    for (int shard = 0; shard < cluster.config().shardCount(); shard++) {
+      driver.applyToShard(random.nextInt(cluster.config().routerCount()), shard, sql);
+    }
+  }
+
+  /** Resumes mostly from the latest checkpoint, and sometimes from an earlier one. */
+  private static void restartReaders(
+      CheckedRun run, String name, SplittableRandom random, Deadline end) {
+    List<List<LogPosition>> checkpoints = new ArrayList<>(List.of(run.getStartPositions()));
+    while (!end.hasPassed()) {
+      List<LogPosition> start =
+          random.nextInt(3) == 0
+              ? checkpoints.get(random.nextInt(checkpoints.size()))
+              : checkpoints.getLast();
+      Deadline restart = Deadline.after(drawDuration(random, 0, 15));
+      checkpoints.add(run.readStream(name, start, () -> restart.hasPassed() || end.hasPassed()));
+      if (checkpoints.size() > REMEMBERED_CHECKPOINT_COUNT) {
+        checkpoints.removeFirst();
+      }
+    }
+  }
+
+  private void injectFaults(CheckedRun run, SplittableRandom random, Deadline end) {
+    FaultInjector injector = new FaultInjector(new LocalCluster(cluster), run);
+    while (!end.hasPassed()) {
+      FaultKind kind = FAULT_KINDS.get(random.nextInt(FAULT_KINDS.size()));
+      boolean onRouter = kind == FaultKind.KILL_ROUTER || kind == FaultKind.PAUSE_ROUTER;
+      int number =
+          random.nextInt(onRouter ? cluster.config().routerCount() : cluster.config().shardCount());
+      NodeName target = onRouter ? NodeName.router(0) : NodeName.server(number, 0);
+      if (busyTargets.add(target)) {
+        Duration duration = drawDuration(random, 0, 6);
+        progress.accept(
+            kind
+                + (onRouter ? " of router " : " on shard ")
+                + number
+                + " for "
+                + duration.toMillis()
+                + " ms");
+        injector.inject(kind, number, duration, random);
+        busyTargets.remove(target);
+      }
+      Futures.sleep(drawDuration(random, 1, 5));
+    }
+  }
+
+  private void reportProgress(CheckedRun run, Deadline end) {
+    long reportedCount = 0;
+    for (Deadline due = Deadline.after(PROGRESS_INTERVAL);
+        !end.hasPassed();
+        Futures.sleep(Duration.ofMillis(200))) {
+      if (due.hasPassed()) {
+        due = Deadline.after(PROGRESS_INTERVAL);
+        long count = run.getViolations().getCount();
+        progress.accept(
+            run.getCompletedCount()
+                + " requests, "
+                + count
+                + " violations"
+                + (count > reportedCount ? ": " + run.getViolations().getSummaries() : ""));
+        reportedCount = count;
+      }
+    }
+  }
+
+  private static Duration drawDuration(SplittableRandom random, int minSeconds, int maxSeconds) {
+    return Duration.ofMillis(random.nextLong(minSeconds * 1000L, maxSeconds * 1000L));
+  }
+}

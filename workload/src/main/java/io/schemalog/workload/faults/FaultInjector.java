@@ -1,0 +1,169 @@
+package io.schemalog.workload.faults;
+
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.workload.history.Fault;
+import io.schemalog.workload.history.FaultKind;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Injects one fault at a time into a shard or router, repairs it, waits until the nodes serve again
+ * and records it. Different shards and routers may be used from different threads.
+ */
+public final class FaultInjector {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration REPLICA_DELAY = Duration.ofSeconds(90);
+
+  private final LocalCluster cluster;
+  private final CheckedRun run;
+
+  public FaultInjector(LocalCluster cluster, CheckedRun run) {
+    this.cluster = cluster;
+    this.run = run;
+  }
+
+  /**
+   * Applies the fault for {@code duration} and returns once it is repaired.
+   *
+   * @param number the shard, or the router for a router's fault
+   * @throws IllegalStateException if the nodes do not serve again in time
+   */
+  public void inject(FaultKind kind, int number, Duration duration, SplittableRandom random) {
+    List<NodeName> nodes = chooseNodes(kind, number, random);
+    long startNanos = System.nanoTime();
+    nodes.forEach(node -> applyFault(kind, node, duration));
+    Futures.sleep(duration);
+    long repairNanos = System.nanoTime();
+    try {
+      nodes.forEach(node -> repairFault(kind, node));
+      waitUntilServing(nodes.getFirst());
+    } finally {
+      run.getHistory()
+          .addFault(new Fault(kind, nodes.getFirst(), startNanos, repairNanos, System.nanoTime()));
+    }
+  }
+
+  /** Waits until a router serves, or until a server's shard has a primary and two replicas. */
+  public void waitUntilServing(NodeName node) {
+    Deadline deadline = Deadline.after(RECOVERY_TIMEOUT);
+    while (!isServing(node)) {
+      if (deadline.hasPassed()) {
+        Object status =
+            node.isServer()
+                ? getStatuses(node.shard())
+                : run.getRollouts().getRouterStatuses(List.of(node));
+        throw new IllegalStateException(
+            node + " did not serve within " + Durations.format(RECOVERY_TIMEOUT) + ": " + status);
+      }
+      Futures.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns the shard's servers, the primary first. */
+  public List<NodeName> listServers(int shard) {
+    waitUntilServing(NodeName.server(shard, 0));
+    Map<NodeName, ControlResponse.Status> statuses = getStatuses(shard);
+    return NodeName.serversOf(shard).stream()
+        .sorted(
+            Comparator.comparing(server ->
+                !statuses.containsKey(server) || statuses.get(server).role() != ServerRole.PRIMARY))
+        .toList();
+  }
+
+  public void setApplyDelay(NodeName server, Duration delay) {
+    run.getControl().call(server, new ControlRequest.SetApplyDelay(delay.toMillis()));
+  }
+
+  private List<NodeName> chooseNodes(FaultKind kind, int number, SplittableRandom random) {
+    int replica = 1 + random.nextInt(2);
+    int any = random.nextInt(NodeName.MEMBER_COUNT);
+    return switch (kind) {
+      case KILL_ROUTER, PAUSE_ROUTER -> List.of(NodeName.router(number));
+      case KILL_PRIMARY, PAUSE_PRIMARY, STOP_PRIMARY -> pickServers(number, 0);
+      case KILL_REPLICA, PAUSE_REPLICA -> pickServers(number, replica);
+      case OLD_DISK, EMPTY_DISK -> pickServers(number, any);
+      case KILL_TWO_SERVERS -> pickServers(number, any, (any + 1) % NodeName.MEMBER_COUNT);
+      case KILL_ALL_SERVERS -> pickServers(number, 0, 1, 2);
+      case DELAY_REPLICAS ->
+          random.nextBoolean() ? pickServers(number, replica) : pickServers(number, 1, 2);
+    };
+  }
+
+  private List<NodeName> pickServers(int shard, int... indexes) {
+    return Arrays.stream(indexes).mapToObj(listServers(shard)::get).toList();
+  }
+
+  private void applyFault(FaultKind kind, NodeName node, Duration duration) {
+    Path data = cluster.getDirectory().getDataDirectory(node);
+    switch (kind) {
+      case KILL_PRIMARY, KILL_REPLICA, KILL_TWO_SERVERS, KILL_ALL_SERVERS, KILL_ROUTER ->
+          cluster.kill(node);
+      case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_ROUTER -> cluster.pause(node);
+      case STOP_PRIMARY -> cluster.stop(node);
+      case DELAY_REPLICAS -> setApplyDelay(node, REPLICA_DELAY);
+      case EMPTY_DISK -> {
+        cluster.kill(node);
+        Directories.deleteTree(data);
+      }
+      case OLD_DISK -> {
+        Path copy = cluster.getDirectory().path().resolve(node + "-old-disk");
+        if (!Files.exists(copy)) {
+          cluster.kill(node);
+          Directories.copyTree(data, copy);
+          cluster.start(node);
+          waitUntilServing(node);
+          Futures.sleep(duration);
+        }
+        cluster.kill(node);
+        Directories.deleteTree(data);
+        Directories.copyTree(copy, data);
+      }
+    }
+  }
+
+  private void repairFault(FaultKind kind, NodeName node) {
+    switch (kind) {
+      case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_ROUTER -> cluster.resume(node);
+      // The delay stays, so that later faults meet delayed replicas, until a restart clears it.
+      case DELAY_REPLICAS -> setApplyDelay(node, Duration.ofSeconds(2));
+      case KILL_PRIMARY,
+          STOP_PRIMARY,
+          KILL_REPLICA,
+          KILL_TWO_SERVERS,
+          KILL_ALL_SERVERS,
+          KILL_ROUTER,
+          OLD_DISK,
+          EMPTY_DISK ->
+          cluster.start(node);
+    }
+  }
+
+  private boolean isServing(NodeName node) {
+    if (!node.isServer()) {
+      return run.getRollouts().getRouterStatuses(List.of(node)).containsKey(node);
+    }
+    List<ServerRole> roles =
+        getStatuses(node.shard()).values().stream()
+            .map(ControlResponse.Status::role)
+            .sorted()
+            .toList();
+    return roles.equals(List.of(ServerRole.REPLICA, ServerRole.REPLICA, ServerRole.PRIMARY));
+  }
+
+  private Map<NodeName, ControlResponse.Status> getStatuses(int shard) {
+    return run.getControl().getStatuses(NodeName.serversOf(shard));
+  }
+}

@@ -1,0 +1,57 @@
+package io.schemalog.workload.history;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.workload.load.CompletedOperation;
+import io.schemalog.workload.load.ShardViewSample;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was sent and seen during one run. All times are this process's {@link System#nanoTime}.
+ * Thread-safe; the checkers read it once recording has ended.
+ */
+public final class History {
+  final Queue<CompletedOperation> operations = new ConcurrentLinkedQueue<>();
+  final Queue<ShardViewSample> viewSamples = new ConcurrentLinkedQueue<>();
+  final Queue<Acknowledgement> acknowledgements = new ConcurrentLinkedQueue<>();
+  final Queue<ReaderSession> readerSessions = new ConcurrentLinkedQueue<>();
+  final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+  final Map<String, Long> shadowRevisionsByRolloutId = new ConcurrentHashMap<>();
+
+  /**
+   * A report that a change is saved on a shard.
+   *
+   * @param position where a rollout reported it; null for a statement that returned OK
+   * @param source the rollout's id, or the statement's text
+   */
+  public record Acknowledgement(
+      int shard, @Nullable LogPosition position, String source, long nanos) {}
+
+  public void addOperation(CompletedOperation operation) {
+    operations.add(operation);
+  }
+
+  public void addViewSample(ShardViewSample sample) {
+    viewSamples.add(sample);
+  }
+
+  public void addAcknowledgement(Acknowledgement acknowledgement) {
+    acknowledgements.add(acknowledgement);
+  }
+
+  public void addReaderSession(ReaderSession session) {
+    readerSessions.add(session);
+  }
+
+  public void addFault(Fault fault) {
+    faults.add(fault);
+  }
+
+  /** Records that the rows of the shadow table which the rollout creates get {@code revision}. */
+  public void addShadowRevision(String rolloutId, long revision) {
+    shadowRevisionsByRolloutId.put(rolloutId, revision);
+  }
+}

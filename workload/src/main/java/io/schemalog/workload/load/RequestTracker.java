@@ -1,0 +1,196 @@
+package io.schemalog.workload.load;
+
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.workload.client.ServerError;
+import io.schemalog.workload.dataset.Dataset;
+import io.schemalog.workload.dataset.Table;
+import io.schemalog.workload.result.Measurements;
+import io.schemalog.workload.result.Metric;
+import io.schemalog.workload.result.ViolationKind;
+import io.schemalog.workload.result.Violations;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each request from its arrival to its outcome, as a careful application would: it retries
+ * what had no effect until a deadline, and never repeats a write whose outcome is unknown. Owned by
+ * one generator thread.
+ */
+final class RequestTracker {
+  /** No attempt starts later than this after the intended send time. A failure counts as this. */
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  /** An attempt without an answer is abandoned this long after the intended send time. */
+  static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(12);
+
+  private static final int MAX_BACKOFF_EXPONENT = 6;
+
+  private final IoThread loop;
+  private final Dataset dataset;
+  private final OperationSource source;
+  private final AnswerChecker checker;
+  private final Measurements measurements;
+  private final Violations violations;
+  private final Consumer<CompletedOperation> listener;
+  private final ConnectionPool primaryPool;
+  private final ConnectionPool replicaPool;
+  private final int connectionCount;
+  private final @Nullable TableStatements[] statements;
+
+  /** A stalled shard may hold only this many connections, so that it stalls no other. */
+  private final int maxAdmittedPerShard;
+
+  private final int[] admittedCounts;
+  private final List<ArrayDeque<Operation>> admissionQueues;
+  private final Set<Integer> reportedErrorNumbers = new HashSet<>();
+  private int unfinishedCount;
+
+  RequestTracker(
+      IoThread loop,
+      LoadContext context,
+      OperationSource source,
+      Measurements measurements,
+      Consumer<CompletedOperation> listener) {
+    LoadSettings settings = context.settings();
+    this.loop = loop;
+    this.dataset = context.dataset();
+    this.source = source;
+    this.checker =
+        new AnswerChecker(
+            context.committedRevisions(),
+            getTableCount() - settings.readOnlyTableCount(),
+            context.violations());
+    this.measurements = measurements;
+    this.listener = listener;
+    this.primaryPool = new ConnectionPool(loop, context.routers(), ClusterDirectory.DATABASE, this);
+    this.replicaPool =
+        new ConnectionPool(loop, context.routers(), ClusterDirectory.DATABASE + "@replica", this);
+    this.connectionCount = settings.connectionCount() / settings.threadCount();
+    this.statements = new TableStatements[getTableCount()];
+    boolean singleShard = settings.workload() == Workload.HOT_SHARD || dataset.getShardCount() == 1;
+    this.maxAdmittedPerShard = singleShard ? Integer.MAX_VALUE : Math.max(1, connectionCount / 4);
+    this.admittedCounts = new int[dataset.getShardCount()];
+    this.admissionQueues =
+        Stream.generate(ArrayDeque<Operation>::new).limit(admittedCounts.length).toList();
+    this.violations = context.violations();
+  }
+
+  static boolean isPastDeadline(Operation operation) {
+    return System.nanoTime() - operation.intendedNanos > REQUEST_TIMEOUT.toNanos();
+  }
+
+  CompletableFuture<?> openConnections() {
+    return CompletableFuture.allOf(
+        primaryPool.open(connectionCount), replicaPool.open(connectionCount / 2));
+  }
+
+  void closeConnections() {
+    primaryPool.close();
+    replicaPool.close();
+  }
+
+  void enforceTimeouts() {
+    primaryPool.enforceTimeouts(System.nanoTime());
+    replicaPool.enforceTimeouts(System.nanoTime());
+  }
+
+  int getUnfinishedCount() {
+    return unfinishedCount;
+  }
+
+  private int getTableCount() {
+    return dataset.getTables().size();
+  }
+
+  AnswerChecker getChecker() {
+    return checker;
+  }
+
+  TableStatements getStatements(Table table) {
+    TableStatements found = statements[table.index()];
+    if (found == null) {
+      found =
+          TableStatements.create(
+              table, Math.min(OperationSource.MULTI_SHARD_KEY_COUNT, dataset.getShardCount()));
+      statements[table.index()] = found;
+    }
+    return found;
+  }
+
+  void submit(Operation operation) {
+    unfinishedCount++;
+    if (admittedCounts[operation.shard] < maxAdmittedPerShard) {
+      admittedCounts[operation.shard]++;
+      submitToPool(operation);
+    } else {
+      admissionQueues.get(operation.shard).add(operation);
+    }
+  }
+
+  void onError(Operation operation, ServerError error, boolean committing) {
+    operation.lastErrorNumber = error.number();
+    measurements.addToCounter(Metric.CLIENT_ERROR_PREFIX + error.number(), 1);
+    if (reportedErrorNumbers.add(error.number())) {
+      measurements.addWarning(
+          "first client " + error + ", in " + operation + " at " + Instant.now());
+    }
+    if (error.isRetryable()) {
+      scheduleRetry(operation);
+      return;
+    }
+    if (!error.isOutcomeUnknown() || !operation.kind.isWrite()) {
+      violations.add(ViolationKind.UNEXPECTED_ERROR, operation + " received " + error);
+    }
+    complete(operation, committing ? Outcome.UNKNOWN : Outcome.FAILED);
+  }
+
+  void onDisconnect(Operation operation, Throwable cause, boolean committing) {
+    measurements.addToCounter(Metric.CLIENT_ERROR_PREFIX + "disconnect", 1);
+    if (cause instanceof MalformedDataException) {
+      violations.add(
+          ViolationKind.WRONG_COLUMN,
+          operation + " received a malformed answer: " + cause.getMessage());
+    }
+    if (committing) {
+      complete(operation, Outcome.UNKNOWN);
+    } else {
+      scheduleRetry(operation);
+    }
+  }
+
+  void complete(Operation operation, Outcome outcome) {
+    if (outcome == Outcome.SUCCEEDED && operation.kind.isIncrement()) {
+      checker.onIncrementAcknowledged(operation);
+    } else if (outcome == Outcome.SUCCEEDED && operation.kind == OperationKind.INSERT) {
+      source.onInsertAcknowledged(operation);
+    }
+    listener.accept(operation.toCompleted(outcome, System.nanoTime()));
+    unfinishedCount--;
+    Operation next = admissionQueues.get(operation.shard).poll();
+    if (next == null) {
+      admittedCounts[operation.shard]--;
+    } else {
+      submitToPool(next);
+    }
+  }
+
+  private void scheduleRetry(Operation operation) {
+    long delayMicros = 500L << Math.min(operation.attemptCount, MAX_BACKOFF_EXPONENT);
+    loop.getNettyLoop().schedule(() -> submitToPool(operation), delayMicros, TimeUnit.MICROSECONDS);
+  }
+
+  private void submitToPool(Operation operation) {
+    (operation.onReplica ? replicaPool : primaryPool).submit(operation);
+  }
+}

@@ -1,0 +1,76 @@
+package io.schemalog.workload.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Futures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Reads a node's counters from its Prometheus endpoint. */
+final class MetricScraper {
+  static final String PROCESS_ID = "process_id";
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Pattern SAMPLE =
+      Pattern.compile("schemalog_(\\w+_total(?:\\{.*})?|" + PROCESS_ID + ") (\\S+)");
+
+  private final ClusterDirectory cluster;
+  private final HttpClient client;
+
+  MetricScraper(ClusterDirectory cluster) {
+    this.cluster = cluster;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (cluster.usesTls()) {
+      builder.sslContext(((JdkSslContext) cluster.getClientSslContext()).context());
+    }
+    this.client = builder.build();
+  }
+
+  /** Returns each counter and {@link #PROCESS_ID}, by name and labels. */
+  Map<String, Double> readCounters(NodeName node) {
+    URI uri =
+        URI.create(
+            (cluster.usesTls() ? "https://" : "http://")
+                + cluster.config().getNode(node).httpAddress()
+                + "/metrics");
+    String login = "monitor:" + cluster.getSecret(Credential.MONITOR);
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .timeout(TIMEOUT)
+            .header(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
+            .build();
+    HttpResponse<String> response =
+        Futures.await(client.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
+    if (response.statusCode() != 200) {
+      throw new UncheckedIOException(
+          new IOException(uri + " answered with status " + response.statusCode()));
+    }
+    return response
+        .body()
+        .lines()
+        .map(SAMPLE::matcher)
+        .filter(Matcher::matches)
+        .collect(
+            Collectors.toMap(
+                sample -> sample.group(1), sample -> Double.parseDouble(sample.group(2))));
+  }
+}

@@ -1,0 +1,60 @@
+package io.schemalog.workload.result;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Derives how long a schema change took to show on every observed router. The result includes the
+ * polling interval and, across machines, the offset between their wall clocks.
+ */
+final class VisibilityDelays {
+  private VisibilityDelays() {}
+
+  static void record(Measurements measurements) {
+    measurements.sightings.stream()
+        .collect(Collectors.groupingBy(SchemaSighting::shard))
+        .values()
+        .forEach(sightings -> recordShard(sightings, measurements));
+  }
+
+  private static void recordShard(List<SchemaSighting> sightings, Measurements measurements) {
+    Map<String, NavigableMap<Long, Long>> timesByRouter = new HashMap<>();
+    for (SchemaSighting sighting : sightings) {
+      timesByRouter
+          .computeIfAbsent(sighting.observer(), _ -> new TreeMap<>())
+          .merge(sighting.index(), sighting.epochMillis(), Math::min);
+    }
+    NavigableMap<Long, Long> logTimes = timesByRouter.remove(SchemaSighting.LOG);
+    for (long index : sightings.stream().mapToLong(SchemaSighting::index).distinct().toArray()) {
+      // A router's first sighting is its state when polling began, not a change.
+      long[] times =
+          timesByRouter.values().stream()
+              .filter(routerTimes -> routerTimes.firstKey() < index)
+              .map(routerTimes -> routerTimes.ceilingEntry(index))
+              .filter(Objects::nonNull)
+              .mapToLong(Map.Entry::getValue)
+              .sorted()
+              .toArray();
+      if (times.length == 0 || times.length < timesByRouter.size()) {
+        continue;
+      }
+      long lastTime = times[times.length - 1];
+      if (times.length > 1) {
+        measurements
+            .getHistogram("schema change, from first router to all routers")
+            .recordValue((lastTime - times[0]) * 1000);
+      }
+      Long logTime = logTimes == null ? null : logTimes.get(index);
+      if (logTime != null) {
+        measurements
+            .getHistogram("schema change, from log entry to all routers")
+            .recordValue(Math.max(0, lastTime - logTime) * 1000);
+      }
+    }
+  }
+}
