@@ -18,10 +18,12 @@ public record RowImages(byte @Nullable [] before, byte @Nullable [] after) {
   /** Flag in the first byte of the encoding: a length-prefixed after image comes last. */
   public static final int HAS_AFTER = 2;
 
-  public RowImages {
+  public RowImages(byte @Nullable [] before, byte @Nullable [] after) {
     if (before == null && after == null) {
       throw new IllegalArgumentException("before and after are both null");
     }
+    this.before = before;
+    this.after = after;
   }
 
   public void encode(ByteWriter writer) {

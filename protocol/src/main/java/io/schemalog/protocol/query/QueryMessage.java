@@ -3,7 +3,6 @@ package io.schemalog.protocol.query;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.query.QueryRequest.Commit;
-import io.schemalog.protocol.query.QueryRequest.ConfirmSchema;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryRequest.GetTerm;
 import io.schemalog.protocol.query.QueryRequest.Rollback;
@@ -14,7 +13,6 @@ import io.schemalog.protocol.query.QueryResponse.RequestTooOld;
 import io.schemalog.protocol.query.QueryResponse.RolledBack;
 import io.schemalog.protocol.query.QueryResponse.RouterBehind;
 import io.schemalog.protocol.query.QueryResponse.Rows;
-import io.schemalog.protocol.query.QueryResponse.SchemaConfirmed;
 import io.schemalog.protocol.query.QueryResponse.ServerBehind;
 import io.schemalog.protocol.query.QueryResponse.Term;
 import io.schemalog.protocol.query.QueryResponse.Written;
@@ -29,7 +27,6 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(2, Commit.class, Commit::encode, Commit::decode)
           .add(3, Rollback.class, Rollback::encode, Rollback::decode)
           .add(4, GetTerm.class, GetTerm::encode, GetTerm::decode)
-          .add(5, ConfirmSchema.class, ConfirmSchema::encode, ConfirmSchema::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)
@@ -40,7 +37,6 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(39, Overloaded.class, Overloaded::encode, Overloaded::decode)
           .add(40, RequestTooOld.class, RequestTooOld::encode, RequestTooOld::decode)
           .add(41, Term.class, Term::encode, Term::decode)
-          .add(42, SchemaConfirmed.class, SchemaConfirmed::encode, SchemaConfirmed::decode)
           .build();
 
   Protocol<QueryMessage> PROTOCOL = new Protocol<>(Service.QUERY, CODEC);

@@ -18,8 +18,8 @@ public sealed interface QueryRequest extends QueryMessage {
    * @param minimumSchemaIndex the schema index that the server must have applied
    * @param requestId required for an autocommit write, otherwise null
    * @param transactionId {@link #AUTOCOMMIT}, or a number that is unique on this connection
-   * @param beginsTransaction true until one statement of the transaction has returned rows, a write
-   *     result or a SQL error, so that a lost transaction is never restarted unnoticed
+   * @param beginsTransaction true for the first statement only, so that a lost transaction is never
+   *     restarted unnoticed; if the guard refuses that statement, the transaction has not begun
    */
   record Execute(
       long correlationId,
@@ -104,18 +104,6 @@ public sealed interface QueryRequest extends QueryMessage {
 
     static GetTerm decode(ByteReader reader) {
       return new GetTerm(reader.readVarLong());
-    }
-  }
-
-  /** Asks the primary, as a linearizable read, whether an error from the view is the real one. */
-  record ConfirmSchema(long correlationId, String table) implements QueryRequest {
-    void encode(ByteWriter writer) {
-      writer.writeVarLong(correlationId);
-      writer.writeString(table);
-    }
-
-    static ConfirmSchema decode(ByteReader reader) {
-      return new ConfirmSchema(reader.readVarLong(), reader.readString());
     }
   }
 }

@@ -4,7 +4,6 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,31 +162,6 @@ public sealed interface QueryResponse extends QueryMessage {
 
     static Term decode(ByteReader reader) {
       return new Term(reader.readVarLong(), reader.readVarLong());
-    }
-  }
-
-  /**
-   * Answers {@link QueryRequest.ConfirmSchema}.
-   *
-   * @param tableDropped whether the retained history has a removal of the table's name
-   * @param formerColumnNames the columns of retained versions that the current version lacks
-   */
-  record SchemaConfirmed(
-      long correlationId, long schemaIndex, boolean tableDropped, List<String> formerColumnNames)
-      implements QueryResponse {
-    void encode(ByteWriter writer) {
-      writer.writeVarLong(correlationId);
-      writer.writeVarLong(schemaIndex);
-      writer.writeBoolean(tableDropped);
-      writer.writeList(formerColumnNames, (name, output) -> output.writeString(name));
-    }
-
-    static SchemaConfirmed decode(ByteReader reader) {
-      return new SchemaConfirmed(
-          reader.readVarLong(),
-          reader.readVarLong(),
-          reader.readBoolean(),
-          reader.readList(ByteReader::readString));
     }
   }
 }

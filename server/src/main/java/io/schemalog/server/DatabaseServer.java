@@ -1,0 +1,115 @@
+package io.schemalog.server;
+
+import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.monitoring.MonitoringServer;
+import io.schemalog.monitoring.ProcessMetrics;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.primary.ServerOptions;
+import io.schemalog.server.replica.ReplicaHost;
+import io.schemalog.tracker.TrackerMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** One server of one shard: its log, its state and its listening sockets. */
+final class DatabaseServer {
+  /** Time for routers to learn of the new primary before this server's connections close. */
+  private static final Duration REDIRECT_DELAY = Duration.ofMillis(200);
+
+  private final NodeName name;
+  private final NettyEventLoop loop;
+  private final ReplicaHost replica;
+  private final ServerContext context;
+  private final ShardStateMachine machine;
+
+  /**
+   * Opens the data directory. Each executor is a single thread, which servers may share.
+   *
+   * @param failureHandler called if the server cannot continue
+   */
+  DatabaseServer(
+      NodeName name,
+      NettyEventLoop loop,
+      Executor syncExecutor,
+      Executor background,
+      Consumer<Throwable> failureHandler) {
+    ClusterDirectory directory = loop.getDirectory();
+    this.name = name;
+    this.loop = loop;
+    this.replica =
+        new ReplicaHost(
+            loop,
+            directory.config(),
+            name,
+            directory.getDataDirectory(name),
+            syncExecutor,
+            background);
+    this.context =
+        ServerContext.create(
+            name.shard(), loop, background, replica.log(), ServerOptions.of(directory.config()));
+    this.machine = new ShardStateMachine(context, failureHandler::accept);
+    loop.setFailureHandler(failureHandler);
+  }
+
+  /** Begins to recover, and returns once the sockets listen. */
+  void start() {
+    loop.execute(() -> {
+      replica.start(machine);
+      machine.publisher().start();
+    });
+    ServiceRegistry services =
+        new ServiceRegistry()
+            .add(ReplicaHost.PROTOCOL, replica::newConnectionHandler)
+            .add(QueryMessage.PROTOCOL, machine.queries()::newConnectionHandler)
+            .add(TrackerMessage.PROTOCOL, machine.publisher()::newConnectionHandler)
+            .add(StreamMessage.PROTOCOL, machine.streams()::newHandler);
+    ControlRequest.PROTOCOL.register(services, machine.control()::handleRequest);
+    loop.listen(name, services);
+
+    MetricRegistry metrics = new MetricRegistry();
+    ServerMetrics.register(metrics, context, machine);
+    ProcessMetrics.register(metrics, List.of(loop.getTraffic()));
+    new MonitoringServer(metrics, this::findHealthProblem).listen(loop, name);
+  }
+
+  /** Hands the primary over if this server is it, and stops. Any thread may call this. */
+  CompletableFuture<Void> stop() {
+    CompletableFuture<Void> stopped = new CompletableFuture<>();
+    Runnable close =
+        () -> {
+          machine.streams().close();
+          machine.publisher().close();
+          replica.close();
+          stopped.complete(null);
+        };
+    loop.execute(() -> {
+      if (context.log().role() == Role.PRIMARY) {
+        machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
+      } else {
+        close.run();
+      }
+    });
+    return stopped;
+  }
+
+  private Optional<String> findHealthProblem() {
+    if (context.log().role() == Role.RECOVERING) {
+      return Optional.of("the server is recovering");
+    }
+    return context.log().leader() == ReplicatedLog.NO_MEMBER
+        ? Optional.of("the server knows of no primary")
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,67 @@
+package io.schemalog.server;
+
+import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.query.QueryService;
+import io.schemalog.server.state.ShardState;
+import java.util.Locale;
+import java.util.Map;
+
+/** The metrics of one server. Their callbacks run on its event loop. */
+final class ServerMetrics {
+  private ServerMetrics() {}
+
+  static void register(MetricRegistry registry, ServerContext context, ShardStateMachine machine) {
+    ReplicatedLog log = context.log();
+    ShardState state = context.state();
+    QueryService queries = machine.queries();
+    registry.addGauge(
+        "server_role",
+        "1 for the server's current role.",
+        "role",
+        () -> Map.of(log.role().name().toLowerCase(Locale.ROOT), 1));
+    registry.addGauge("server_term", "The current term.", () -> (double) log.term());
+    registry.addGauge(
+        "server_commit_index",
+        "The last entry known to be committed.",
+        () -> (double) log.commitIndex());
+    registry.addGauge(
+        "server_applied_index", "The last applied entry.", () -> (double) state.appliedIndex());
+    registry.addGauge(
+        "server_schema_index",
+        "The last applied schema change.",
+        () -> (double) state.schemaIndex());
+    registry.addGauge(
+        "server_lag_seconds",
+        "How stale the applied state may be.",
+        () -> log.lagMillis() / 1000.0);
+    registry.addGauge(
+        "server_log_bytes", "The size of the stored log.", () -> (double) log.reader().sizeBytes());
+    registry.addGauge("server_tables", "The number of tables.", () -> state.rows().tableCount());
+    registry.addGauge(
+        "server_stored_bytes",
+        "The estimated heap of rows and indexes.",
+        () -> (double) state.rows().sizeBytes());
+    registry.addGauge(
+        "server_sliced_tasks",
+        "Scans, validations, builds and reclamations in progress.",
+        () -> context.slices().taskCount());
+    registry.addGauge(
+        "server_schema_subscribers",
+        "Connected schema subscribers.",
+        () -> machine.publisher().getSubscriberCount());
+    registry.addGauge(
+        "server_open_transactions", "Open transactions.", queries::getOpenTransactionCount);
+    registry.addGauge(
+        "server_pending_requests",
+        "Query requests without a response yet.",
+        () -> queries.counters().pendingCount());
+    registry.addCounter(
+        "server_responses",
+        "Query responses by outcome.",
+        "outcome",
+        () -> queries.counters().getResponseCounts());
+    machine.streams().registerMetrics(registry);
+  }
+}

@@ -1,0 +1,172 @@
+package io.schemalog.server;
+
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.replication.StateMachine;
+import io.schemalog.server.control.ControlService;
+import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.primary.PrimaryTerm;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.query.QueryService;
+import io.schemalog.server.state.ShardState;
+import io.schemalog.server.stream.StreamService;
+import io.schemalog.tracker.SchemaPublisher;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the shard's committed entries, and tells the services of them and of role changes. No
+ * service learns of an entry in any other way, so none can announce one that a failover may
+ * discard. Owned by the event loop.
+ */
+final class ShardStateMachine implements StateMachine, ControlService.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
+
+  private final ServerContext context;
+  private final ReplicatedLog log;
+  private final ShardState state;
+  private final Consumer<Exception> failureHandler;
+  private final QueryService queries;
+  private final ControlService control;
+  private final SchemaPublisher publisher;
+  private final StreamService streams;
+  private @Nullable PrimaryTerm primaryTerm;
+  private Duration applyDelay = Duration.ZERO;
+
+  ShardStateMachine(ServerContext context, Consumer<Exception> failureHandler) {
+    this.context = context;
+    this.log = context.log();
+    this.state = context.state();
+    this.failureHandler = failureHandler;
+    PublishedState published = new PublishedState(context, () -> !applyDelay.isZero());
+    this.queries = new QueryService(context);
+    this.control = new ControlService(context, this);
+    this.publisher = new SchemaPublisher(context.loop(), published);
+    this.streams =
+        new StreamService(
+            context.loop(),
+            context.background(),
+            log,
+            published,
+            context.options().streamBatchDelay());
+  }
+
+  QueryService queries() {
+    return queries;
+  }
+
+  ControlService control() {
+    return control;
+  }
+
+  SchemaPublisher publisher() {
+    return publisher;
+  }
+
+  StreamService streams() {
+    return streams;
+  }
+
+  @Override
+  public boolean apply(LogEntry entry) {
+    LogRecord record = LogRecord.decode(entry.payload());
+    state.apply(entry.term(), entry.index(), record);
+    streams.onApplied(entry);
+    if (record instanceof LogRecord.SchemaChanged(SchemaChange change)) {
+      log.announceCommit();
+      publisher.onSchemaChanged();
+      queries.onSchemaChanged(change);
+    } else if (record instanceof LogRecord.PruneFloor) {
+      log.pruneThrough(state.pruneFloor().index());
+    }
+    if (primaryTerm != null) {
+      primaryTerm.onApplied(entry.term(), entry.index());
+    }
+    return true;
+  }
+
+  @Override
+  public void onRoleChanged(Role role, long term, int leader) {
+    LOG.info(
+        "shard {}: {} in term {}, leader {}, applied {}",
+        state.shard(),
+        role,
+        term,
+        leader,
+        state.appliedPosition());
+    if (primaryTerm != null && (role != Role.PRIMARY || term != primaryTerm.number())) {
+      primaryTerm.end();
+      setPrimaryTerm(null);
+    }
+    if (primaryTerm == null && role == Role.PRIMARY) {
+      setPrimaryTerm(new PrimaryTerm(context, term));
+    }
+    publisher.onRoleChanged();
+  }
+
+  @Override
+  public Snapshot takeSnapshot() {
+    return state.takeSnapshot();
+  }
+
+  @Override
+  public Runnable readCheckpoint(long index, long term, InputStream input) throws IOException {
+    Runnable installation = state.readCheckpoint(index, term, input);
+    return () -> {
+      installation.run();
+      log.pruneThrough(state.pruneFloor().index());
+      publisher.onSchemaChanged();
+      streams.onStateReplaced();
+    };
+  }
+
+  @Override
+  public void onFailure(Exception cause) {
+    failureHandler.accept(cause);
+  }
+
+  @Override
+  public ControlResponse.Status getStatus() {
+    SchemaHistory history = state.getHistory();
+    return new ControlResponse.Status(
+        PublishedState.toServerRole(log.role()),
+        log.term(),
+        log.leader(),
+        ProcessHandle.current().pid(),
+        state.appliedPosition(),
+        history.schemaPosition(),
+        history.catalog().hash(),
+        state.pruneFloor(),
+        log.lagMillis(),
+        applyDelay.toMillis(),
+        history.catalog().size(),
+        log.reader().sizeBytes(),
+        streams.getStatus());
+  }
+
+  @Override
+  public void setApplyDelay(Duration delay) {
+    applyDelay = delay;
+    log.setApplyDelay(delay);
+  }
+
+  @Override
+  public void handOver(int member, ReplicatedLog.Completion completion) {
+    new Handover(context, queries, member, completion).start();
+  }
+
+  private void setPrimaryTerm(@Nullable PrimaryTerm term) {
+    primaryTerm = term;
+    queries.setPrimaryTerm(term);
+    control.setPrimaryTerm(term);
+  }
+}

@@ -1,0 +1,116 @@
+package io.schemalog.server.control;
+
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.server.storage.SliceScheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of one request. They are decoded in slices and only a few are in progress at a time,
+ * so that a write to another table never queues behind thousands of them in the log.
+ */
+final class ChangeBatch implements SliceScheduler.Task {
+  private static final int MAX_CHANGES_IN_PROGRESS = 4;
+
+  private final SchemaChanger changer;
+  private final ControlRequest.ApplySchemaChanges request;
+  private final Consumer<@Nullable List<ChangeOutcome>> onFinished;
+  private final List<ChangeOutcome> outcomes;
+  private @Nullable Map<String, Integer> ordinalsByChangeId;
+  private int startedCount;
+  private int finishedCount;
+  private boolean scheduled;
+
+  ChangeBatch(
+      SchemaChanger changer,
+      ControlRequest.ApplySchemaChanges request,
+      Consumer<@Nullable List<ChangeOutcome>> onFinished) {
+    this.changer = changer;
+    this.request = request;
+    this.onFinished = onFinished;
+    this.outcomes =
+        new ArrayList<>(
+            Collections.nCopies(request.encodedChanges().size(), new ChangeOutcome.Pending()));
+  }
+
+  boolean isPending(String changeId) {
+    if (ordinalsByChangeId == null) {
+      ordinalsByChangeId = indexChangeIds();
+    }
+    Integer ordinal = ordinalsByChangeId.get(changeId);
+    return ordinal != null
+        && !request.validateOnly()
+        && outcomes.get(ordinal) instanceof ChangeOutcome.Pending;
+  }
+
+  void resume() {
+    if (!scheduled) {
+      scheduled = true;
+      changer.context().slices().add(this);
+    }
+  }
+
+  @Override
+  public boolean runStep() {
+    boolean active = changer.term().isActive();
+    if (!active || finishedCount == outcomes.size()) {
+      // The batch stays marked as scheduled, so that it never runs again.
+      changer.removeBatch(this);
+      onFinished.accept(active ? outcomes : null);
+      return true;
+    }
+    if (startedCount == outcomes.size()
+        || startedCount - finishedCount >= MAX_CHANGES_IN_PROGRESS) {
+      scheduled = false;
+      return true;
+    }
+    startChange(startedCount++);
+    return false;
+  }
+
+  private void startChange(int ordinal) {
+    Consumer<ChangeOutcome> listener =
+        outcome -> {
+          outcomes.set(ordinal, outcome);
+          finishedCount++;
+          resume();
+        };
+    SchemaChange change;
+    try {
+      ByteReader reader = new ByteReader(request.encodedChanges().get(ordinal));
+      change = SchemaChange.decode(reader);
+      reader.requireEnd();
+    } catch (MalformedDataException e) {
+      listener.accept(
+          new ChangeOutcome.Rejected(
+              new SqlException(
+                  SqlError.MALFORMED_PACKET, "Invalid schema change: " + e.getMessage())));
+      return;
+    }
+    changer.submitChange(change, request.epoch(), request.validateOnly(), listener);
+  }
+
+  private Map<String, Integer> indexChangeIds() {
+    Map<String, Integer> ordinals = new HashMap<>();
+    for (int ordinal = 0; ordinal < outcomes.size(); ordinal++) {
+      try {
+        // An encoded change starts with its id.
+        ordinals.put(new ByteReader(request.encodedChanges().get(ordinal)).readString(), ordinal);
+      } catch (MalformedDataException _) {
+        // It has no id, and is rejected when its turn comes.
+      }
+    }
+    return ordinals;
+  }
+}

@@ -1,0 +1,236 @@
+package io.schemalog.server.control;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ControlResponse.Done;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.primary.PrimaryTerm;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.state.ShardState;
+import io.schemalog.server.state.SystemRecords;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the control requests of one server. Owned by the event loop. */
+public final class ControlService {
+  /** The limit on a system record's value. */
+  static final int MAX_RECORD_BYTES = 32 << 20;
+
+  /** What the service needs from the server that hosts it. */
+  public interface Host {
+    ControlResponse.Status getStatus();
+
+    void setApplyDelay(Duration delay);
+
+    /** Lets open transactions finish, then transfers leadership as the log does. */
+    void handOver(int member, ReplicatedLog.Completion completion);
+  }
+
+  private final ServerContext context;
+  private final Host host;
+  private @Nullable SchemaChanger changer;
+
+  public ControlService(ServerContext context, Host host) {
+    this.context = context;
+    this.host = host;
+  }
+
+  /** Starts a term as the primary, or ends it if {@code term} is null. */
+  public void setPrimaryTerm(@Nullable PrimaryTerm term) {
+    changer = term == null ? null : new SchemaChanger(context, term);
+    if (term != null) {
+      new RetentionPolicy(context, term, InstantSource.system()).scheduleCheck();
+    }
+  }
+
+  public void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    ShardState state = context.state();
+    switch (request) {
+      case ControlRequest.GetStatus _ -> responder.accept(host.getStatus());
+      case ControlRequest.SetApplyDelay(long delayMillis) -> {
+        host.setApplyDelay(Duration.ofMillis(delayMillis));
+        responder.accept(new Done());
+      }
+      case ControlRequest.ListTables _ -> queryInBackground(HistoryQueries::listTables, responder);
+      case ControlRequest.GetHistory page ->
+          queryInBackground(queries -> queries.getHistoryPage(page), responder);
+      case ControlRequest.DescribeTables(List<String> tables) ->
+          read(
+              responder,
+              _ -> responder.accept(HistoryQueries.capture(state).describeTables(tables)));
+      case ControlRequest.GetDefinition lookup ->
+          read(
+              responder,
+              _ ->
+                  responder.accept(
+                      HistoryQueries.capture(state).getDefinition(lookup, context.log().reader())));
+      case ControlRequest.ReadRecords(String keyPrefix) ->
+          read(
+              responder,
+              _ ->
+                  responder.accept(
+                      new ControlResponse.Records(state.systemRecords().findByPrefix(keyPrefix))));
+      case ControlRequest.GetChangeStatus(List<String> changeIds) ->
+          read(
+              responder,
+              primary ->
+                  responder.accept(
+                      new ControlResponse.ChangeOutcomes(
+                          changeIds.stream().map(primary::getStatus).toList())));
+      case ControlRequest.ApplySchemaChanges batch ->
+          write(
+              responder,
+              primary ->
+                  primary.submitBatch(batch, outcomes -> respondToBatch(outcomes, responder)));
+      case ControlRequest.FenceRollout(String rolloutId, long epoch) ->
+          write(
+              responder,
+              primary -> primary.fenceRollout(rolloutId, epoch, respondWhenDone(responder)));
+      case ControlRequest.WriteRecord write -> writeRecord(write, responder);
+      case ControlRequest.Prune(LogPosition through) ->
+          read(responder, _ -> prune(through, responder));
+      case ControlRequest.TransferLeadership(int member) ->
+          write(responder, _ -> transferLeadership(member, responder));
+    }
+  }
+
+  /** Runs {@code action} as a linearizable read on the primary. */
+  private void read(Consumer<ControlResponse> responder, Consumer<SchemaChanger> action) {
+    SchemaChanger primary = changer;
+    if (primary == null) {
+      responder.accept(createNotPrimary());
+      return;
+    }
+    primary
+        .term()
+        .confirm(confirmed -> {
+          if (confirmed) {
+            action.accept(primary);
+          } else {
+            responder.accept(createNotPrimary());
+          }
+        });
+  }
+
+  /** Runs {@code action} on a primary that accepts proposals. */
+  private void write(Consumer<ControlResponse> responder, Consumer<SchemaChanger> action) {
+    if (changer == null || !changer.term().isActive()) {
+      responder.accept(createNotPrimary());
+    } else if (!changer.term().waitUnlessProposable(() -> write(responder, action))) {
+      action.accept(changer);
+    }
+  }
+
+  private void respondToBatch(
+      @Nullable List<ChangeOutcome> outcomes, Consumer<ControlResponse> responder) {
+    if (outcomes == null) {
+      responder.accept(createNotPrimary());
+    } else if (outcomes.stream().allMatch(ChangeOutcome.Saved.class::isInstance)) {
+      responder.accept(new ControlResponse.ChangeOutcomes(outcomes));
+    } else {
+      // A deposed primary may have refused a change that its successor has saved.
+      read(responder, _ -> responder.accept(new ControlResponse.ChangeOutcomes(outcomes)));
+    }
+  }
+
+  private void writeRecord(ControlRequest.WriteRecord write, Consumer<ControlResponse> responder) {
+    byte[] value = write.value();
+    if (write.key().length() + (value == null ? 0 : value.length) > MAX_RECORD_BYTES) {
+      responder.accept(
+          new ControlResponse.Failed(
+              new SqlException(
+                  SqlError.LIMIT_EXCEEDED,
+                  "A system record exceeds the limit of " + MAX_RECORD_BYTES + " bytes")));
+      return;
+    }
+    write(
+        responder,
+        primary ->
+            primary
+                .term()
+                .propose(
+                    new LogRecord.RecordWrite(write),
+                    applied -> {
+                      SystemRecords records = context.state().systemRecords();
+                      long index = context.state().appliedIndex();
+                      if (!applied) {
+                        responder.accept(createNotPrimary());
+                      } else if (records.wasWrittenAt(index)) {
+                        responder.accept(new ControlResponse.RecordWritten(index));
+                      } else {
+                        responder.accept(
+                            new ControlResponse.RecordConflict(records.find(write.key())));
+                      }
+                    }));
+  }
+
+  private void prune(LogPosition through, Consumer<ControlResponse> responder) {
+    switch (HistoryQueries.capture(context.state()).findRefusal(through, context.log().reader())) {
+      case null ->
+          write(
+              responder,
+              primary ->
+                  primary
+                      .term()
+                      .propose(new LogRecord.PruneFloor(through), respondWhenDone(responder)));
+      case ControlResponse.PositionPruned _ -> responder.accept(new Done());
+      case ControlResponse refusal -> responder.accept(refusal);
+    }
+  }
+
+  private void transferLeadership(int member, Consumer<ControlResponse> responder) {
+    if (member >= ReplicatedLog.MEMBER_COUNT) {
+      responder.accept(
+          new ControlResponse.Failed(
+              new SqlException(SqlError.WRONG_ARGUMENTS, "Member " + member + " is outside 0..2")));
+    } else if (member == context.log().leader()) {
+      responder.accept(new Done());
+    } else {
+      host.handOver(
+          member,
+          succeeded ->
+              responder.accept(
+                  succeeded
+                      ? new Done()
+                      : new ControlResponse.Failed(
+                          new SqlException(
+                              SqlError.NO_PRIMARY,
+                              "No replica took over as the primary within the election timeout"))));
+    }
+  }
+
+  private void queryInBackground(
+      Function<HistoryQueries, ControlResponse> query, Consumer<ControlResponse> responder) {
+    if (context.log().role() == Role.RECOVERING) {
+      responder.accept(
+          new ControlResponse.Failed(
+              new SqlException(SqlError.NO_PRIMARY, "The server is recovering")));
+      return;
+    }
+    HistoryQueries queries = HistoryQueries.capture(context.state());
+    context
+        .background()
+        .execute(() -> {
+          ControlResponse response = query.apply(queries);
+          context.loop().execute(() -> responder.accept(response));
+        });
+  }
+
+  private ReplicatedLog.Completion respondWhenDone(Consumer<ControlResponse> responder) {
+    return applied -> responder.accept(applied ? new Done() : createNotPrimary());
+  }
+
+  private ControlResponse createNotPrimary() {
+    return new ControlResponse.NotPrimary(context.log().term(), context.log().leader());
+  }
+}

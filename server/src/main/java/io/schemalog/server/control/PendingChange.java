@@ -1,0 +1,216 @@
+package io.schemalog.server.control;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.primary.PrimaryTerm;
+import io.schemalog.server.primary.TableGates;
+import io.schemalog.server.state.ShardState;
+import io.schemalog.server.storage.StoredTable;
+import io.schemalog.server.storage.Validation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One schema change on its way into the primary's log. It takes these steps in order:
+ *
+ * <ol>
+ *   <li>waits for earlier changes of its tables, and checks the expected versions;
+ *   <li>validates the existing rows in slices, while writes continue and are checked too;
+ *   <li>holds new writes to its tables, and waits until the logged ones are applied and checked;
+ *   <li>is logged, and releases the writes once it is applied, so that the guard refuses them.
+ * </ol>
+ *
+ * If the term ends, the outcome stays {@link ChangeOutcome.Pending}: only the next primary knows.
+ */
+final class PendingChange {
+  private final SchemaChanger changer;
+  private final ShardState state;
+  private final PrimaryTerm term;
+  private final SchemaChange change;
+  private final boolean validateOnly;
+  private final List<String> tableNames;
+  private final List<Consumer<ChangeOutcome>> listeners = new ArrayList<>();
+  private final List<Validation> validations = new ArrayList<>();
+  private final List<TableGates> heldGates = new ArrayList<>();
+  private long epoch;
+
+  PendingChange(SchemaChanger changer, SchemaChange change, boolean validateOnly) {
+    this.changer = changer;
+    this.state = changer.context().state();
+    this.term = changer.term();
+    this.change = change;
+    this.validateOnly = validateOnly;
+    this.tableNames = change.tables().stream().map(TableChange::name).toList();
+  }
+
+  /** Adds a request for this change. A newer driver of its rollout thereby adopts it. */
+  void join(long requestEpoch, Consumer<ChangeOutcome> listener) {
+    epoch = Math.max(epoch, requestEpoch);
+    listeners.add(listener);
+  }
+
+  void start() {
+    if (!tryAcquire(changer.changeGates(), this::start)) {
+      return;
+    }
+    switch (state.getHistory().check(change)) {
+      case ChangeCheck.AlreadySaved(LogPosition position) ->
+          finish(new ChangeOutcome.Saved(position));
+      case ChangeCheck.Conflict(String table) -> finish(new ChangeOutcome.Stale(table));
+      case ChangeCheck.NoEffect _ -> finish(new ChangeOutcome.NoEffect());
+      case ChangeCheck.Applicable _ -> startValidations();
+    }
+  }
+
+  private void startValidations() {
+    if (finishIfRefused()) {
+      return;
+    }
+    List<TableChange.Alter> alters = new ArrayList<>();
+    for (TableChange table : change.tables()) {
+      if (lacksPrimaryKey(table)) {
+        finish(
+            new ChangeOutcome.Rejected(
+                new SqlException(
+                    SqlError.PRIMARY_KEY_REQUIRED,
+                    "Table '" + table.name() + "' needs a primary key")));
+        return;
+      }
+      if (table instanceof TableChange.Alter alter) {
+        if (getSource(alter).isBuilding()) {
+          getSource(alter).awaitBuild(this::startValidations);
+          return;
+        }
+        alters.add(alter);
+      }
+    }
+    for (TableChange.Alter alter : alters) {
+      Validation validation = state.rows().startValidation(getSource(alter), alter);
+      if (validation != null) {
+        validations.add(validation);
+      }
+    }
+    changer.context().slices().start(this::runValidationStep);
+  }
+
+  private boolean runValidationStep() {
+    if (finishIfRefused()) {
+      return true;
+    }
+    for (Validation validation : validations) {
+      if (!validation.runStep()) {
+        return false;
+      }
+    }
+    if (!validateOnly) {
+      holdWrites();
+    } else if (!finishIfRefused()) {
+      finish(new ChangeOutcome.NoEffect());
+    }
+    return true;
+  }
+
+  private void holdWrites() {
+    if (!tryAcquire(term.writeGates(), this::holdWrites)) {
+      return;
+    }
+    if (validations.isEmpty()) {
+      propose();
+    } else {
+      term.awaitLogged(_ -> propose());
+    }
+  }
+
+  private void propose() {
+    if (finishIfRefused() || term.waitUnlessProposable(this::propose)) {
+      return;
+    }
+    int addedTableCount = countAddedTables();
+    changer.reserveTables(addedTableCount);
+    term.propose(
+        new LogRecord.SchemaChanged(change),
+        applied -> {
+          changer.reserveTables(-addedTableCount);
+          finish(
+              applied
+                  ? new ChangeOutcome.Saved(state.appliedPosition())
+                  : new ChangeOutcome.Pending());
+        });
+  }
+
+  private boolean finishIfRefused() {
+    ChangeOutcome refusal = findRefusal();
+    if (refusal != null) {
+      finish(refusal);
+    }
+    return refusal != null;
+  }
+
+  private @Nullable ChangeOutcome findRefusal() {
+    if (!term.isActive()) {
+      return new ChangeOutcome.Pending();
+    }
+    String rolloutId = change.rolloutId();
+    if (rolloutId != null && epoch < changer.getFenceEpoch(rolloutId)) {
+      return new ChangeOutcome.Fenced(changer.getFenceEpoch(rolloutId));
+    }
+    for (Validation validation : validations) {
+      SqlException violation = validation.findViolation();
+      if (violation != null) {
+        return new ChangeOutcome.Rejected(violation);
+      }
+    }
+    if (!changer.hasCapacityFor(countAddedTables())) {
+      return new ChangeOutcome.Rejected(
+          new SqlException(
+              SqlError.LIMIT_EXCEEDED,
+              "Shard %d would exceed its limit of %d tables (max_tables)"
+                  .formatted(state.shard(), changer.context().options().maxTables())));
+    }
+    return null;
+  }
+
+  private int countAddedTables() {
+    int count = 0;
+    for (TableChange table : change.tables()) {
+      if (table instanceof TableChange.Drop) {
+        count--;
+      } else if (table.expectedIndex() == TableChange.ABSENT) {
+        count++;
+      }
+    }
+    return Math.max(count, 0);
+  }
+
+  private static boolean lacksPrimaryKey(TableChange table) {
+    return switch (table) {
+      case TableChange.Create create -> create.definition().findPrimaryKey() == null;
+      case TableChange.Alter alter -> alter.definition().findPrimaryKey() == null;
+      case TableChange.Drop _ -> false;
+    };
+  }
+
+  private StoredTable getSource(TableChange.Alter alter) {
+    return requireNonNull(state.rows().findTable(alter.sourceName()));
+  }
+
+  private boolean tryAcquire(TableGates gates, Runnable retry) {
+    return gates.tryAcquire(tableNames, retry) && heldGates.add(gates);
+  }
+
+  private void finish(ChangeOutcome outcome) {
+    validations.forEach(Validation::close);
+    heldGates.forEach(gates -> tableNames.forEach(gates::release));
+    listeners.forEach(listener -> listener.accept(outcome));
+  }
+}

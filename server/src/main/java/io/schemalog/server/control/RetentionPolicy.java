@@ -1,0 +1,91 @@
+package io.schemalog.server.control;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.replication.LogReadException;
+import io.schemalog.replication.LogReader;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.primary.PrimaryTerm;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.state.ShardState;
+import java.time.Duration;
+import java.time.InstantSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the primary raise the prune floor by age and by size. Owned by the event loop. */
+final class RetentionPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(RetentionPolicy.class);
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(10);
+
+  /** The floor moves once it is this fraction of the retention too old, so that it moves seldom. */
+  private static final int SLACK_DIVISOR = 24;
+
+  private final ServerContext context;
+  private final PrimaryTerm term;
+  private final InstantSource clock;
+  private final Duration slack;
+
+  /** The last floor entry of this term. Pruning it alone would only log another. */
+  private long lastFloorEntryIndex;
+
+  RetentionPolicy(ServerContext context, PrimaryTerm term, InstantSource clock) {
+    this.context = context;
+    this.term = term;
+    this.clock = clock;
+    this.slack = context.options().logRetention().dividedBy(SLACK_DIVISOR);
+  }
+
+  /** Checks periodically until the term ends. */
+  void scheduleCheck() {
+    context
+        .loop()
+        .schedule(
+            Duration.ofMillis(
+                Math.clamp(slack.toMillis(), MIN_INTERVAL.toMillis(), MAX_INTERVAL.toMillis())),
+            () -> {
+              if (term.isActive()) {
+                long floorIndex = context.state().pruneFloor().index();
+                context
+                    .background()
+                    .execute(() -> {
+                      long newFloorIndex = findFloorIndex(floorIndex);
+                      context.loop().execute(() -> raiseFloor(newFloorIndex));
+                    });
+              }
+            });
+  }
+
+  private long findFloorIndex(long floorIndex) {
+    LogReader reader = context.log().reader();
+    long bySize = reader.findPruneIndexForSize(context.options().logSizeLimit());
+    long cutoffMillis = clock.millis() - context.options().logRetention().toMillis();
+    try {
+      return reader.findLastIndexBefore(cutoffMillis - slack.toMillis()) > floorIndex
+          ? Math.max(bySize, reader.findLastIndexBefore(cutoffMillis))
+          : bySize;
+    } catch (LogReadException e) {
+      LOG.warn("cannot find the entries to prune by age", e);
+      return bySize;
+    }
+  }
+
+  private void raiseFloor(long index) {
+    ShardState state = context.state();
+    long entryTerm = context.log().reader().findTerm(index);
+    if (term.isActive()
+        && context.log().canPropose()
+        && index > state.pruneFloor().index()
+        && index <= state.appliedIndex()
+        && entryTerm != ReplicatedLog.NO_TERM
+        && !(index == lastFloorEntryIndex && index == state.pruneFloor().index() + 1)) {
+      term.propose(
+          new LogRecord.PruneFloor(new LogPosition(state.shard(), entryTerm, index)),
+          _ -> scheduleCheck());
+      lastFloorEntryIndex = context.log().lastIndex();
+    } else {
+      scheduleCheck();
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.schemalog.server.primary;
+
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.server.state.ShardState;
+import io.schemalog.server.storage.SliceScheduler;
+import java.util.concurrent.Executor;
+
+/**
+ * The collaborators that all of a server's services share. Owned by the event loop.
+ *
+ * @param background runs work that would stall the loop, one task at a time
+ */
+public record ServerContext(
+    EventLoop loop,
+    Executor background,
+    SliceScheduler slices,
+    ReplicatedLog log,
+    ShardState state,
+    ServerOptions options) {
+  /** Returns the context of a server whose state is empty. */
+  public static ServerContext create(
+      int shard, EventLoop loop, Executor background, ReplicatedLog log, ServerOptions options) {
+    SliceScheduler slices = new SliceScheduler(loop);
+    return new ServerContext(
+        loop, background, slices, log, new ShardState(shard, loop, background, slices), options);
+  }
+}

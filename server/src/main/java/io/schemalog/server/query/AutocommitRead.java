@@ -1,0 +1,101 @@
+package io.schemalog.server.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.replication.Role;
+import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.StoredTable;
+
+/** A SELECT outside a transaction. It reads a snapshot of the applied state and takes no lock. */
+final class AutocommitRead extends StatementRun {
+  private boolean confirmed;
+  private long term;
+
+  AutocommitRead(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
+    super(service, connection, request);
+  }
+
+  void start() {
+    if (request.readMode() == ReadMode.READ_INDEX) {
+      confirmAndRead();
+    } else {
+      read();
+    }
+  }
+
+  private void confirmAndRead() {
+    WritePath path = service.findWritePath();
+    if (path == null) {
+      respondNotPrimary();
+      return;
+    }
+    path.term()
+        .confirm(succeeded -> {
+          confirmed = succeeded;
+          if (succeeded) {
+            read();
+          } else {
+            respondNotPrimary();
+          }
+        });
+  }
+
+  private void read() {
+    ServerContext context = service.context();
+    boolean replicaRead = request.readMode() == ReadMode.REPLICA;
+    if (!replicaRead && service.findWritePath() == null) {
+      respondNotPrimary();
+      return;
+    }
+    RowStore rows = context.state().rows();
+    StoredTable table = rows.findTable(request.table());
+    boolean rekeying = table != null && table.layout().isRekeying();
+    QueryResponse refusal =
+        replicaRead && (rekeying || context.log().role() == Role.RECOVERING)
+            ? new QueryResponse.ServerBehind(
+                request.correlationId(), context.state().schemaIndex(), null)
+            : findRefusal(table);
+    if (refusal instanceof QueryResponse.RouterBehind) {
+      connection.respond(refusal);
+    } else if (refusal != null) {
+      respondIfConfirmed(refusal);
+    } else if (rekeying) {
+      requireNonNull(table).awaitBuild(this::read);
+    } else {
+      term = context.log().term();
+      execute(requireNonNull(table).getView(rows.takeSnapshot()));
+    }
+  }
+
+  @Override
+  void onResult(ExecutionResult result) {
+    ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
+    connection.respond(
+        new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.rows()));
+  }
+
+  @Override
+  void onError(SqlException error) {
+    respondIfConfirmed(new QueryResponse.Failed(request.correlationId(), error));
+  }
+
+  /** A witness vouches for rows only; another outcome may be that of a deposed primary. */
+  private void respondIfConfirmed(QueryResponse response) {
+    if (confirmed || request.readMode() == ReadMode.REPLICA || connection.isClosed()) {
+      connection.respond(response);
+    } else {
+      confirmAndRead();
+    }
+  }
+
+  private void respondNotPrimary() {
+    connection.respond(
+        QueryService.createNotPrimary(service.context().log(), request.correlationId(), false));
+  }
+}

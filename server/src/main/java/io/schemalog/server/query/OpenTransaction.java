@@ -1,0 +1,207 @@
+package io.schemalog.server.query;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.change.RowImages;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.execution.RowChange;
+import io.schemalog.server.storage.SortedView;
+import io.schemalog.server.storage.TableLayout;
+import io.schemalog.server.storage.WriteSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An explicit transaction on the primary. Its writes stay here, under row locks, until the commit
+ * logs them as one entry. An aborted transaction holds nothing but the reason, for the next request
+ * that names it. Owned by the event loop.
+ */
+final class OpenTransaction {
+  /** The limit on the row images and locks of a transaction, or of an autocommit statement. */
+  static final int MAX_BYTES = 32 << 20;
+
+  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The heap that a locked row takes beyond its key and images. */
+  private static final int ROW_OVERHEAD_BYTES = 128;
+
+  /** The changes of consecutive statements to one table. */
+  record TableWrites(String table, long versionIndex, List<RowChange> changes) {
+    RowBatch toBatch() {
+      List<RowImages> images = new ArrayList<>(changes.size());
+      for (RowChange change : changes) {
+        images.add(new RowImages(change.before(), change.after()));
+      }
+      return RowBatch.of(table, versionIndex, images);
+    }
+  }
+
+  private final TransactionRegistry registry;
+  private final EventLoop loop;
+  private final RouterConnection connection;
+  private final long id;
+  private final Set<String> usedTables = new HashSet<>();
+  private final List<TableWrites> tableWrites = new ArrayList<>();
+  private final List<LockTable.RowLock> locks = new ArrayList<>();
+  private WriteSet writes = WriteSet.EMPTY;
+  private long sizeBytes;
+  private long lastUsedNanos;
+  private EventLoop.Timer idleTimer;
+  private @Nullable ReadSnapshot snapshot;
+  private @Nullable PrimaryStatement waitingStatement;
+  private @Nullable SqlException abortReason;
+
+  OpenTransaction(
+      TransactionRegistry registry, EventLoop loop, RouterConnection connection, long id) {
+    this.registry = registry;
+    this.loop = loop;
+    this.connection = connection;
+    this.id = id;
+    this.lastUsedNanos = loop.nanoTime();
+    this.idleTimer = loop.schedule(IDLE_TIMEOUT, this::checkIdleTime);
+  }
+
+  static SqlException createTableChangedError(String table) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "The transaction was rolled back because table '" + table + "' changed");
+  }
+
+  static SqlException createUnknownTransactionError() {
+    return new SqlException(
+        SqlError.CONFLICT,
+        "The transaction was rolled back after a failover, a lost connection or a timeout");
+  }
+
+  static long measureBytes(ExecutionResult result) {
+    long byteCount = 0;
+    for (byte[] key : result.lockedKeys()) {
+      byteCount += ROW_OVERHEAD_BYTES + key.length;
+    }
+    if (result instanceof ExecutionResult.Changes changes) {
+      for (RowChange change : changes.changes()) {
+        byte[] before = change.before();
+        byte[] after = change.after();
+        byteCount += (before == null ? 0L : before.length) + (after == null ? 0 : after.length);
+      }
+    }
+    return byteCount;
+  }
+
+  @Nullable SqlException abortReason() {
+    return abortReason;
+  }
+
+  long sizeBytes() {
+    return sizeBytes;
+  }
+
+  WriteSet writes() {
+    return writes;
+  }
+
+  List<TableWrites> tableWrites() {
+    return tableWrites;
+  }
+
+  boolean usesTable(String table) {
+    return usedTables.contains(table);
+  }
+
+  void recordUse(String table) {
+    usedTables.add(table);
+    lastUsedNanos = loop.nanoTime();
+  }
+
+  @Nullable ReadSnapshot snapshot() {
+    return snapshot;
+  }
+
+  void setSnapshot(ReadSnapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  LockTable.@Nullable RowLock awaitedLock() {
+    return waitingStatement == null ? null : waitingStatement.awaitedLock();
+  }
+
+  void setWaitingStatement(@Nullable PrimaryStatement statement) {
+    waitingStatement = statement;
+  }
+
+  /** Returns whether {@code changes} would overwrite an update that a plain SELECT has missed. */
+  boolean wouldLoseUpdate(TableLayout layout, List<RowChange> changes, SortedView latest) {
+    if (snapshot != null) {
+      for (RowChange change : changes) {
+        byte[] storageKey = layout.getStorageKey(change.key());
+        if (!writes.containsKey(storageKey) && snapshot.isStale(layout, storageKey, latest)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Takes the locks and the writes of a statement, none of whose rows another has locked. */
+  void addStatement(String table, TableLayout layout, ExecutionResult result, long byteCount) {
+    sizeBytes += byteCount;
+    registry.addBytes(byteCount);
+    for (byte[] key : result.lockedKeys()) {
+      byte[] storageKey = layout.getStorageKey(key);
+      LockTable.RowLock lock = registry.locks().acquire(storageKey, this);
+      if (lock != null) {
+        locks.add(lock);
+      }
+      if (snapshot != null && result instanceof ExecutionResult.Rows) {
+        snapshot.forgetRow(storageKey);
+      }
+    }
+    if (result instanceof ExecutionResult.Changes changes && !changes.changes().isEmpty()) {
+      if (tableWrites.isEmpty() || !tableWrites.getLast().table().equals(table)) {
+        tableWrites.add(new TableWrites(table, layout.version().index(), new ArrayList<>()));
+      }
+      tableWrites.getLast().changes().addAll(changes.changes());
+      writes = writes.plusChanges(layout, changes.changes());
+    }
+  }
+
+  /** Discards the writes and releases the locks, unless that has happened already. */
+  void abort(SqlException reason) {
+    if (abortReason != null) {
+      return;
+    }
+    abortReason = reason;
+    registry.remove(this);
+    registry.addBytes(-sizeBytes);
+    writes = WriteSet.EMPTY;
+    tableWrites.clear();
+    snapshot = null;
+    if (waitingStatement != null) {
+      waitingStatement.cancelLockWait();
+    }
+    registry.locks().release(locks);
+    locks.clear();
+  }
+
+  /** Forgets the transaction, after a rollback or after its commit has been logged. */
+  void close() {
+    idleTimer.cancel();
+    connection.transactions().remove(id, this);
+    abort(createUnknownTransactionError());
+  }
+
+  private void checkIdleTime() {
+    Duration remaining = IDLE_TIMEOUT.minusNanos(loop.nanoTime() - lastUsedNanos);
+    if (remaining.isPositive()) {
+      idleTimer = loop.schedule(remaining, this::checkIdleTime);
+    } else {
+      close();
+    }
+  }
+}

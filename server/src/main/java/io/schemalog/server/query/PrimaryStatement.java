@@ -1,0 +1,322 @@
+package io.schemalog.server.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.execution.RowChange;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.storage.SortedView;
+import io.schemalog.server.storage.StoredTable;
+import io.schemalog.server.storage.WriteSet;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write, a locking read, or any statement of a transaction. Whenever it has to wait it starts
+ * again from {@link #run}, so every check holds in the event in which it takes effect.
+ */
+final class PrimaryStatement extends StatementRun implements Runnable, LockTable.Waiter {
+  static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
+
+  private final WritePath path;
+  private final PlanKind kind;
+  private @Nullable OpenTransaction transaction;
+  private @Nullable StoredTable table;
+  private boolean confirmed;
+  private boolean holdsGate;
+  private boolean tookSnapshot;
+  private LockTable.@Nullable RowLock awaitedLock;
+  private EventLoop.@Nullable Timer lockTimer;
+  private long lockDeadlineNanos;
+
+  PrimaryStatement(
+      QueryService service,
+      WritePath path,
+      RouterConnection connection,
+      QueryRequest.Execute request,
+      PlanKind kind) {
+    super(service, connection, request);
+    this.path = path;
+    this.kind = kind;
+    this.transaction = connection.transactions().get(request.transactionId());
+  }
+
+  @Override
+  public void run() {
+    if (!path.admit(connection, request.correlationId(), request.requestId(), this)
+        || !joinTransaction()) {
+      return;
+    }
+    boolean locking = kind != PlanKind.SELECT;
+    if (locking
+        && (path.term().writeGates().waitIfHeld(request.table(), this)
+            || path.term().waitUnlessProposable(this))) {
+      return;
+    }
+    if (kind.isWrite() && transaction == null && path.context().log().isOverloaded()) {
+      connection.respond(new QueryResponse.Overloaded(request.correlationId()));
+      return;
+    }
+    table = path.context().state().rows().findTable(request.table());
+    QueryResponse refusal = findRefusal(table);
+    if (refusal instanceof QueryResponse.ServerBehind && !confirmed) {
+      // Either this primary is deposed, or it has yet to apply what a replica has announced.
+      confirmed = true;
+      path.term().confirm(_ -> run());
+    } else if (refusal != null) {
+      connection.respond(refusal);
+      if (transaction != null && request.beginsTransaction()) {
+        transaction.close();
+      }
+    } else {
+      executeOn(requireNonNull(table), locking);
+    }
+  }
+
+  private void executeOn(StoredTable table, boolean locking) {
+    if (locking ? table.isBuilding() : table.layout().isRekeying()) {
+      table.awaitBuild(this);
+      return;
+    }
+    if (transaction != null) {
+      transaction.recordUse(request.table());
+    }
+    if (!locking) {
+      readSnapshot(requireNonNull(transaction), table);
+      return;
+    }
+    SortedView latest = path.getLatestView();
+    if (!execute(
+        table.getView(transaction == null ? latest : transaction.writes().overlay(latest)))) {
+      // No other write may change the table before this statement's slices have finished.
+      path.term().writeGates().acquire(request.table());
+      holdsGate = true;
+    }
+  }
+
+  private void readSnapshot(OpenTransaction transaction, StoredTable table) {
+    ReadSnapshot snapshot = transaction.snapshot();
+    if (snapshot == null) {
+      snapshot = new ReadSnapshot(path.context().state().rows());
+      transaction.setSnapshot(snapshot);
+      tookSnapshot = true;
+    }
+    if (snapshot.canRead(table.layout())) {
+      execute(snapshot.openTable(table, transaction.writes()));
+    } else {
+      rollBack(OpenTransaction.createTableChangedError(request.table()));
+    }
+  }
+
+  /** Finds or begins the request's transaction, and returns whether the statement may proceed. */
+  private boolean joinTransaction() {
+    if (request.transactionId() == QueryRequest.AUTOCOMMIT) {
+      if (kind.isWrite() && request.requestId() == null) {
+        connection.respond(
+            new QueryResponse.Failed(
+                request.correlationId(),
+                new SqlException(
+                    SqlError.INTERNAL_ERROR, "An autocommit write has no request id")));
+        return false;
+      }
+      return true;
+    }
+    if (transaction == null) {
+      TransactionRegistry registry = path.transactions();
+      if (!request.beginsTransaction()) {
+        rollBack(OpenTransaction.createUnknownTransactionError());
+        return false;
+      } else if (registry.isFull()) {
+        connection.respond(new QueryResponse.Overloaded(request.correlationId()));
+        return false;
+      } else if (registry.isDraining()) {
+        path.term().retryShortly(this);
+        return false;
+      }
+      transaction = registry.begin(connection, request.transactionId());
+    }
+    SqlException abortReason = transaction.abortReason();
+    if (abortReason != null) {
+      rollBack(abortReason);
+    }
+    return abortReason == null;
+  }
+
+  @Override
+  void onError(SqlException error) {
+    if (finishExecution()) {
+      path.respondWhenStable(connection, new QueryResponse.Failed(request.correlationId(), error));
+    }
+  }
+
+  @Override
+  void onResult(ExecutionResult result) {
+    if (!finishExecution()) {
+      return;
+    }
+    StoredTable table = requireNonNull(this.table);
+    LockTable.RowLock conflict =
+        path.transactions().locks().findConflict(table.layout(), result.lockedKeys(), transaction);
+    long byteCount = OpenTransaction.measureBytes(result);
+    if (conflict != null) {
+      waitForLock(conflict);
+    } else if (byteCount + (transaction == null ? 0 : transaction.sizeBytes())
+        > OpenTransaction.MAX_BYTES) {
+      onError(
+          new SqlException(
+              SqlError.TRANSACTION_TOO_LARGE,
+              "The transaction's rows exceed the limit of "
+                  + OpenTransaction.MAX_BYTES
+                  + " bytes"));
+    } else {
+      switch (result) {
+        case ExecutionResult.Rows rows -> finishRead(table, rows, byteCount);
+        case ExecutionResult.Changes changes -> finishWrite(table, changes, byteCount);
+      }
+    }
+  }
+
+  /** Releases the gate, and returns false if what happened between slices voids the execution. */
+  private boolean finishExecution() {
+    if (holdsGate) {
+      holdsGate = false;
+      path.term().writeGates().release(request.table());
+    }
+    if (!path.term().isActive()
+        || (kind != PlanKind.SELECT && !path.context().log().canPropose())
+        || (transaction != null && transaction.abortReason() != null)) {
+      run();
+      return false;
+    }
+    return true;
+  }
+
+  private void finishRead(StoredTable table, ExecutionResult.Rows rows, long byteCount) {
+    if (transaction != null) {
+      transaction.addStatement(request.table(), table.layout(), rows, byteCount);
+    }
+    QueryResponse response =
+        new QueryResponse.Rows(
+            request.correlationId(), path.term().number(), rows.rowCount(), rows.rows());
+    if (kind == PlanKind.SELECT && !tookSnapshot) {
+      // The read that took the snapshot has confirmed it.
+      connection.respond(response);
+    } else {
+      path.respondWhenStable(connection, response);
+    }
+  }
+
+  private void finishWrite(StoredTable table, ExecutionResult.Changes result, long byteCount) {
+    List<RowChange> changes = result.changes();
+    ServerContext context = path.context();
+    if (kind == PlanKind.INSERT
+        && context.state().rows().sizeBytes() > context.options().maxStoredBytes()) {
+      onError(
+          new SqlException(
+              SqlError.TABLE_FULL,
+              "The table '%s' is full: the shard's rows exceed %d bytes; raise server_heap"
+                  .formatted(request.table(), context.options().maxStoredBytes())));
+      return;
+    }
+    if (transaction != null
+        && transaction.wouldLoseUpdate(table.layout(), changes, path.getLatestView())) {
+      rollBack(
+          new SqlException(
+              SqlError.CONFLICT,
+              "A row of table '%s' changed after this transaction read it; retry, or use SELECT ... FOR UPDATE"
+                  .formatted(request.table())));
+      return;
+    }
+    table.raiseAutoIncrement(result.highestAutoIncrement());
+    QueryResponse.Written written =
+        new QueryResponse.Written(
+            request.correlationId(), result.affectedRows(), result.lastInsertId());
+    if (transaction != null) {
+      transaction.addStatement(request.table(), table.layout(), result, byteCount);
+    }
+    if (changes.isEmpty()) {
+      path.respondWhenStable(connection, written);
+    } else if (transaction != null) {
+      // Provisional: the commit is logged after whatever this has read, and fails if that does.
+      connection.respond(written);
+    } else {
+      RowBatch batch =
+          new OpenTransaction.TableWrites(request.table(), table.version().index(), changes)
+              .toBatch();
+      path.commit(
+          connection,
+          requireNonNull(request.requestId()),
+          written,
+          List.of(batch),
+          WriteSet.EMPTY.plusChanges(table.layout(), changes));
+    }
+  }
+
+  LockTable.@Nullable RowLock awaitedLock() {
+    return awaitedLock;
+  }
+
+  private void waitForLock(LockTable.RowLock lock) {
+    if (transaction != null) {
+      if (LockTable.wouldDeadlock(transaction, lock)) {
+        rollBack(
+            new SqlException(
+                SqlError.CONFLICT,
+                "Deadlock found when trying to get lock; try restarting transaction"));
+        return;
+      }
+      transaction.setWaitingStatement(this);
+    }
+    EventLoop loop = path.context().loop();
+    if (lockTimer == null) {
+      lockDeadlineNanos = loop.nanoTime() + LOCK_TIMEOUT.toNanos();
+    }
+    awaitedLock = lock;
+    lock.addWaiter(this);
+    lockTimer =
+        loop.schedule(
+            Duration.ofNanos(Math.max(0, lockDeadlineNanos - loop.nanoTime())),
+            () -> {
+              stopLockWait();
+              rollBack(
+                  new SqlException(
+                      SqlError.CONFLICT, "Lock wait timeout exceeded; try restarting transaction"));
+            });
+  }
+
+  @Override
+  public void onLockReleased() {
+    stopLockWait();
+    run();
+  }
+
+  /** Ends the wait of a statement whose transaction has been aborted. */
+  void cancelLockWait() {
+    stopLockWait();
+    path.context().loop().execute(this);
+  }
+
+  private void stopLockWait() {
+    requireNonNull(lockTimer).cancel();
+    requireNonNull(awaitedLock).removeWaiter(this);
+    awaitedLock = null;
+    if (transaction != null) {
+      transaction.setWaitingStatement(null);
+    }
+  }
+
+  private void rollBack(SqlException reason) {
+    connection.respond(new QueryResponse.RolledBack(request.correlationId(), reason));
+    if (transaction != null) {
+      transaction.close();
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.schemalog.server.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.plan.PlanCodec;
+import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.server.execution.PlanExecutor;
+import io.schemalog.server.primary.PrimaryTerm;
+import io.schemalog.server.primary.ServerContext;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the query connections of one server. Owned by the event loop. */
+public final class QueryService {
+  /** Requests beyond this many unanswered ones are shed. */
+  static final int MAX_PENDING_REQUESTS = 8192;
+
+  private final ServerContext context;
+  private final PlanExecutor executor;
+  private final QueryCounters counters = new QueryCounters();
+  private @Nullable WritePath writePath;
+  private long connectionCount;
+
+  public QueryService(ServerContext context) {
+    this.context = context;
+    this.executor = new PlanExecutor(context.state().shard(), context.options().shardCount());
+  }
+
+  public QueryCounters counters() {
+    return counters;
+  }
+
+  public int getOpenTransactionCount() {
+    return writePath == null ? 0 : writePath.transactions().size();
+  }
+
+  /** While true, a statement that would begin a transaction waits, so that the open ones drain. */
+  public void setDraining(boolean draining) {
+    if (writePath != null) {
+      writePath.transactions().setDraining(draining);
+    }
+  }
+
+  /** Ends the previous term's transactions; {@code term} is null unless this is the primary. */
+  public void setPrimaryTerm(@Nullable PrimaryTerm term) {
+    if (writePath != null) {
+      writePath.transactions().abortAll();
+    }
+    writePath = term == null ? null : new WritePath(context, term);
+  }
+
+  /** Rolls back the transactions that used a table of {@code change}, which has been applied. */
+  public void onSchemaChanged(SchemaChange change) {
+    if (writePath != null) {
+      writePath.transactions().abortUsersOf(change);
+    }
+  }
+
+  public ConnectionHandler<QueryMessage> newConnectionHandler() {
+    return new Handler();
+  }
+
+  ServerContext context() {
+    return context;
+  }
+
+  PlanExecutor executor() {
+    return executor;
+  }
+
+  /** Returns the write path if this server is the primary. */
+  @Nullable WritePath findWritePath() {
+    return writePath != null && writePath.term().isActive() ? writePath : null;
+  }
+
+  private void handleRequest(RouterConnection connection, QueryRequest request) {
+    if (!(request instanceof QueryRequest.Rollback)) {
+      counters.recordRequest();
+    }
+    switch (request) {
+      case QueryRequest.Execute execute -> execute(connection, execute);
+      case QueryRequest.Commit commit -> {
+        WritePath path = requireWritePath(connection, commit.correlationId());
+        if (path != null) {
+          new CommitAttempt(path, connection, commit).run();
+        }
+      }
+      case QueryRequest.Rollback(long transactionId) -> {
+        OpenTransaction transaction = connection.transactions().get(transactionId);
+        if (transaction != null) {
+          transaction.close();
+        }
+      }
+      case QueryRequest.GetTerm(long correlationId) ->
+          connection.respond(
+              new QueryResponse.Term(correlationId, Math.max(0, context.log().witnessTerm())));
+    }
+  }
+
+  private void execute(RouterConnection connection, QueryRequest.Execute request) {
+    boolean autocommit = request.transactionId() == QueryRequest.AUTOCOMMIT;
+    // Open transactions are not shed, since finishing them releases their locks.
+    if (counters.pendingCount() > MAX_PENDING_REQUESTS
+        && (autocommit || request.beginsTransaction())) {
+      connection.respond(new QueryResponse.Overloaded(request.correlationId()));
+      return;
+    }
+    PlanKind kind;
+    try {
+      kind = PlanCodec.peekKind(request.plan());
+    } catch (MalformedDataException e) {
+      connection.respond(
+          new QueryResponse.Failed(request.correlationId(), StatementRun.toInternalError(e)));
+      return;
+    }
+    if (autocommit && kind == PlanKind.SELECT) {
+      new AutocommitRead(this, connection, request).start();
+      return;
+    }
+    WritePath path = requireWritePath(connection, request.correlationId());
+    if (path != null) {
+      new PrimaryStatement(this, path, connection, request, kind).run();
+    }
+  }
+
+  private @Nullable WritePath requireWritePath(RouterConnection connection, long correlationId) {
+    WritePath path = findWritePath();
+    if (path == null) {
+      connection.respond(createNotPrimary(context.log(), correlationId, false));
+    }
+    return path;
+  }
+
+  static QueryResponse createNotPrimary(
+      ReplicatedLog log, long correlationId, boolean outcomeUnknown) {
+    return new QueryResponse.NotPrimary(correlationId, log.term(), log.leader(), outcomeUnknown);
+  }
+
+  private final class Handler implements ConnectionHandler<QueryMessage> {
+    private @Nullable RouterConnection router;
+
+    @Override
+    public void onOpen(Connection<QueryMessage> connection) {
+      router = new RouterConnection(connection, ++connectionCount, counters);
+    }
+
+    @Override
+    public void onMessage(Connection<QueryMessage> connection, QueryMessage message) {
+      RouterConnection opened = requireNonNull(router);
+      if (!(message instanceof QueryRequest request)) {
+        opened.close();
+      } else if (!opened.isClosed()) {
+        handleRequest(opened, request);
+      }
+    }
+
+    @Override
+    public void onWritable(Connection<QueryMessage> connection) {
+      connection.setReading(true);
+    }
+
+    @Override
+    public void onClose(Connection<QueryMessage> connection, @Nullable Throwable cause) {
+      if (router != null) {
+        router.close();
+      }
+    }
+  }
+}

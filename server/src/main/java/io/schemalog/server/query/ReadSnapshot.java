@@ -1,0 +1,121 @@
+package io.schemalog.server.query;
+
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.server.execution.KeyRange;
+import io.schemalog.server.execution.StoredRow;
+import io.schemalog.server.execution.TableReader;
+import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.SortedView;
+import io.schemalog.server.storage.StoredTable;
+import io.schemalog.server.storage.TableLayout;
+import io.schemalog.server.storage.TableView;
+import io.schemalog.server.storage.WriteSet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot that a transaction's plain SELECTs read, and the rows that they have read. Writing
+ * such a row after another transaction has changed it would lose that update, so it is refused.
+ */
+final class ReadSnapshot {
+  /** Beyond this many rows, every row counts as read. */
+  private static final int MAX_TRACKED_ROWS = 4096;
+
+  private final SortedView view;
+  private final long layoutEpoch;
+  private final Set<ByteBuffer> readKeys = new HashSet<>();
+
+  ReadSnapshot(RowStore rows) {
+    this.view = rows.takeSnapshot();
+    this.layoutEpoch = rows.layoutEpoch();
+  }
+
+  boolean canRead(TableLayout layout) {
+    return layout.epoch() <= layoutEpoch;
+  }
+
+  /** Returns a reader of the snapshot plus {@code ownWrites} that records the rows it returns. */
+  TableReader openTable(StoredTable table, WriteSet ownWrites) {
+    return new RecordingReader(table.getView(ownWrites.overlay(view)));
+  }
+
+  /** Records that a locking read has returned the row's latest value. */
+  void forgetRow(byte[] storageKey) {
+    if (readKeys.size() < MAX_TRACKED_ROWS) {
+      readKeys.remove(ByteBuffer.wrap(storageKey));
+    }
+  }
+
+  /**
+   * Returns whether the transaction has read a value of the row other than that in {@code latest}.
+   */
+  boolean isStale(TableLayout layout, byte[] storageKey, SortedView latest) {
+    boolean wasRead =
+        readKeys.size() < MAX_TRACKED_ROWS
+            ? readKeys.contains(ByteBuffer.wrap(storageKey))
+            : canRead(layout);
+    return wasRead && !Arrays.equals(view.get(storageKey), latest.get(storageKey));
+  }
+
+  private final class RecordingReader implements TableReader {
+    private final TableView table;
+
+    RecordingReader(TableView table) {
+      this.table = table;
+    }
+
+    @Override
+    public TableDefinition definition() {
+      return table.definition();
+    }
+
+    @Override
+    public byte @Nullable [] getRow(byte[] key) {
+      recordKey(key);
+      return table.getRow(key);
+    }
+
+    @Override
+    public Iterator<StoredRow> scanRows(KeyRange range, boolean descending) {
+      return recordRows(table.scanRows(range, descending));
+    }
+
+    @Override
+    public @Nullable Iterator<StoredRow> scanIndex(IndexDefinition index, KeyRange range) {
+      Iterator<StoredRow> rows = table.scanIndex(index, range);
+      return rows == null ? null : recordRows(rows);
+    }
+
+    @Override
+    public long highestAutoIncrement() {
+      return table.highestAutoIncrement();
+    }
+
+    private void recordKey(byte[] key) {
+      if (readKeys.size() < MAX_TRACKED_ROWS) {
+        readKeys.add(ByteBuffer.wrap(table.layout().getStorageKey(key)));
+      }
+    }
+
+    private Iterator<StoredRow> recordRows(Iterator<StoredRow> rows) {
+      return new Iterator<>() {
+        @Override
+        public boolean hasNext() {
+          return rows.hasNext();
+        }
+
+        @Override
+        public StoredRow next() {
+          StoredRow row = rows.next();
+          recordKey(row.key());
+          return row;
+        }
+      };
+    }
+  }
+}

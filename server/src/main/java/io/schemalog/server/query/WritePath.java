@@ -1,0 +1,173 @@
+package io.schemalog.server.query;
+
+import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.RequestId;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.primary.PrimaryTerm;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.state.RequestResults;
+import io.schemalog.server.storage.SortedView;
+import io.schemalog.server.storage.WriteSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The primary's uncommitted state for one term. Writes run against the applied rows plus an overlay
+ * of the writes that are logged but not applied, so that writes to one row need not wait for each
+ * other's commit. Owned by the event loop.
+ */
+final class WritePath {
+  private static final int MAX_TRACKED_SESSIONS = 4096;
+
+  private record WriteKey(long sessionId, long sequence) {
+    WriteKey(RequestId id) {
+      this(id.sessionId(), id.sequence());
+    }
+  }
+
+  private final ServerContext context;
+  private final PrimaryTerm term;
+  private final TransactionRegistry transactions;
+  private final Set<WriteKey> unappliedWrites = new HashSet<>();
+  private final LinkedHashMap<Long, RouterConnection> newestConnections = new LinkedHashMap<>();
+  private WriteSet overlay = WriteSet.EMPTY;
+
+  WritePath(ServerContext context, PrimaryTerm term) {
+    this.context = context;
+    this.term = term;
+    this.transactions = new TransactionRegistry(context.loop());
+  }
+
+  PrimaryTerm term() {
+    return term;
+  }
+
+  ServerContext context() {
+    return context;
+  }
+
+  TransactionRegistry transactions() {
+    return transactions;
+  }
+
+  /** Returns the rows as they will be when everything logged is applied. */
+  SortedView getLatestView() {
+    return overlay.overlay(context.state().rows().takeSnapshot());
+  }
+
+  /**
+   * Returns whether a request may run now. Otherwise it has been answered, or {@code retry} will
+   * run later. This precedes the guard, so that a retry of an applied write is never refused.
+   */
+  boolean admit(
+      RouterConnection connection, long correlationId, @Nullable RequestId id, Runnable retry) {
+    if (id != null && !connection.isClosed()) {
+      closeSupersededConnection(id.sessionId(), connection);
+    }
+    if (!term.isActive() || connection.isClosed() || (id != null && id.term() != term.number())) {
+      connection.respond(QueryService.createNotPrimary(context.log(), correlationId, false));
+      return false;
+    }
+    if (id == null) {
+      return true;
+    }
+    if (unappliedWrites.contains(new WriteKey(id))) {
+      term.awaitLogged(applied -> {
+        if (applied) {
+          retry.run();
+        } else {
+          connection.respond(QueryService.createNotPrimary(context.log(), correlationId, true));
+        }
+      });
+      return false;
+    }
+    QueryResponse earlierOutcome =
+        switch (context.state().requestResults().find(id)) {
+          case RequestResults.Applied(long affectedRows, long lastInsertId) ->
+              new QueryResponse.Written(correlationId, affectedRows, lastInsertId);
+          case RequestResults.Forgotten _ -> new QueryResponse.RequestTooOld(correlationId);
+          case RequestResults.NotApplied _ -> null;
+        };
+    if (earlierOutcome != null) {
+      connection.respond(earlierOutcome);
+    }
+    return earlierOutcome == null;
+  }
+
+  /** Logs a transaction, shows its writes to later ones, and responds when it is applied. */
+  void commit(
+      RouterConnection connection,
+      RequestId id,
+      QueryResponse.Written result,
+      List<RowBatch> batches,
+      WriteSet writes) {
+    WriteKey key = new WriteKey(id);
+    term.propose(
+        new LogRecord.Transaction(
+            id.sessionId(),
+            id.sequence(),
+            id.lowWatermark(),
+            result.affectedRows(),
+            result.lastInsertId(),
+            batches),
+        applied -> {
+          unappliedWrites.remove(key);
+          overlay = overlay.minus(writes);
+          connection.respond(
+              applied
+                  ? result
+                  : QueryService.createNotPrimary(context.log(), result.correlationId(), true));
+        });
+    unappliedWrites.add(key);
+    overlay = overlay.plus(writes);
+  }
+
+  /**
+   * Sends an outcome that is not logged, once the uncommitted writes that it may have read are
+   * committed and the term is confirmed.
+   */
+  void respondWhenStable(RouterConnection connection, QueryResponse response) {
+    var barrier =
+        new ReplicatedLog.Completion() {
+          int remaining = overlay.isEmpty() ? 1 : 2;
+          boolean stable = true;
+
+          @Override
+          public void complete(boolean succeeded) {
+            stable &= succeeded;
+            if (--remaining == 0) {
+              connection.respond(
+                  stable
+                      ? response
+                      : QueryService.createNotPrimary(
+                          context.log(), response.correlationId(), false));
+            }
+          }
+        };
+    if (!overlay.isEmpty()) {
+      term.awaitLogged(barrier);
+    }
+    term.confirm(barrier);
+  }
+
+  /** A session has one connection at a time, so whatever remains on an older one is abandoned. */
+  private void closeSupersededConnection(long sessionId, RouterConnection connection) {
+    RouterConnection known = newestConnections.get(sessionId);
+    if (known != null && known.isNewerThan(connection)) {
+      connection.close();
+    } else if (!connection.equals(known)) {
+      newestConnections.putLast(sessionId, connection);
+      if (newestConnections.size() > MAX_TRACKED_SESSIONS) {
+        newestConnections.pollFirstEntry();
+      }
+      if (known != null) {
+        known.close();
+      }
+    }
+  }
+}

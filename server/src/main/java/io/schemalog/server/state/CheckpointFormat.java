@@ -1,0 +1,138 @@
+package io.schemalog.server.state;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.change.RowImages;
+import io.schemalog.replication.StateMachine;
+import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.StoredTable;
+import io.schemalog.server.storage.TableView;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The content of a checkpoint, as described in docs/server-formats.md. Rows are written in their
+ * table's current definition, so a checkpoint needs no older version; indexes are rebuilt on load.
+ * The log adds the checksum.
+ */
+final class CheckpointFormat {
+  private static final int FORMAT_VERSION = 1;
+  private static final int ROW_BLOCK_BYTES = 32 << 10;
+
+  /** Everything but the rows. */
+  record Metadata(
+      LogPosition pruneFloor,
+      RequestResults requestResults,
+      RolloutFences fences,
+      SystemRecords systemRecords,
+      SchemaHistory history) {}
+
+  private CheckpointFormat() {}
+
+  static StateMachine.Snapshot capture(ShardState state) {
+    LogPosition pruneFloor = state.pruneFloor();
+    ByteWriter metadata = new ByteWriter(4096);
+    pruneFloor.encode(metadata);
+    state.requestResults().encode(metadata);
+    state.fences().encode(metadata);
+    SystemRecords systemRecords = state.systemRecords();
+    SchemaHistory history = state.getHistory();
+    List<Map.Entry<String, TableView>> tables = state.rows().captureTables();
+    return output -> {
+      systemRecords.encode(metadata);
+      history.pruneThrough(pruneFloor.index()).encode(metadata);
+      DataOutputStream data = new DataOutputStream(output);
+      data.writeInt(FORMAT_VERSION);
+      writeBlock(metadata, data);
+      ByteWriter block = new ByteWriter(2 * ROW_BLOCK_BYTES);
+      for (Map.Entry<String, TableView> table : tables) {
+        writeTable(table.getKey(), table.getValue(), block, data);
+      }
+      // An empty block ends the checkpoint.
+      writeBlock(block, data);
+      data.flush();
+    };
+  }
+
+  /** Reads a checkpoint, and adds its tables to the empty store {@code rows}. */
+  static Metadata read(InputStream input, RowStore rows) throws IOException {
+    DataInputStream data = new DataInputStream(input);
+    int version = data.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("unsupported checkpoint format " + version);
+    }
+    ByteReader reader = readBlock(data);
+    Metadata metadata =
+        new Metadata(
+            LogPosition.decode(reader),
+            RequestResults.decode(reader),
+            RolloutFences.decode(reader),
+            SystemRecords.decode(reader),
+            SchemaHistory.decode(reader));
+    reader.requireEnd();
+    for (ByteReader block = readBlock(data); block.remaining() > 0; block = readBlock(data)) {
+      readRows(block, metadata.history(), rows);
+    }
+    if (rows.tableCount() != metadata.history().catalog().size()) {
+      throw new MalformedDataException(
+          "the checkpoint has rows for %d of its %d tables"
+              .formatted(rows.tableCount(), metadata.history().catalog().size()));
+    }
+    return metadata;
+  }
+
+  private static void writeTable(
+      String name, TableView table, ByteWriter block, DataOutputStream data) throws IOException {
+    Iterator<byte[]> rows = table.scanAllRows();
+    do {
+      block.writeString(name);
+      block.writeVarLong(table.highestAutoIncrement());
+      while (block.size() < ROW_BLOCK_BYTES && rows.hasNext()) {
+        block.writeBytes(rows.next());
+      }
+      writeBlock(block, data);
+    } while (rows.hasNext());
+  }
+
+  private static void readRows(ByteReader block, SchemaHistory history, RowStore rows) {
+    String name = block.readString();
+    StoredTable table = rows.findTable(name);
+    if (table == null) {
+      TableVersion version = history.findCurrent(name);
+      if (version == null || version.definition().findPrimaryKey() == null) {
+        throw new MalformedDataException("the checkpoint has no valid definition of table " + name);
+      }
+      table = rows.createTable(name, version);
+    }
+    table.raiseAutoIncrement(block.readVarLong());
+    while (block.remaining() > 0) {
+      table.applyChange(new RowImages(null, block.readBytes()));
+    }
+  }
+
+  private static void writeBlock(ByteWriter block, DataOutputStream data) throws IOException {
+    data.writeInt(block.size());
+    data.write(block.array(), 0, block.size());
+    block.clear();
+  }
+
+  private static ByteReader readBlock(DataInputStream data) throws IOException {
+    int length = data.readInt();
+    // This allocates as bytes arrive, so a wrong length cannot exhaust the heap.
+    byte[] bytes = data.readNBytes(Math.max(length, 0));
+    if (bytes.length != length) {
+      throw new MalformedDataException(
+          "expected a block of " + length + " bytes, found " + bytes.length);
+    }
+    return new ByteReader(bytes);
+  }
+}

@@ -1,0 +1,183 @@
+package io.schemalog.server.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.TableTransition;
+import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.change.RowImages;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.replication.StateMachine;
+import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.SliceScheduler;
+import io.schemalog.server.storage.StoredTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/**
+ * The state that the committed log determines. Owned by the event loop. Restoring a checkpoint
+ * replaces the parts, so callers do not keep them beyond one event.
+ */
+public final class ShardState {
+  private final int shard;
+  private final EventLoop loop;
+  private final Executor background;
+  private final SliceScheduler slices;
+
+  private long appliedTerm;
+  private long appliedIndex;
+  private LogPosition pruneFloor;
+  private SchemaHistory history;
+  private RowStore rows;
+  private RequestResults requestResults = new RequestResults();
+  private SystemRecords systemRecords = SystemRecords.EMPTY;
+  private RolloutFences fences = new RolloutFences();
+
+  public ShardState(int shard, EventLoop loop, Executor background, SliceScheduler slices) {
+    this.shard = shard;
+    this.loop = loop;
+    this.background = background;
+    this.slices = slices;
+    this.pruneFloor = LogPosition.startOf(shard);
+    this.history = SchemaHistory.empty(shard);
+    this.rows = new RowStore(loop, slices);
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  public LogPosition appliedPosition() {
+    return new LogPosition(shard, appliedTerm, appliedIndex);
+  }
+
+  /** Returns the index of the last applied schema change. */
+  public long schemaIndex() {
+    return history.schemaPosition().index();
+  }
+
+  /** Returns the earliest position at which a reader can resume. */
+  public LogPosition pruneFloor() {
+    return pruneFloor;
+  }
+
+  /** Returns the history through the applied index. It may briefly extend below the prune floor. */
+  public SchemaHistory getHistory() {
+    return history.advanceTo(appliedIndex);
+  }
+
+  public RowStore rows() {
+    return rows;
+  }
+
+  public RequestResults requestResults() {
+    return requestResults;
+  }
+
+  public SystemRecords systemRecords() {
+    return systemRecords;
+  }
+
+  public RolloutFences fences() {
+    return fences;
+  }
+
+  /** Applies the committed entry that follows the applied position. */
+  public void apply(long term, long index, LogRecord record) {
+    switch (record) {
+      case LogRecord.NoOp _ -> {}
+      case LogRecord.Transaction transaction -> {
+        for (RowBatch batch : transaction.batches()) {
+          applyRows(batch, index);
+        }
+        requestResults.add(transaction, term);
+      }
+      case LogRecord.SchemaChanged(SchemaChange change) ->
+          applySchemaChange(change, new LogPosition(shard, term, index));
+      case LogRecord.PruneFloor(LogPosition floor) -> raisePruneFloor(floor);
+      case LogRecord.RecordWrite recordWrite ->
+          systemRecords = systemRecords.apply(recordWrite.write(), index);
+      case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
+    }
+    appliedTerm = term;
+    appliedIndex = index;
+  }
+
+  /** Captures the state for a checkpoint. Copies no row. */
+  public StateMachine.Snapshot takeSnapshot() {
+    return CheckpointFormat.capture(this);
+  }
+
+  /** Decodes a checkpoint on any thread, and returns the action that installs it on the loop. */
+  public Runnable readCheckpoint(long index, long term, InputStream input) throws IOException {
+    RowStore restoredRows = new RowStore(loop, slices);
+    CheckpointFormat.Metadata metadata = CheckpointFormat.read(input, restoredRows);
+    return () -> {
+      appliedTerm = term;
+      appliedIndex = index;
+      pruneFloor = metadata.pruneFloor();
+      history = metadata.history();
+      rows = restoredRows;
+      requestResults = metadata.requestResults();
+      systemRecords = metadata.systemRecords();
+      fences = metadata.fences();
+    };
+  }
+
+  private void applyRows(RowBatch batch, long index) {
+    StoredTable table = rows.findTable(batch.table());
+    if (table == null || table.version().index() != batch.versionIndex()) {
+      throw new IllegalStateException(
+          "entry %d has rows for version %d of table %s, which is not current"
+              .formatted(index, batch.versionIndex(), batch.table()));
+    }
+    for (RowImages change : batch.decodeRows()) {
+      table.applyChange(change);
+    }
+  }
+
+  private void applySchemaChange(SchemaChange change, LogPosition position) {
+    // Pruning forgets change ids, so it must be complete for all servers to decide alike.
+    history = history.pruneThrough(pruneFloor.index()).apply(change, position);
+    SavedChange saved = history.findChange(position.index());
+    if (saved == null) {
+      throw new IllegalStateException(
+          "schema change %s at %s does not apply: %s"
+              .formatted(change.changeId(), position, history.check(change)));
+    }
+    Map<String, TableTransition> transitions = new HashMap<>();
+    saved.tables().forEach(transition -> transitions.put(transition.name(), transition));
+    rows.applySchemaChange(
+        change.tables().stream().filter(table -> transitions.containsKey(table.name())).toList(),
+        name -> requireNonNull(requireNonNull(transitions.get(name)).after()));
+  }
+
+  /** Pruning a history rebuilds it, which takes too long for the event loop. */
+  @SuppressWarnings("ReferenceEquality")
+  private void raisePruneFloor(LogPosition floor) {
+    if (floor.index() <= pruneFloor.index()) {
+      return;
+    }
+    pruneFloor = floor;
+    SchemaHistory unpruned = history;
+    background.execute(() -> {
+      SchemaHistory pruned = unpruned.pruneThrough(floor.index());
+      loop.execute(() -> {
+        if (history == unpruned) {
+          history = pruned;
+        }
+      });
+    });
+  }
+}

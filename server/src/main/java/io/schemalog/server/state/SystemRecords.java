@@ -1,0 +1,62 @@
+package io.schemalog.server.state;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import io.schemalog.protocol.control.SystemRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/** The key-value records outside the tables. Immutable. */
+public final class SystemRecords {
+  static final SystemRecords EMPTY = new SystemRecords(TreePMap.empty(), 0);
+
+  private final TreePMap<String, SystemRecord> records;
+  private final long lastWrittenIndex;
+
+  private SystemRecords(TreePMap<String, SystemRecord> records, long lastWrittenIndex) {
+    this.records = records;
+    this.lastWrittenIndex = lastWrittenIndex;
+  }
+
+  public @Nullable SystemRecord find(String key) {
+    return records.get(key);
+  }
+
+  public List<SystemRecord> findByPrefix(String keyPrefix) {
+    return records.tailMap(keyPrefix, true).values().stream()
+        .takeWhile(record -> record.key().startsWith(keyPrefix))
+        .toList();
+  }
+
+  /** Returns whether the last compare-and-set that succeeded is the entry at {@code index}. */
+  public boolean wasWrittenAt(long index) {
+    return lastWrittenIndex == index;
+  }
+
+  SystemRecords apply(WriteRecord write, long index) {
+    SystemRecord current = find(write.key());
+    if (write.expectedVersion() != (current == null ? SystemRecord.ABSENT : current.version())) {
+      return this;
+    }
+    byte[] value = write.value();
+    return new SystemRecords(
+        value == null
+            ? records.minus(write.key())
+            : records.plus(write.key(), new SystemRecord(write.key(), index, value)),
+        index);
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeList(records.values(), SystemRecord::encode);
+  }
+
+  static SystemRecords decode(ByteReader reader) {
+    TreePMap<String, SystemRecord> records = TreePMap.empty();
+    for (SystemRecord record : reader.readList(SystemRecord::decode)) {
+      records = records.plus(record.key(), record);
+    }
+    return new SystemRecords(records, 0);
+  }
+}

@@ -1,0 +1,40 @@
+package io.schemalog.server.storage;
+
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.row.RowConverter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Shares row converters between tables of equal shape, which a migration alters by the thousand.
+ */
+final class ConverterCache {
+  private static final int MAX_ENTRIES = 2048;
+
+  private record Step(TableDefinition source, TableDefinition target, List<FillValue> fillValues) {}
+
+  private record Chain(RowConverter first, RowConverter second) {}
+
+  private final Map<Record, RowConverter> converters = new HashMap<>();
+
+  RowConverter getConverter(TableDefinition source, TableChange.Alter alter) {
+    return get(
+        new Step(source, alter.definition(), alter.fillValues()),
+        () -> RowConverter.between(source, alter.definition(), alter.fillValues()));
+  }
+
+  RowConverter concatenate(RowConverter first, RowConverter second) {
+    return get(new Chain(first, second), () -> first.andThen(second));
+  }
+
+  private RowConverter get(Record key, Supplier<RowConverter> factory) {
+    if (converters.size() >= MAX_ENTRIES) {
+      converters.clear();
+    }
+    return converters.computeIfAbsent(key, _ -> factory.get());
+  }
+}

@@ -1,0 +1,222 @@
+package io.schemalog.server.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.protocol.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed rows of all tables. A schema change takes time in proportion to the tables that it
+ * names, never to their rows: whatever depends on the rows runs in slices.
+ *
+ * <p>Owned by the event loop, except that the background thread may fill a new store.
+ */
+public final class RowStore {
+  private final OrderedMap map = new OrderedMap();
+  private final Map<String, StoredTable> tables = new HashMap<>();
+  private final ConverterCache converters = new ConverterCache();
+  private final EventLoop loop;
+  private final SliceScheduler slices;
+  private long layoutEpoch;
+
+  public RowStore(EventLoop loop, SliceScheduler slices) {
+    this.loop = loop;
+    this.slices = slices;
+  }
+
+  public @Nullable StoredTable findTable(String name) {
+    return tables.get(name);
+  }
+
+  public int tableCount() {
+    return tables.size();
+  }
+
+  /** Returns an estimate of the heap that rows and indexes occupy. */
+  public long sizeBytes() {
+    return map.sizeBytes();
+  }
+
+  /** Returns a number that grows whenever a table gets a new layout. */
+  public long layoutEpoch() {
+    return layoutEpoch;
+  }
+
+  /** Returns the current rows of all tables, in constant time. */
+  public SortedView takeSnapshot() {
+    return map.takeSnapshot();
+  }
+
+  /** Captures every table, in no particular order, for reading on any thread. Copies no row. */
+  public List<Map.Entry<String, TableView>> captureTables() {
+    SortedView snapshot = map.takeSnapshot();
+    List<Map.Entry<String, TableView>> views = new ArrayList<>(tables.size());
+    tables.forEach((name, table) -> views.add(Map.entry(name, table.getView(snapshot))));
+    return views;
+  }
+
+  /** Adds an empty table. */
+  public StoredTable createTable(String name, TableVersion version) {
+    List<SecondaryIndex> indexes = new ArrayList<>();
+    for (IndexDefinition index : TableLayout.getSecondaryIndexes(version.definition())) {
+      indexes.add(SecondaryIndex.create(version.definition(), index, map.createKeyspace(), true));
+    }
+    StoredTable table =
+        new StoredTable(
+            map,
+            new TableLayout(
+                version, ++layoutEpoch, map.createKeyspace(), new RowFormats(), indexes, null));
+    tables.put(name, table);
+    return table;
+  }
+
+  /**
+   * Starts to check the rows of {@code table}, which has no unfinished build or validation, against
+   * {@code alter}. Returns null if no row can violate it and it adds no index.
+   */
+  public @Nullable Validation startValidation(StoredTable table, TableChange.Alter alter) {
+    AlterPlan plan = planAlter(table, alter);
+    if (!Validation.isNeeded(plan)) {
+      return null;
+    }
+    Validation validation = new Validation(map, table, alter, plan, this::reclaim);
+    table.setValidation(validation);
+    return validation;
+  }
+
+  /** Applies a committed change; {@code newVersions} gives the version that it made for a name. */
+  public void applySchemaChange(
+      List<TableChange> changes, Function<String, TableVersion> newVersions) {
+    Map<String, StoredTable> detached = new HashMap<>();
+    for (TableChange tableChange : changes) {
+      StoredTable table = tables.remove(tableChange.name());
+      if (table != null) {
+        detached.put(tableChange.name(), table);
+      }
+    }
+    for (TableChange tableChange : changes) {
+      String name = tableChange.name();
+      switch (tableChange) {
+        case TableChange.Create create ->
+            setAutoIncrementStart(
+                createTable(name, newVersions.apply(name)), create.autoIncrementStart());
+        case TableChange.Alter alter -> {
+          StoredTable table = requireNonNull(detached.remove(alter.sourceName()));
+          alterTable(table, alter, newVersions.apply(name));
+          setAutoIncrementStart(table, alter.autoIncrementStart());
+          tables.put(name, table);
+        }
+        case TableChange.Drop _ -> {}
+      }
+    }
+    for (StoredTable dropped : detached.values()) {
+      stopTasks(dropped);
+      dropped.layout().getKeyspaces().forEach(this::reclaim);
+    }
+  }
+
+  private static void setAutoIncrementStart(StoredTable table, long start) {
+    if (start != 0) {
+      table.raiseAutoIncrement(start - 1);
+    }
+  }
+
+  private AlterPlan planAlter(StoredTable table, TableChange.Alter alter) {
+    return new AlterPlan(
+        table.layout(),
+        alter.definition(),
+        converters.getConverter(table.version().definition(), alter));
+  }
+
+  private void alterTable(StoredTable table, TableChange.Alter alter, TableVersion version) {
+    // A rekeying must end in the definition that it started in, since superseded rows need not be
+    // valid in the next. A primary waits for it; only a replica that is slower can get here.
+    while (table.layout().isRekeying()) {
+      requireNonNull(table.build()).runStep();
+    }
+    AlterPlan plan = planAlter(table, alter);
+    TableLayout source = table.layout();
+    Map<String, SecondaryIndex> existing = plan.findReusableIndexes();
+    Validation validation = table.validation();
+    if (validation != null) {
+      existing.putAll(validation.takeIndexes(alter));
+    }
+    boolean needsBuild =
+        table.isBuilding() || plan.changesAutoIncrement() || plan.changesPrimaryKey();
+    stopTasks(table);
+
+    List<SecondaryIndex> indexes = new ArrayList<>();
+    for (IndexDefinition index : TableLayout.getSecondaryIndexes(alter.definition())) {
+      SecondaryIndex reused = existing.get(index.name());
+      needsBuild |= reused == null;
+      indexes.add(
+          SecondaryIndex.create(
+              alter.definition(),
+              index,
+              reused == null ? map.createKeyspace() : reused.keyspace(),
+              reused != null && reused.complete()));
+    }
+    TableLayout.Rekeying rekeying =
+        plan.changesPrimaryKey()
+            ? new TableLayout.Rekeying(source.rows(), map.createKeyspace())
+            : null;
+    replaceLayout(
+        table,
+        new TableLayout(
+            version,
+            ++layoutEpoch,
+            rekeying == null ? source.rows() : map.createKeyspace(),
+            source.formats().evolve(plan.converter(), converters),
+            indexes,
+            rekeying));
+    if (needsBuild) {
+      TableBuild build = new TableBuild(map, table, () -> finishBuild(table));
+      table.setBuild(build);
+      slices.start(build);
+    }
+  }
+
+  private void finishBuild(StoredTable table) {
+    TableLayout layout = table.layout();
+    stopTasks(table);
+    replaceLayout(
+        table,
+        new TableLayout(
+            layout.version(),
+            ++layoutEpoch,
+            layout.rows(),
+            layout.formats(),
+            layout.indexes().stream().map(SecondaryIndex::markComplete).toList(),
+            null));
+  }
+
+  private void replaceLayout(StoredTable table, TableLayout layout) {
+    List<Keyspace> unused = table.layout().getKeyspaces();
+    unused.removeAll(layout.getKeyspaces());
+    table.setLayout(layout);
+    unused.forEach(this::reclaim);
+  }
+
+  private void stopTasks(StoredTable table) {
+    TableBuild build = table.build();
+    if (build != null) {
+      build.end(loop);
+    }
+    Validation validation = table.validation();
+    if (validation != null) {
+      validation.close();
+    }
+  }
+
+  private void reclaim(Keyspace keyspace) {
+    slices.start(map.createReclamation(keyspace));
+  }
+}

@@ -1,0 +1,15 @@
+package io.schemalog.server.storage;
+
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable map of byte strings in unsigned byte order. Any thread may read it. */
+public interface SortedView {
+  /** One key with its value. */
+  record Entry(byte[] key, byte[] value) {}
+
+  byte @Nullable [] get(byte[] key);
+
+  /** Iterates over the keys from {@code from}, inclusive, to {@code to}, exclusive. */
+  Iterator<Entry> scan(byte[] from, byte[] to, boolean descending);
+}

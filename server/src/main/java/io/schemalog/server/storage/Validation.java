@@ -1,0 +1,155 @@
+package io.schemalog.server.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.catalog.value.ValueText;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks, on the primary and before a change is logged, that every row of a table satisfies the new
+ * definition. It scans in slices, and checks each write that is applied behind the scan. The new
+ * indexes that it builds on the way are taken over if the change is applied.
+ *
+ * <p>The result holds only while no write to the table is logged but unapplied.
+ */
+public final class Validation {
+  private final OrderedMap map;
+  private final StoredTable table;
+  private final TableChange.Alter alter;
+  private final AlterPlan plan;
+  private final Consumer<Keyspace> reclaimer;
+  private final List<SecondaryIndex> indexes = new ArrayList<>();
+
+  /** The rows before this key are checked; null once the scan has reached the end. */
+  private byte @Nullable [] nextKey = Keyspace.EMPTY;
+
+  private @Nullable SqlException violation;
+
+  Validation(
+      OrderedMap map,
+      StoredTable table,
+      TableChange.Alter alter,
+      AlterPlan plan,
+      Consumer<Keyspace> reclaimer) {
+    this.map = map;
+    this.table = table;
+    this.alter = alter;
+    this.plan = plan;
+    this.reclaimer = reclaimer;
+    for (IndexDefinition index : findIndexesToBuild(plan)) {
+      indexes.add(SecondaryIndex.create(plan.target(), index, map.createKeyspace(), true));
+    }
+  }
+
+  static boolean isNeeded(AlterPlan plan) {
+    return plan.converter().canFail() || !findIndexesToBuild(plan).isEmpty();
+  }
+
+  private static List<IndexDefinition> findIndexesToBuild(AlterPlan plan) {
+    if (plan.changesPrimaryKey()) {
+      // Their entries name the old primary keys, so they serve only to find duplicates.
+      return plan.target().indexes().stream().filter(IndexDefinition::isUnique).toList();
+    }
+    Map<String, SecondaryIndex> reusable = plan.findReusableIndexes();
+    return TableLayout.getSecondaryIndexes(plan.target()).stream()
+        .filter(index -> !reusable.containsKey(index.name()))
+        .toList();
+  }
+
+  /** Checks some more rows, and returns whether the scan has ended or has found a violation. */
+  public boolean runStep() {
+    byte[] from = nextKey;
+    if (from != null && violation == null) {
+      Iterator<SortedView.Entry> entries = plan.source().rows().scanFrom(map.takeSnapshot(), from);
+      for (int count = 0; count < SliceScheduler.ROWS_PER_STEP && entries.hasNext(); count++) {
+        SortedView.Entry entry = entries.next();
+        byte[] key = Keyspace.removePrefix(entry.key());
+        checkRow(key, null, plan.source().formats().decode(entry.value()));
+        from = Keyspace.computeSuccessor(key);
+      }
+      nextKey = entries.hasNext() ? from : null;
+    }
+    return nextKey == null || violation != null;
+  }
+
+  /** Returns the first violation so far. */
+  public @Nullable SqlException findViolation() {
+    return violation;
+  }
+
+  /** Stops checking writes and discards the indexes that were not taken over. Idempotent. */
+  public void close() {
+    if (equals(table.validation())) {
+      table.setValidation(null);
+    }
+    indexes.forEach(index -> reclaimer.accept(index.keyspace()));
+    indexes.clear();
+  }
+
+  void onRowChanged(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
+    if (nextKey == null || Arrays.compareUnsigned(key, nextKey) < 0) {
+      checkRow(key, before, after);
+    }
+  }
+
+  /** Hands over the indexes, by name, if they are complete and were built for {@code applied}. */
+  Map<String, SecondaryIndex> takeIndexes(TableChange.Alter applied) {
+    Map<String, SecondaryIndex> taken = new HashMap<>();
+    if (nextKey == null
+        && violation == null
+        && applied.equals(alter)
+        && !plan.changesPrimaryKey()) {
+      indexes.forEach(index -> taken.put(index.definition().name(), index));
+      indexes.clear();
+    }
+    return taken;
+  }
+
+  private void checkRow(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
+    if (violation != null) {
+      return;
+    }
+    try {
+      byte[] oldRow = before == null ? null : plan.converter().convert(before);
+      byte[] newRow = after == null ? null : plan.converter().convert(after);
+      for (SecondaryIndex index : indexes) {
+        index.update(key, oldRow, newRow, map);
+        if (newRow != null
+            && index.definition().isUnique()
+            && index.hasDuplicate(map.takeSnapshot(), key, newRow)) {
+          throw createDuplicateError(index.definition(), newRow);
+        }
+      }
+    } catch (SqlException e) {
+      violation = e;
+    }
+  }
+
+  private SqlException createDuplicateError(IndexDefinition index, byte[] row) {
+    List<String> values = new ArrayList<>();
+    for (IndexDefinition.KeyPart part : index.parts()) {
+      int ordinal = plan.target().findOrdinalById(part.columnId());
+      ColumnType type = plan.target().columnTypes().get(ordinal);
+      values.add(
+          ValueText.format(
+              requireNonNull(new RowCursor().reset(row).seek(ordinal).getValue(type)), type));
+    }
+    return new SqlException(
+        SqlError.DUPLICATE_ENTRY,
+        "Duplicate entry '%s' for key '%s.%s'"
+            .formatted(String.join("-", values), alter.name(), index.name()));
+  }
+}
