@@ -139,11 +139,6 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <groupId>com.alibaba</groupId>
-        <artifactId>druid</artifactId>
-        <version>1.2.28</version>
-      </dependency>
-      <dependency>
         <groupId>com.h2database</groupId>
         <artifactId>h2-mvstore</artifactId>
         <version>2.4.240</version>

@@ -63,7 +63,7 @@ final class Collations {
       throw DdlErrors.create(
           SqlError.UNKNOWN_CHARACTER_SET, "Unknown character set: '%s'", characterSet);
     }
-    Collation preferred = rules.getDefaultCollation();
+    Collation preferred = rules.getUtf8mb4Collation();
     return name.equals(preferred.charset()) ? preferred : collations.getFirst();
   }
 

@@ -1,11 +1,10 @@
 package io.schemalog.sql.ddl;
 
-import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.catalog.Column;
-import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.sql.ddl.syntax.ColumnSpec;
+import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.AddColumn;
 import io.schemalog.sql.ddl.syntax.TableClause.AlterDefault;
@@ -80,9 +79,9 @@ final class ColumnListBuilder {
     ChangeColumn change = clauses.takeByName(ChangeColumn.class, ChangeColumn::oldName, old.name());
     if (change != null) {
       Column changed = resolveColumn(old.id(), change.column());
-if (change.column().type().arguments().isEmpty()) {
-changed = resolver.resizeConvertedColumn(old, changed);
-}
+      if (change.column().type().arguments().isEmpty()) {
+        changed = resolver.resizeConvertedColumn(old, changed);
+      }
       changedColumns.put(change, changed);
       columns.add(changed);
       return;
@@ -91,9 +90,9 @@ changed = resolver.resizeConvertedColumn(old, changed);
     AlterDefault alter = clauses.takeByName(AlterDefault.class, AlterDefault::name, old.name());
     if (alter != null) {
       if (DefaultSpec.NULL.equals(alter.value())) {
-explicitlyNullableIds.add(column.id());
-}
-columns.add(resolver.alterDefault(column, alter.value()));
+        explicitlyNullableIds.add(column.id());
+      }
+      columns.add(resolver.alterDefault(column, alter.value()));
       return;
     }
     RenameColumn rename = clauses.takeByName(RenameColumn.class, RenameColumn::oldName, old.name());

@@ -1,6 +1,5 @@
 package io.schemalog.sql.ddl;
 
-import java.util.List;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
@@ -13,6 +12,7 @@ import io.schemalog.catalog.value.ValueText;
 import io.schemalog.sql.ddl.syntax.ColumnSpec;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.TypeSpec;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
       throw DdlErrors.createWrongSpecifier(name);
     }
     Integer onUpdatePrecision = spec.onUpdatePrecision();
-    
+
     boolean nullable = !Boolean.FALSE.equals(spec.nullable());
     Column column =
         new Column(
@@ -52,13 +52,13 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
             spec.comment(),
             null);
     if (spec.defaultValue() != null) {
-column = column.withDefault(resolveDefault(column, spec.defaultValue(), false));
-}
-if (onUpdatePrecision != null && !acceptsCurrentTimestamp(type, onUpdatePrecision)) {
+      column = column.withDefault(resolveDefault(column, spec.defaultValue(), false));
+    }
+    if (onUpdatePrecision != null && !acceptsCurrentTimestamp(type, onUpdatePrecision)) {
       throw DdlErrors.create(
           SqlError.INVALID_ON_UPDATE, "Invalid ON UPDATE clause for '%s' column", name);
     }
-return column;
+    return column;
   }
 
   /** Returns a column that no clause redefines, in the character set of {@code CONVERT TO}. */
@@ -73,23 +73,31 @@ return column;
         : converted;
   }
 
-  /** Under {@code CONVERT TO}, MySQL sizes a redefined TEXT or BLOB column by the capacity that it had. */
-Column resizeConvertedColumn(Column old, Column changed) {
-TypeKind kind = changed.type().kind();
-if (!convertsColumns || !kind.isLargeObject() || kind == TypeKind.SPATIAL) {
-return changed;
-}
-ColumnType oldType = old.type().kind() == TypeKind.JSON ? ColumnType.of(TypeKind.LONGBLOB) : old.type();
-return changed.withType(StringTypes.createLargeObjectType(StringTypes.countCharacters(oldType), kind.hasCollation() ? tableCollation : Collations.BINARY));
-}
+  /**
+   * Under {@code CONVERT TO}, MySQL sizes a redefined TEXT or BLOB column by the capacity that it
+   * had.
+   */
+  Column resizeConvertedColumn(Column old, Column changed) {
+    TypeKind kind = changed.type().kind();
+    if (!convertsColumns || !kind.isLargeObject() || kind == TypeKind.SPATIAL) {
+      return changed;
+    }
+    ColumnType oldType =
+        old.type().kind() == TypeKind.JSON ? ColumnType.of(TypeKind.LONGBLOB) : old.type();
+    return changed.withType(
+        StringTypes.createLargeObjectType(
+            StringTypes.countCharacters(oldType),
+            kind.hasCollation() ? tableCollation : Collations.BINARY));
+  }
 
-/** Applies {@code SET DEFAULT}, or {@code DROP DEFAULT} if {@code spec} is null. */
-Column alterDefault(Column column, @Nullable DefaultSpec spec) {
-if (spec instanceof DefaultSpec.Literal) {
-checkAcceptsLiteral(column);
-}
-return column.withDefault(spec == null ? ColumnDefault.NONE : resolveDefault(column, spec, false));
-}
+  /** Applies {@code SET DEFAULT}, or {@code DROP DEFAULT} if {@code spec} is null. */
+  Column alterDefault(Column column, @Nullable DefaultSpec spec) {
+    if (spec instanceof DefaultSpec.Literal) {
+      checkAcceptsLiteral(column);
+    }
+    return column.withDefault(
+        spec == null ? ColumnDefault.NONE : resolveDefault(column, spec, false));
+  }
 
   private ColumnDefault resolveDefault(Column column, DefaultSpec spec, boolean isExpression) {
     return switch (spec) {
@@ -122,8 +130,14 @@ return column.withDefault(spec == null ? ColumnDefault.NONE : resolveDefault(col
       throw DdlErrors.createInvalidDefault(column.name());
     }
     ColumnType type = column.type();
-    if (!isExpression) { checkAcceptsLiteral(column); }
-    // Dumps and older applications turn strict mode off, under which MySQL accepts zero dates.
+    // Dumps and older applications turn strict mode off. MySQL then ignores an empty default
+    // of a TEXT or BLOB column, and accepts zero dates.
+    if (!isExpression) {
+      if (rules.isOffline() && type.kind().isLargeObject() && value.equals("")) {
+        return column.defaultValue();
+      }
+      checkAcceptsLiteral(column);
+    }
     boolean isDate = type.family() == TypeKind.Family.DATE;
     if (rules.isOffline()
         && (isDate || type.family() == TypeKind.Family.DATETIME)
@@ -135,21 +149,22 @@ return column.withDefault(spec == null ? ColumnDefault.NONE : resolveDefault(col
   }
 
   private static void checkAcceptsLiteral(Column column) {
-if (column.type().kind().isLargeObject() || column.type().kind() == TypeKind.JSON) {
+    if (column.type().kind().isLargeObject() || column.type().kind() == TypeKind.JSON) {
       throw DdlErrors.create(
           SqlError.BLOB_CANNOT_HAVE_DEFAULT,
           "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value",
           column.name());
-}}
+    }
+  }
 
-private static ColumnDefault coerceLiteral(Column column, Object value) {
+  private static ColumnDefault coerceLiteral(Column column, Object value) {
     // An INSERT may give a label by its number, but a default must spell a label.
-String text = ValueText.format(value);
-List<String> labels = column.type().labels();
-if (!labels.isEmpty() && text.strip().matches("\\d+") && !labels.contains(text)) {
-throw DdlErrors.createInvalidDefault(column.name());
-}
-try {
+    String text = ValueText.format(value);
+    List<String> labels = column.type().labels();
+    if (!labels.isEmpty() && text.strip().matches("\\d+") && !labels.contains(text)) {
+      throw DdlErrors.createInvalidDefault(column.name());
+    }
+    try {
       return new ColumnDefault.Literal(ValueCoercion.coerce(value, column.type(), column.name()));
     } catch (SqlException failure) {
       String message = DdlErrors.createInvalidDefault(column.name()).getMessage();

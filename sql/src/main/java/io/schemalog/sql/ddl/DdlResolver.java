@@ -10,6 +10,7 @@ import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
 import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTable;
+import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTableAsSelect;
 import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTableLike;
 import io.schemalog.sql.ddl.syntax.DdlStatement.DropTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.RenameTables;
@@ -17,12 +18,13 @@ import io.schemalog.sql.ddl.syntax.DdlStatement.Temporary;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.SetAutoIncrement;
-import io.schemalog.sql.ddl.syntax.TableName;
+import io.schemalog.sql.parser.TableName;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +85,22 @@ public final class DdlResolver {
   private void applyStatement(DdlStatement applied, TableNamespace namespace) {
     switch (applied) {
       case CreateTable create -> createTable(create, namespace);
-      case CreateTableLike create -> copyTable(create, namespace);
+      case CreateTableLike create ->
+          copyTable(
+              create.table(),
+              create.ifNotExists(),
+              create.source(),
+              definition -> definition,
+              namespace);
+      case CreateTableAsSelect select -> {
+        rules.refuseOnCluster("CREATE TABLE ... SELECT");
+        copyTable(
+            select.create().table(),
+            select.create().ifNotExists(),
+            select.source(),
+            definition -> SelectedColumns.buildDefinition(select, definition, rules),
+            namespace);
+      }
       case AlterTable alter -> alterTable(alter, namespace);
       case DropTables drop -> dropTables(drop, namespace);
       case RenameTables rename ->
@@ -116,15 +133,20 @@ public final class DdlResolver {
     namespace.replaceTable(name, definition, findAutoIncrementStart(create.clauses(), definition));
   }
 
-  private static void copyTable(CreateTableLike create, TableNamespace namespace) {
-    String name = create.table().name();
-    if (name.equals(create.source().name())) {
+  private static void copyTable(
+      TableName table,
+      boolean ifNotExists,
+      TableName source,
+      UnaryOperator<TableDefinition> transformation,
+      TableNamespace namespace) {
+    String name = table.name();
+    if (name.equals(source.name())) {
       throw createRepeatedTable(name);
     }
-    TableDefinition definition = namespace.getVersion(create.source().name()).definition();
-    if (!create.ifNotExists() || !namespace.containsTable(name)) {
+    TableDefinition definition = namespace.getVersion(source.name()).definition();
+    if (!ifNotExists || !namespace.containsTable(name)) {
       namespace.checkNameIsFree(name);
-      namespace.replaceTable(name, definition, 0);
+      namespace.replaceTable(name, transformation.apply(definition), 0);
     }
   }
 

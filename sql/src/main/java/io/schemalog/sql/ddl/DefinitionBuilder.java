@@ -43,7 +43,7 @@ final class DefinitionBuilder {
 
   /** What {@code CREATE TABLE} starts from. */
   static TableDefinition createEmptyDefinition(DdlRules rules) {
-    return TableDefinition.of(List.of(), List.of(), List.of(), rules.getDefaultCollation(), "");
+    return TableDefinition.of(List.of(), List.of(), List.of(), rules.databaseCollation(), "");
   }
 
   TableDefinition buildDefinition(TableDefinition old, int nextColumnId) {
@@ -96,7 +96,7 @@ final class DefinitionBuilder {
       convertsColumns |= clause.convertsColumns();
       Collation declared =
           Collations.resolveCollation(
-              characterSet, collationName, rules.getDefaultCollation(), rules);
+              characterSet, collationName, rules.databaseCollation(), rules);
       if (isDeclared && !declared.charset().equals(collation.charset())) {
         throw DdlErrors.create(
             SqlError.CONFLICTING_DECLARATIONS,
@@ -168,13 +168,18 @@ final class DefinitionBuilder {
     }
   }
 
-  /** MySQL's order: primary, unique over NOT NULL columns, other unique, plain, full-text. A primary key makes its columns NOT NULL only for the indexes written after it. */
+  /**
+   * MySQL's order: primary, unique over NOT NULL columns, other unique, plain, full-text. A primary
+   * key makes its columns NOT NULL only for the indexes written after it.
+   */
   private static List<IndexDefinition> sortIndexes(
       List<IndexDefinition> indexes, List<Column> declaredColumns, List<Column> finalColumns) {
-    List<IndexDefinition> beforePrimaryKey = indexes.stream().takeWhile(index -> index.kind() != Kind.PRIMARY).toList();
+    List<IndexDefinition> beforePrimaryKey =
+        indexes.stream().takeWhile(index -> index.kind() != Kind.PRIMARY).toList();
     Predicate<IndexDefinition> hasNullablePart =
         index ->
-            (beforePrimaryKey.contains(index) ? declaredColumns : finalColumns).stream().anyMatch(column -> column.nullable() && containsColumn(index, column));
+            (beforePrimaryKey.contains(index) ? declaredColumns : finalColumns)
+                .stream().anyMatch(column -> column.nullable() && containsColumn(index, column));
     Predicate<IndexDefinition> hasPrefix =
         index -> index.parts().stream().mapToInt(KeyPart::prefixLength).sum() > 0;
     return indexes.stream()

@@ -101,18 +101,25 @@ final class IndexListBuilder {
     specs.add(new IndexSpec(name, index.kind(), parts, comment));
   }
 
-  /** As in MySQL, a column that is dropped and added again stays in its indexes, at its old key length. */
+  /**
+   * As in MySQL, a column that is dropped and added again stays in its indexes, at its old key
+   * length.
+   */
   private IndexSpec.@Nullable Part restatePart(KeyPart part) {
     Column oldColumn = old.findColumnById(part.columnId());
     if (oldColumn == null) {
       return new IndexSpec.Part(null, 0, part.descending());
     }
     for (Column column : columns) {
-      if (column.name().equalsIgnoreCase(oldColumn.name()) && old.findColumnById(column.id()) == null) {
-int length = part.prefixLength() > 0 ? part.prefixLength() : IndexResolver.getFullLength(oldColumn.type());
-return new IndexSpec.Part(column.name(), length, part.descending());
-}
-if (column.id() == oldColumn.id()) {
+      if (column.name().equalsIgnoreCase(oldColumn.name())
+          && old.findColumnById(column.id()) == null) {
+        int length =
+            part.prefixLength() > 0
+                ? part.prefixLength()
+                : IndexResolver.getFullLength(oldColumn.type());
+        return new IndexSpec.Part(column.name(), length, part.descending());
+      }
+      if (column.id() == oldColumn.id()) {
         int prefixLength = restatePrefix(part.prefixLength(), oldColumn.type(), column.type());
         return new IndexSpec.Part(column.name(), prefixLength, part.descending());
       }

@@ -37,11 +37,11 @@ final class IndexResolver {
   }
 
   /** The length of a key part without a prefix: characters for a string, otherwise bytes. */
-static int getFullLength(ColumnType type) {
-return (int) StorageSize.countValueBytes(type) / StorageSize.getBytesPerCharacter(type);
-}
+  static int getFullLength(ColumnType type) {
+    return (int) StorageSize.countValueBytes(type) / StorageSize.getBytesPerCharacter(type);
+  }
 
-List<IndexDefinition> resolveIndexes(List<IndexSpec> specs) {
+  List<IndexDefinition> resolveIndexes(List<IndexSpec> specs) {
     if (specs.size() > DdlLimits.MAX_INDEX_COUNT) {
       throw DdlErrors.create(
           SqlError.TOO_MANY_KEYS,
@@ -139,7 +139,8 @@ List<IndexDefinition> resolveIndexes(List<IndexSpec> specs) {
       return prefixLength;
     }
     int fullLength = getFullLength(type);
-if (prefixLength > fullLength || (prefixLength > 0 && prefixLength < fullLength && !acceptsPrefix(type))) {
+    if (prefixLength > fullLength
+        || (prefixLength > 0 && prefixLength < fullLength && !acceptsPrefix(type))) {
       throw DdlErrors.create(
           SqlError.WRONG_PREFIX_KEY,
           "Incorrect prefix key: '%s' is not a string, or is shorter than the prefix",

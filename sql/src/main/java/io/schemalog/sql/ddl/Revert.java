@@ -1,10 +1,10 @@
 package io.schemalog.sql.ddl;
 
-import io.schemalog.catalog.ColumnDefault;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
@@ -48,7 +48,7 @@ public record Revert(List<String> statements, List<String> notes) {
         case TableChange.Drop _ when sourceNames.contains(table) -> {}
         case TableChange.Drop _ -> {
           statements.add(CreateTableText.format(table, getDefinition(tables, table)));
-addDropDefaults(table, getDefinition(tables, table), statements);
+          addDropDefaults(table, getDefinition(tables, table), statements);
           notes.add("table " + table + " is recreated empty; its rows cannot be restored");
         }
         case TableChange.Alter alter -> {
@@ -62,8 +62,9 @@ addDropDefaults(table, getDefinition(tables, table), statements);
                 "ALTER TABLE "
                     + quoteIdentifier(table)
                     + " "
-                    + String.join(", ", clauses) + rename);
-addDropDefaults(alter.sourceName(), old, statements);
+                    + String.join(", ", clauses)
+                    + rename);
+            addDropDefaults(alter.sourceName(), old, statements);
           } else if (alter.isRename()) {
             oldNames.put(table, alter.sourceName());
           }
@@ -77,13 +78,17 @@ addDropDefaults(alter.sourceName(), old, statements);
   }
 
   /** No column definition can say that a nullable column has no default. */
-private static void addDropDefaults(String table, TableDefinition old, List<String> statements) {
-for (Column column : old.columns()) {
-if (column.nullable() && column.defaultValue().equals(ColumnDefault.NONE)) {
-statements.add("ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT".formatted(quoteIdentifier(table), quoteIdentifier(column.name())));
-}}}
+  private static void addDropDefaults(String table, TableDefinition old, List<String> statements) {
+    for (Column column : old.columns()) {
+      if (column.nullable() && column.defaultValue().equals(ColumnDefault.NONE)) {
+        statements.add(
+            "ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT"
+                .formatted(quoteIdentifier(table), quoteIdentifier(column.name())));
+      }
+    }
+  }
 
-/** Orders the steps so that each target is free, and breaks cycles with a temporary name. */
+  /** Orders the steps so that each target is free, and breaks cycles with a temporary name. */
   private static List<String> listRenameSteps(Map<String, String> targetsByName) {
     Map<String, String> namesByTarget = new LinkedHashMap<>();
     targetsByName.forEach((name, target) -> namesByTarget.put(target, name));

@@ -4,6 +4,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.util.Map;
 /** Applies the table DDL of migration scripts offline, in order. Confined to one thread. */
 public final class SchemaReplay {
   private final InMemorySchema schema = new InMemorySchema(Map.of());
+  private DdlRules rules = DdlRules.OFFLINE;
 
   /**
    * Applies one script as one MySQL session would, so its temporary tables end with it.
@@ -22,9 +24,13 @@ public final class SchemaReplay {
    */
   public void applyScript(MigrationScript script) {
     InMemorySchema temporaryTables = new InMemorySchema(Map.of());
-    for (ScriptStatement statement : script.getTableDdl()) {
+    for (ScriptStatement statement : script.statements()) {
       try {
-        applyStatement(DdlParser.parseStatement(statement.sql()), temporaryTables);
+        if (statement.kind() == ScriptStatement.Kind.TABLE_DDL) {
+          applyStatement(DdlParser.parseStatement(statement.sql()), temporaryTables);
+        } else if (statement.name().matches("(CREATE|ALTER) (DATABASE|SCHEMA)")) {
+          applyDatabaseOptions(DdlParser.parseDatabaseOptions(statement.sql()));
+        }
       } catch (SqlException failure) {
         throw statement.addLineTo(failure);
       }
@@ -33,6 +39,15 @@ public final class SchemaReplay {
 
   public Map<String, TableVersion> getTables() {
     return schema.getTables();
+  }
+
+  private void applyDatabaseOptions(TableClause.SetCharacterSet options) {
+    rules =
+        new DdlRules(
+            true,
+            1,
+            Collations.resolveCollation(
+                options.characterSet(), options.collation(), rules.databaseCollation(), rules));
   }
 
   private void applyStatement(DdlStatement statement, InMemorySchema temporaryTables) {
@@ -49,7 +64,6 @@ public final class SchemaReplay {
       visible.remove(names.getFirst());
       visible.putAll(temporaryTables.getTables());
     }
-    target.applyChanges(
-        new DdlResolver(statement, DdlRules.OFFLINE).resolve(visible, Instant.EPOCH));
+    target.applyChanges(new DdlResolver(statement, rules).resolve(visible, Instant.EPOCH));
   }
 }

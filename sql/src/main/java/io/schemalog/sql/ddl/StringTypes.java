@@ -94,16 +94,15 @@ final class StringTypes {
       return createLabeledType(type.kind(), type.labels(), collation, column);
     }
     return type.kind().isLargeObject()
-        ? createLargeObjectType(
-            countCharacters(type), collation)
+        ? createLargeObjectType(countCharacters(type), collation)
         : createStringType(type.kind(), type.length(), collation, column);
   }
 
   static long countCharacters(ColumnType type) {
-return type.maxByteLength() / StorageSize.getBytesPerCharacter(type);
-}
+    return type.maxByteLength() / StorageSize.getBytesPerCharacter(type);
+  }
 
-private static ColumnType applyCollation(TypeKind kind, int length, Collation collation) {
+  private static ColumnType applyCollation(TypeKind kind, int length, Collation collation) {
     return collation.equals(Collations.BINARY)
         ? ColumnType.of(BINARY_KINDS.getOrDefault(kind, kind), length, 0)
         : ColumnType.of(kind, length, 0).withCollation(collation);

@@ -1,4 +1,4 @@
-/** MySQL's lexical rules, syntax errors, and the one entry to the Druid parser. */
+/** MySQL's lexical rules and syntax errors, shared by the grammars of DDL, queries and sessions. */
 @NullMarked
 package io.schemalog.sql.parser;
 

@@ -1,8 +1,8 @@
 package io.schemalog.sql.ddl.render;
 
 import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Column;
-import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
@@ -53,9 +53,12 @@ public final class AlterClauses {
   }
 
   /** An added column would take over the indexes of the column that had its name. */
-private static boolean isRetained(IndexDefinition index, TableDefinition from, TableDefinition to) {
-return from.indexes().contains(index) && to.indexes().contains(index)
- && index.parts().stream().map(part -> to.findColumn(requireNonNull(from.findColumnById(part.columnId())).name()))
-   .allMatch(namesake -> namesake == null || from.findColumnById(namesake.id()) != null);
-}
+  private static boolean isRetained(
+      IndexDefinition index, TableDefinition from, TableDefinition to) {
+    return from.indexes().contains(index)
+        && to.indexes().contains(index)
+        && index.parts().stream()
+            .map(part -> to.findColumn(requireNonNull(from.findColumnById(part.columnId())).name()))
+            .allMatch(namesake -> namesake == null || from.findColumnById(namesake.id()) != null);
+  }
 }

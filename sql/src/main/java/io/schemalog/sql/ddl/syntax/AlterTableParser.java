@@ -13,6 +13,8 @@ import io.schemalog.sql.ddl.syntax.TableClause.RenameColumn;
 import io.schemalog.sql.ddl.syntax.TableClause.RenameIndex;
 import io.schemalog.sql.ddl.syntax.TableClause.SetCharacterSet;
 import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

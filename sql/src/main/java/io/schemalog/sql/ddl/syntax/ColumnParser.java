@@ -4,6 +4,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.CurrentTimestamp;
 import io.schemalog.sql.ddl.syntax.TableClause.AddIndex;
 import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -12,6 +12,8 @@ import io.schemalog.sql.ddl.syntax.DdlStatement.Temporary;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
 import io.schemalog.sql.ddl.syntax.TableClause.AddColumn;
 import io.schemalog.sql.ddl.syntax.TableClause.DropIndex;
+import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.parser.TokenCursor;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ import java.util.List;
 
 /**
  * A recursive-descent parser for table DDL. Every token must be consumed by a rule, so no attribute
- * is dropped unnoticed. Druid is not used here: see journal/ddl-parser.md. Thread-safe.
+ * is dropped unnoticed. journal/sql-parser.md says why it is not a library. Thread-safe.
  */
 public final class DdlParser {
   private DdlParser() {}
@@ -61,6 +63,23 @@ public final class DdlParser {
     return statement;
   }
 
+  /**
+   * The character set and collation that {@code CREATE DATABASE} or {@code ALTER DATABASE} sets.
+   */
+  public static TableClause.SetCharacterSet parseDatabaseOptions(String sql) {
+    TokenCursor cursor = new TokenCursor(sql);
+    String characterSet = null;
+    String collation = null;
+    while (!cursor.isAtEnd()) {
+      if (cursor.acceptCharacterSetKeyword()) {
+        characterSet = TableOptionParser.skipEquals(cursor).readOptionName();
+      } else if (cursor.readToken().matches("COLLATE")) {
+        collation = TableOptionParser.skipEquals(cursor).readOptionName();
+      }
+    }
+    return new TableClause.SetCharacterSet(characterSet, collation, false);
+  }
+
   static void readTableElements(TokenCursor cursor, List<TableClause> clauses) {
     cursor.expect("(");
     do {
@@ -95,10 +114,8 @@ public final class DdlParser {
       cursor.accept(",");
     }
     TableOptionParser.acceptPartitioning(cursor, clauses);
-    if (cursor.isAtAny("AS", "SELECT", "IGNORE", "REPLACE", "WITH") || cursor.isAt("(", "SELECT")) {
-      throw new SqlException(SqlError.NOT_SUPPORTED, "CREATE TABLE ... SELECT is not supported");
-    }
-    return new CreateTable(table, ifNotExists, List.copyOf(clauses));
+    CreateTable create = new CreateTable(table, ifNotExists, List.copyOf(clauses));
+    return SelectParser.isAtQuery(cursor) ? SelectParser.readQuery(cursor, create) : create;
   }
 
   private static DropTables readDropTables(TokenCursor cursor) {

@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.sql.parser.TableName;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -28,6 +29,18 @@ public sealed interface DdlStatement {
     @Override
     public List<TableName> listTables() {
       return List.of(table, source);
+    }
+  }
+
+  /** {@code CREATE TABLE ... SELECT columns FROM source}; no columns stands for {@code *}. */
+  record CreateTableAsSelect(CreateTable create, TableName source, List<SelectedColumn> columns)
+      implements DdlStatement {
+    /** A column of the source, and its name in the new table. */
+    public record SelectedColumn(String name, String alias) {}
+
+    @Override
+    public List<TableName> listTables() {
+      return List.of(create.table(), source);
     }
   }
 

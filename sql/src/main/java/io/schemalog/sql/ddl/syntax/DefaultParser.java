@@ -7,6 +7,7 @@ import io.schemalog.sql.ddl.syntax.DefaultSpec.Expression;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.Literal;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
+import io.schemalog.sql.parser.TokenCursor;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;

@@ -4,8 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operand of {@code DEFAULT}. */
 public sealed interface DefaultSpec {
-DefaultSpec NULL = new Literal(null);
-
+  DefaultSpec NULL = new Literal(null);
 
   /** A {@code String}, {@code BigDecimal}, {@code Double}, {@code byte[]} or null. */
   record Literal(@Nullable Object value) implements DefaultSpec {}

@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.Token;
 import java.util.List;
 import java.util.Locale;

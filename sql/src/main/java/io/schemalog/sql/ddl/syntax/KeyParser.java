@@ -7,6 +7,7 @@ import io.schemalog.sql.ddl.syntax.IndexSpec.Part;
 import io.schemalog.sql.ddl.syntax.TableClause.AddForeignKey;
 import io.schemalog.sql.ddl.syntax.TableClause.AddIndex;
 import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

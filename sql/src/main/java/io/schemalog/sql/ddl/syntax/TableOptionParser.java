@@ -5,6 +5,7 @@ import io.schemalog.sql.ddl.syntax.TableClause.SetCharacterSet;
 import io.schemalog.sql.ddl.syntax.TableClause.SetComment;
 import io.schemalog.sql.ddl.syntax.TableClause.SetEngine;
 import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
 
 /** The grammar of table options. */
@@ -98,7 +99,7 @@ final class TableOptionParser {
     return true;
   }
 
-  private static TokenCursor skipEquals(TokenCursor cursor) {
+  static TokenCursor skipEquals(TokenCursor cursor) {
     cursor.accept("=");
     return cursor;
   }

@@ -2,6 +2,7 @@ package io.schemalog.sql.ddl.syntax;
 
 import static java.util.Map.entry;
 
+import io.schemalog.sql.parser.TokenCursor;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;

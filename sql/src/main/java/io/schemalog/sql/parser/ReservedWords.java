@@ -1,10 +1,10 @@
-package io.schemalog.sql.ddl.syntax;
+package io.schemalog.sql.parser;
 
 import java.util.Locale;
 import java.util.Set;
 
 /** The words that MySQL 8.4 accepts as identifiers only in quotes. */
-final class ReservedWords {
+public final class ReservedWords {
   private static final Set<String> WORDS =
       Set.of(
           """
@@ -38,7 +38,7 @@ final class ReservedWords {
 
   private ReservedWords() {}
 
-  static boolean isReserved(String word) {
+  public static boolean isReserved(String word) {
     return WORDS.contains(word.toUpperCase(Locale.ROOT));
   }
 }

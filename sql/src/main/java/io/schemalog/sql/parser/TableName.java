@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl.syntax;
+package io.schemalog.sql.parser;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,6 @@
-package io.schemalog.sql.ddl.syntax;
+package io.schemalog.sql.parser;
 
 import io.schemalog.catalog.SqlException;
-import io.schemalog.sql.parser.SqlParser;
-import io.schemalog.sql.parser.SyntaxErrors;
-import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -20,7 +17,7 @@ public final class TokenCursor {
 
   public TokenCursor(String sql) {
     this.sql = sql;
-    this.tokens = SqlParser.tokenizeStatement(sql);
+    this.tokens = StatementTokenizer.tokenizeStatement(sql);
   }
 
   public Token peekToken(int distance) {

@@ -1,0 +1,64 @@
+package io.schemalog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.sql.ddl.SchemaReplay;
+import io.schemalog.sql.ddl.render.ColumnsTable;
+import io.schemalog.sql.script.MigrationScript;
+import io.schemalog.sql.script.ScriptStatement;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code schema replay}: the columns that migration files produce, without a cluster. */
+@Command(
+    name = "replay",
+    description = "Applies the table DDL in the files offline, and prints the resulting columns.",
+    footer = "%nExample:%n  schemalog schema replay migrations/*.sql > columns.tsv")
+public final class SchemaReplayCommand implements Runnable {
+  /** Statements that can run DDL which is not in the file as a statement of its own. */
+  private static final Set<String> INDIRECT_STATEMENTS = Set.of("CALL", "EXECUTE");
+
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "SQL files in UTF-8, in order.")
+  List<Path> files = List.of();
+
+  @Override
+  public void run() {
+    SchemaReplay replay = new SchemaReplay();
+    List<ScriptStatement> statements = new ArrayList<>();
+    for (Path file : files) {
+      statements.addAll(replayFile(replay, file).statements());
+    }
+    MigrationScript all = new MigrationScript(statements);
+    System.err.println("Applied " + all.getTableDdl().size() + " table DDL statements.");
+    all.describeSkippedStatements()
+        .ifPresent(counts -> System.err.println("Skipped other statements: " + counts + "."));
+    System.out.writeBytes(ColumnsTable.format(replay.getTables()).getBytes(UTF_8));
+    System.out.flush();
+  }
+
+  private static MigrationScript replayFile(SchemaReplay replay, Path file) {
+    try {
+      MigrationScript script = MigrationScript.readFile(file);
+      replay.applyScript(script);
+      for (ScriptStatement statement : script.statements()) {
+        if (INDIRECT_STATEMENTS.contains(statement.name())) {
+          System.err.printf(
+              "warning: %s: line %d: %s is skipped, so any DDL that it runs is not applied%n",
+              file, statement.line(), statement.name());
+        }
+      }
+      return script;
+    } catch (NoSuchFileException e) {
+      throw new CommandException(ExitStatus.FAILURE, file + ": no such file");
+    } catch (IOException | SqlException e) {
+      throw new CommandException(ExitStatus.FAILURE, file + ": " + e.getMessage());
+    }
+  }
+}
