@@ -1,0 +1,201 @@
+package io.schemalog.tracker;
+
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.replication.StateMachine;
+import io.schemalog.replication.simulation.Application;
+import io.schemalog.replication.simulation.Invariant;
+import io.schemalog.replication.simulation.SimulatedProcess;
+import io.schemalog.replication.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Runs the history, publishers and subscribers on the replication simulator. On top of its faults,
+ * tracker messages are lost, duplicated and replayed late, connections break, and routers restart.
+ */
+class TrackerApplication implements Application, Invariant, SimulatedTransport.Timeline {
+  private static final List<String> TABLES =
+      List.of("basket", "invoice", "parcel", "payout", "sale");
+  private static final int ROUTER_COUNT = 2;
+  private static final long PROMISED_MILLIS = 10_000;
+
+  final Simulation simulation;
+  final SimulatedTransport transport;
+  final SavedHistory saved = new SavedHistory();
+
+  private final RandomGenerator random;
+  private final int lossPercent;
+  private final List<SimulatedServer> servers = new ArrayList<>();
+  private final List<Router> routers = new ArrayList<>();
+  private final List<TrackerMessage> sentUpdates = new ArrayList<>();
+  private long lastProposalMillis;
+
+  TrackerApplication(Simulation simulation) {
+    this.simulation = simulation;
+    random = simulation.random();
+    lossPercent = 10 * random.nextInt(3);
+    int maxLatencyMillis = 2 + 30 * random.nextInt(2);
+    transport = new SimulatedTransport(this, () -> 1 + random.nextInt(maxLatencyMillis));
+    transport.setInterceptor((_, _, message) -> disturb(message));
+    simulation.addInvariant(this);
+    IntStream.range(0, ROUTER_COUNT).forEach(_ -> routers.add(new Router()));
+    scheduleRouterEvent();
+  }
+
+  SimulatedServer createServer(SimulatedProcess process) {
+    return new SimulatedServer(process, transport, saved);
+  }
+
+  /** A hook for planted faults, called after each new view. */
+  void onView(SchemaSubscriber subscriber) {}
+
+  @Override
+  public StateMachine createStateMachine(SimulatedProcess process) {
+    servers.add(createServer(process));
+    return servers.getLast();
+  }
+
+  @Override
+  public void propose(SimulatedProcess primary) {
+    SimulatedServer server =
+        servers.stream()
+            .filter(candidate -> candidate.process.equals(primary))
+            .findFirst()
+            .orElseThrow();
+    SchemaHistory history = server.getHistory();
+    String table = TABLES.get(random.nextInt(TABLES.size()));
+    TableChange change =
+        switch (history.findCurrent(table) == null ? 0 : random.nextInt(6)) {
+          case 0 -> TestChanges.create(history, table, random.nextInt(30));
+          case 1 -> TestChanges.drop(history, table);
+          default -> TestChanges.alter(history, table, random.nextInt(30));
+        };
+    long pruneFloor =
+        random.nextInt(20) == 0
+            ? Math.max(0, primary.member().appliedIndex() - random.nextInt(20))
+            : 0;
+    server.propose(
+        pruneFloor,
+        new SchemaChange(Integer.toString(random.nextInt(500)), "", null, List.of(change)));
+    lastProposalMillis = nowMillis();
+  }
+
+  @Override
+  public void check() {
+    servers.removeIf(server -> {
+      if (!server.process.isAlive()) {
+        server.loop.crash();
+      }
+      return !server.process.isAlive();
+    });
+  }
+
+  @Override
+  public boolean hasConverged() {
+    boolean converged =
+        routers.stream()
+            .allMatch(router ->
+                router.view != null && router.view.schemaIndex() == saved.getSchemaIndex());
+    if (!converged && nowMillis() > lastProposalMillis + PROMISED_MILLIS) {
+      throw new AssertionError("a saved change is not visible after " + PROMISED_MILLIS + " ms");
+    }
+    return converged;
+  }
+
+  @Override
+  public long nowMillis() {
+    return simulation.scheduler().nowMillis();
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    simulation.scheduler().schedule(delayMillis, task);
+  }
+
+  private List<TrackerMessage> disturb(TrackerMessage message) {
+    if (!simulation.isFaultPhase()) {
+      return List.of(message);
+    }
+    if (message instanceof TrackerMessage.Update) {
+      simulation.count(message.getClass().getSimpleName());
+      sentUpdates.add(message);
+      if (random.nextInt(10) == 0) {
+        return List.of(sentUpdates.get(random.nextInt(sentUpdates.size())), message);
+      }
+    }
+    return random.nextInt(100) < lossPercent
+        ? List.of()
+        : random.nextInt(20) == 0 ? List.of(message, message) : List.of(message);
+  }
+
+  private void scheduleRouterEvent() {
+    schedule(
+        random.nextInt(200),
+        () -> {
+          int number = random.nextInt(ROUTER_COUNT);
+          switch (random.nextInt(10)) {
+            case 0 -> {
+              routers.get(number).subscriber.close();
+              routers.set(number, new Router());
+            }
+            case 1 -> transport.closeConnections(routers.get(number).loop);
+            default -> routers.get(number).confirm();
+          }
+          if (simulation.isFaultPhase()) {
+            scheduleRouterEvent();
+          }
+        });
+  }
+
+  private final class Router {
+    final SimulatedTransport.Loop loop = transport.new Loop("router", task -> schedule(0, task));
+    final SchemaSubscriber subscriber =
+        new SchemaSubscriber(loop, 1, SubscriptionMode.values()[random.nextInt(2)]);
+    private final long indexSavedBeforeStart = saved.getSchemaIndex();
+    ShardView view;
+
+    Router() {
+      subscriber
+          .view()
+          .addListener(_ -> {
+            ShardView next = subscriber.view().getShardView(0);
+            if (next != null && !next.equals(view)) {
+              checkView(next);
+            }
+          });
+      subscriber.start();
+    }
+
+    void confirm() {
+      long savedIndex = saved.getSchemaIndex();
+      subscriber
+          .confirmTable(0, TABLES.getFirst())
+          .thenAccept(confirmed ->
+              schedule(
+                  0,
+                  () -> {
+                    simulation.count("confirmed");
+                    requireIndex(confirmed.view(), savedIndex, "saved before it was requested");
+                  }));
+    }
+
+    private void checkView(ShardView next) {
+      simulation.count("view");
+      saved.checkView(next, TABLES);
+      requireIndex(next, indexSavedBeforeStart, "saved before the router started");
+      requireIndex(next, view == null ? 0 : view.schemaIndex(), "of the previous view");
+      view = next;
+      onView(subscriber);
+    }
+
+    private static void requireIndex(ShardView checked, long index, String description) {
+      if (checked.schemaIndex() < index) {
+        throw new AssertionError(checked + " is older than index " + index + " " + description);
+      }
+    }
+  }
+}
