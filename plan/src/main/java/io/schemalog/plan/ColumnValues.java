@@ -24,20 +24,13 @@ public final class ColumnValues {
       case ColumnDefault.Literal literal -> literal.value();
       case ColumnDefault.CurrentTimestamp _ -> evaluator.getCurrentTime(column.type().scale());
       case ColumnDefault.None _ when column.autoIncrement() -> Long.valueOf(0);
+      case ColumnDefault.None _ when column.type().kind() == TypeKind.ENUM ->
+          column.nullable() ? null : column.type().labels().getFirst();
       case ColumnDefault.None _ ->
           throw new SqlException(
               SqlError.NO_DEFAULT_FOR_COLUMN,
               "Field '" + column.name() + "' doesn't have a default value");
       case ColumnDefault.Expression _ -> throw Refusals.create("an expression as a default");
     };
-  }
-
-  /** An ENUM that an INSERT omits takes its first label even if it has no default. */
-  public static @Nullable Object getValueIfOmitted(Column column, Evaluator evaluator) {
-    if (column.type().kind() == TypeKind.ENUM
-        && column.defaultValue() instanceof ColumnDefault.None) {
-      return column.nullable() ? null : column.type().labels().getFirst();
-    }
-    return getDefault(column, evaluator);
   }
 }

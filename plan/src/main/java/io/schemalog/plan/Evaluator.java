@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * are not implemented here, is refused.
  */
 public final class Evaluator {
-  /** The longest result of CONCAT, in bytes or characters. */
-  private static final int MAX_CONCAT_LENGTH = 16 * 1024 * 1024;
 
   private static final Long TRUE = 1L;
   private static final Long FALSE = 0L;
@@ -110,8 +108,8 @@ public final class Evaluator {
         Number result = evaluateNumber(call, row);
         yield result instanceof BigInteger unsigned ? Numbers.fromInteger(unsigned) : result;
       }
-      case COALESCE -> evaluateCoalesce(operands, row);
-      case CONCAT -> evaluateConcat(operands, row);
+      case COALESCE -> new ScalarFunctions(this).evaluateCoalesce(operands, row);
+      case CONCAT -> new ScalarFunctions(this).evaluateConcat(operands, row);
       case NOW -> getCurrentTime(evaluateTimeScale(operands.get(0), row));
       case CURRENT_DATE -> getCurrentTime(0).toLocalDate();
     };
@@ -206,35 +204,6 @@ public final class Evaluator {
       throw new SqlException(SqlError.DIVISION_BY_ZERO, "Division by 0");
     }
     return result;
-  }
-
-  private @Nullable Object evaluateCoalesce(List<Expression> operands, FieldValues row) {
-    for (Expression operand : operands) {
-      Object value = evaluate(operand, row);
-      if (value != null) {
-        return value;
-      }
-    }
-    return null;
-  }
-
-  private @Nullable String evaluateConcat(List<Expression> operands, FieldValues row) {
-    StringBuilder text = new StringBuilder();
-    for (Expression operand : operands) {
-      Object value = evaluate(operand, row);
-      if (value == null) {
-        return null;
-      }
-      if (!(value instanceof String || value instanceof Long)) {
-        throw Refusals.create("CONCAT of anything but strings and integers");
-      }
-      if (text.append(value).length() > MAX_CONCAT_LENGTH) {
-        throw new SqlException(
-            SqlError.LIMIT_EXCEEDED,
-            "The result of CONCAT exceeds the limit of " + MAX_CONCAT_LENGTH + " characters");
-      }
-    }
-    return text.toString();
   }
 
   private int evaluateTimeScale(Expression expression, FieldValues row) {

@@ -73,7 +73,7 @@ final class InsertExecution implements Execution {
     @Nullable Object[] values = new Object[columns.size()];
     for (int ordinal = 0; ordinal < values.length; ordinal++) {
       if (!listed[ordinal]) {
-        values[ordinal] = ColumnValues.getValueIfOmitted(columns.get(ordinal), evaluator);
+        values[ordinal] = ColumnValues.getDefault(columns.get(ordinal), evaluator);
       }
     }
     return values;

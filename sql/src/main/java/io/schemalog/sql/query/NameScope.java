@@ -16,13 +16,16 @@ final class NameScope {
   private final Set<String> qualifiers = new LinkedHashSet<>();
   private @Nullable String tableAlias;
   private @Nullable String rowAlias;
+  private @Nullable List<String> rowAliasColumns;
 
   void setTableAlias(String alias) {
     tableAlias = alias;
   }
 
-  void setRowAlias(String alias) {
+  /** A row alias has only the {@code columns} that the INSERT lists, or all if that is null. */
+  void setRowAlias(String alias, @Nullable List<String> columns) {
     rowAlias = alias;
+    rowAliasColumns = columns;
   }
 
   /** Records a use of {@code [[database.]table.]column}; a {@code column} of null is {@code *}. */
@@ -31,6 +34,10 @@ final class NameScope {
       columnNames.add(column);
     }
     if (qualifier.size() == 1 && qualifier.getFirst().equals(rowAlias)) {
+      if (rowAliasColumns != null
+          && rowAliasColumns.stream().noneMatch(name -> name.equalsIgnoreCase(column))) {
+        throw ExpressionBinder.createUnknownColumnError(rowAlias + "." + column, "field list");
+      }
       return Expression.Source.INSERTED;
     }
     if (!qualifier.isEmpty()) {

@@ -105,6 +105,8 @@ final class StatementParser {
       name = constant;
     } else {
       name = text.substring(first.start(), tokens.peekToken(0).start()).strip();
+      // MySQL names a literal without its parentheses.
+      name = name.replaceFirst("(?i)^[( ]+(NULL|[\\d.][\\w.]*)[) ]+$", "$1");
     }
     return new Statement.Item(name, expression);
   }
@@ -135,7 +137,7 @@ final class StatementParser {
       rows = tokens.readList(this::parseRow);
     }
     if (tokens.accept("AS")) {
-      scope.setRowAlias(tokens.readIdentifier());
+      scope.setRowAlias(tokens.readIdentifier(), columns);
       if (tokens.isAt("(")) {
         throw Refusals.create("column aliases after a row alias");
       }
