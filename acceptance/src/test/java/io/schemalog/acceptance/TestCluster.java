@@ -1,5 +1,7 @@
 package io.schemalog.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
@@ -28,7 +30,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A cluster of real processes in a temporary directory, with the calls that tests share. */
 public final class TestCluster implements AutoCloseable {
@@ -56,13 +57,21 @@ public final class TestCluster implements AutoCloseable {
     return start(System.getProperty("java.class.path"), shardCount, routerCount, settings);
   }
 
-  public static TestCluster start(String classPath, int shardCount, int routerCount, String... settings) {
+  public static TestCluster start(
+      String classPath, int shardCount, int routerCount, String... settings) {
     Settings parsed = Settings.DEFAULTS;
     for (String setting : settings) {
-      parsed = parsed.with(setting.substring(0, setting.indexOf('=')), setting.substring(setting.indexOf('=') + 1));
+      parsed =
+          parsed.with(
+              setting.substring(0, setting.indexOf('=')),
+              setting.substring(setting.indexOf('=') + 1));
     }
     try {
-      return start(ClusterInitializer.create(Files.createTempDirectory("schemalog-test"), FreePorts.createLayout(shardCount, routerCount, parsed)), classPath);
+      return start(
+          ClusterInitializer.create(
+              Files.createTempDirectory("schemalog-test"),
+              FreePorts.createLayout(shardCount, routerCount, parsed)),
+          classPath);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -81,7 +90,9 @@ public final class TestCluster implements AutoCloseable {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     try {
       while (!condition.call()) {
-        assertThat(System.nanoTime() - deadline).as("timed out waiting until " + description).isNegative();
+        assertThat(System.nanoTime() - deadline)
+            .as("timed out waiting until " + description)
+            .isNegative();
         Futures.sleep(Duration.ofMillis(20));
       }
     } catch (Exception e) {
@@ -91,7 +102,8 @@ public final class TestCluster implements AutoCloseable {
 
   /** Runs a query and returns each row as its values in text form, joined by '|'. */
   public static List<String> queryRows(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement(); ResultSet results = statement.executeQuery(sql)) {
+    try (Statement statement = connection.createStatement();
+        ResultSet results = statement.executeQuery(sql)) {
       List<String> rows = new ArrayList<>();
       while (results.next()) {
         List<String> values = new ArrayList<>();
@@ -131,13 +143,15 @@ public final class TestCluster implements AutoCloseable {
   /** Waits until {@code shard} has a primary, and returns the one with the highest term. */
   public NodeName findPrimary(int shard) {
     List<NodeName> primaries = new ArrayList<>();
-    waitUntil("shard " + shard + " has a primary", () -> {
-      control.getStatuses(NodeName.serversOf(shard)).entrySet().stream()
-          .filter(entry -> entry.getValue().role() == ServerRole.PRIMARY)
-          .max(Comparator.comparingLong(entry -> entry.getValue().term()))
-          .ifPresent(entry -> primaries.add(entry.getKey()));
-      return !primaries.isEmpty();
-    });
+    waitUntil(
+        "shard " + shard + " has a primary",
+        () -> {
+          control.getStatuses(NodeName.serversOf(shard)).entrySet().stream()
+              .filter(entry -> entry.getValue().role() == ServerRole.PRIMARY)
+              .max(Comparator.comparingLong(entry -> entry.getValue().term()))
+              .ifPresent(entry -> primaries.add(entry.getKey()));
+          return !primaries.isEmpty();
+        });
     return primaries.getFirst();
   }
 
@@ -148,7 +162,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns a Connector/J URL; {@code options} are of the form key=value. */
   public String getJdbcUrl(int router, String database, String... options) {
-    return "jdbc:mysql://" + directory.config().getNode(NodeName.router(router)).address() + "/" + database.replace("@", "%40").replace(":", "%3A") + "?" + String.join("&", options);
+    return "jdbc:mysql://"
+        + directory.config().getNode(NodeName.router(router)).address()
+        + "/"
+        + database.replace("@", "%40").replace(":", "%3A")
+        + "?"
+        + String.join("&", options);
   }
 
   public Connection connect(String database, String... options) throws SQLException {
@@ -156,12 +175,14 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public Connection connect(int router, String database, String... options) throws SQLException {
-    return DriverManager.getConnection(getJdbcUrl(router, database, options), ClusterDirectory.APPLICATION_USER, getPassword());
+    return DriverManager.getConnection(
+        getJdbcUrl(router, database, options), ClusterDirectory.APPLICATION_USER, getPassword());
   }
 
   /** Executes {@code statements} in order on a new connection to {@code database}. */
   public void execute(String database, String... statements) throws SQLException {
-    try (Connection connection = connect(database); Statement statement = connection.createStatement()) {
+    try (Connection connection = connect(database);
+        Statement statement = connection.createStatement()) {
       for (String sql : statements) {
         statement.execute(sql);
       }
@@ -194,7 +215,11 @@ public final class TestCluster implements AutoCloseable {
     for (NodeConfig node : directory.config().nodes()) {
       Path log = nodes.getLogFile(node.name());
       if (Files.exists(log)) {
-        Files.readString(log).lines().dropWhile(line -> !line.contains("ERROR") && !line.contains("Exception")).limit(20).forEach(line -> System.err.println(node.name() + ": " + line));
+        Files.readString(log)
+            .lines()
+            .dropWhile(line -> !line.contains("ERROR") && !line.contains("Exception"))
+            .limit(20)
+            .forEach(line -> System.err.println(node.name() + ": " + line));
       }
     }
     ClusterInitializer.delete(directory.path());

@@ -8,7 +8,10 @@ import picocli.CommandLine.Option;
 
 /** The option that names the cluster directory. */
 public final class ClusterOption {
-  @Option(names = "--cluster", paramLabel = "DIR", description = "The cluster directory (default: .schemalog).")
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      description = "The cluster directory (default: .schemalog).")
   private Path path = Path.of(".schemalog");
 
   public Path getPath() {

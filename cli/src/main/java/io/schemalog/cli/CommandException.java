@@ -1,7 +1,5 @@
 package io.schemalog.cli;
 
-
-
 /** Ends a command with a message on standard error and an {@link ExitStatus}. */
 public final class CommandException extends RuntimeException {
   private static final long serialVersionUID = 1L;

@@ -1,7 +1,5 @@
 package io.schemalog.cli;
 
-
-
 /** The exit statuses of every command. */
 public final class ExitStatus {
   public static final int SUCCESS = 0;

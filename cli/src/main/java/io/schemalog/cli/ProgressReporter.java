@@ -2,7 +2,9 @@ package io.schemalog.cli;
 
 import java.time.Duration;
 
-/** Prints the progress of a long command to standard error, when it changes, once a second at most. */
+/**
+ * Prints the progress of a long command to standard error, when it changes, once a second at most.
+ */
 public final class ProgressReporter {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 

@@ -41,29 +41,46 @@ final class Certificates {
       generator.initialize(256);
       KeyPair authorityKeys = generator.generateKeyPair();
       KeyPair nodeKeys = generator.generateKeyPair();
-      ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
+      ContentSigner signer =
+          new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
       X500Name authorityName = new X500Name("CN=Schemalog " + config.clusterId());
-      GeneralName[] hosts = config.nodes().stream().map(node -> node.address().host()).distinct()
-          .map(host -> new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
-          .toArray(GeneralName[]::new);
-      writePem(ClusterDirectory.getAuthorityCertificateFile(directory),
+      GeneralName[] hosts =
+          config.nodes().stream()
+              .map(node -> node.address().host())
+              .distinct()
+              .map(host ->
+                  new GeneralName(
+                      IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+              .toArray(GeneralName[]::new);
+      writePem(
+          ClusterDirectory.getAuthorityCertificateFile(directory),
           createBuilder(authorityName, authorityName, authorityKeys)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
               .build(signer));
-      writePem(ClusterDirectory.getNodeCertificateFile(directory),
+      writePem(
+          ClusterDirectory.getNodeCertificateFile(directory),
           createBuilder(authorityName, new X500Name("CN=Schemalog node"), nodeKeys)
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts))
               .build(signer));
-      writePem(ClusterDirectory.getNodeKeyFile(directory), new JcaPKCS8Generator(nodeKeys.getPrivate(), null));
+      writePem(
+          ClusterDirectory.getNodeKeyFile(directory),
+          new JcaPKCS8Generator(nodeKeys.getPrivate(), null));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot generate certificates", e);
     }
   }
 
-  private static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, KeyPair keys) {
+  private static X509v3CertificateBuilder createBuilder(
+      X500Name issuer, X500Name subject, KeyPair keys) {
     Instant now = Instant.now();
-    return new JcaX509v3CertificateBuilder(issuer, new BigInteger(63, new SecureRandom()).add(BigInteger.ONE), Date.from(now.minus(Duration.ofDays(1))), Date.from(now.plus(VALIDITY)), subject, keys.getPublic());
+    return new JcaX509v3CertificateBuilder(
+        issuer,
+        new BigInteger(63, new SecureRandom()).add(BigInteger.ONE),
+        Date.from(now.minus(Duration.ofDays(1))),
+        Date.from(now.plus(VALIDITY)),
+        subject,
+        keys.getPublic());
   }
 
   private static void writePem(Path file, Object content) throws IOException {

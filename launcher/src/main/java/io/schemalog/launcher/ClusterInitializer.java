@@ -1,7 +1,7 @@
 package io.schemalog.launcher;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -13,10 +13,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
 
 /** Writes the files of a cluster directory. */
 public final class ClusterInitializer {
@@ -27,9 +28,11 @@ public final class ClusterInitializer {
   /** Creates a cluster in {@code path}, which must not hold one. Starts nothing. */
   public static ClusterDirectory create(Path path, ClusterLayout layout) {
     Path directory = path.toAbsolutePath();
-    for (Path existing : List.of(ClusterDirectory.getClusterFile(directory), directory.resolve("data"))) {
+    for (Path existing :
+        List.of(ClusterDirectory.getClusterFile(directory), directory.resolve("data"))) {
       if (Files.exists(existing)) {
-        throw new LaunchException(existing + " already exists; a new cluster needs a directory of its own");
+        throw new LaunchException(
+            existing + " already exists; a new cluster needs a directory of its own");
       }
     }
     ClusterConfig config = layout.createConfig(UUID.randomUUID().toString());
@@ -37,7 +40,9 @@ public final class ClusterInitializer {
       for (Credential credential : Credential.values()) {
         byte[] secret = new byte[16];
         RANDOM.nextBytes(secret);
-        PrivateFiles.write(ClusterDirectory.getSecretFile(directory, credential), HexFormat.of().formatHex(secret) + "\n");
+        PrivateFiles.write(
+            ClusterDirectory.getSecretFile(directory, credential),
+            HexFormat.of().formatHex(secret) + "\n");
       }
       if (config.usesTls()) {
         Certificates.generate(directory, config);
@@ -55,13 +60,17 @@ public final class ClusterInitializer {
     }
   }
 
-  /** Rewrites the cluster file, and generates certificates if {@code config} is the first to need them. */
+  /**
+   * Rewrites the cluster file, and generates certificates if {@code config} is the first to need
+   * them.
+   */
   public static ClusterDirectory update(ClusterDirectory cluster, ClusterConfig config) {
     String text = ClusterFile.format(config);
     Path file = ClusterDirectory.getClusterFile(cluster.path());
     var _ = ClusterFile.parse(file.toString(), text.getBytes(UTF_8));
     try {
-      if (config.usesTls() && Files.notExists(ClusterDirectory.getAuthorityCertificateFile(cluster.path()))) {
+      if (config.usesTls()
+          && Files.notExists(ClusterDirectory.getAuthorityCertificateFile(cluster.path()))) {
         Certificates.generate(cluster.path(), config);
       }
       PrivateFiles.write(file, text);
@@ -72,21 +81,30 @@ public final class ClusterInitializer {
   }
 
   /** Deletes {@code path} and everything in it; for temporary clusters whose nodes have stopped. */
-public static void delete(Path path) throws IOException {
-  try (Stream<Path> files = Files.walk(path)) {
-    for (Path file : files.sorted(Comparator.reverseOrder()).toList()) { Files.delete(file); }
+  public static void delete(Path path) throws IOException {
+    try (Stream<Path> files = Files.walk(path)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
   }
-}
 
-private static void writeClientOptions(ClusterDirectory cluster) throws IOException {
+  private static void writeClientOptions(ClusterDirectory cluster) throws IOException {
     Address router = cluster.config().routers().getFirst().address();
-    PrivateFiles.write(cluster.path().resolve("client.cnf"), """
+    PrivateFiles.write(
+        cluster.path().resolve("client.cnf"),
+        """
         [client]
         host=%s
         port=%d
         user=%s
         password=%s
         default-character-set=utf8mb4
-        """.formatted(router.host(), router.port(), ClusterDirectory.APPLICATION_USER, cluster.getSecret(Credential.APPLICATION)));
+        """
+            .formatted(
+                router.host(),
+                router.port(),
+                ClusterDirectory.APPLICATION_USER,
+                cluster.getSecret(Credential.APPLICATION)));
   }
 }

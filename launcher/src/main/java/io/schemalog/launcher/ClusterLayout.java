@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Set;
 
 /** The size of a new cluster and the machines that it runs on. */
-public record ClusterLayout(int shardCount, int routerCount, List<String> hosts, int basePort, Settings settings) {
+public record ClusterLayout(
+    int shardCount, int routerCount, List<String> hosts, int basePort, Settings settings) {
   public static final List<String> LOOPBACK = List.of("127.0.0.1");
 
   public ClusterLayout {
@@ -22,7 +23,8 @@ public record ClusterLayout(int shardCount, int routerCount, List<String> hosts,
       throw new IllegalArgumentException("a host appears twice in " + hosts);
     }
     if (!hosts.equals(LOOPBACK) && hosts.size() < NodeName.MEMBER_COUNT) {
-      throw new IllegalArgumentException("a shard's 3 servers need 3 different hosts; " + hosts.size() + " given");
+      throw new IllegalArgumentException(
+          "a shard's 3 servers need 3 different hosts; " + hosts.size() + " given");
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 public final class FreePorts {
   /** Below the range from which Linux assigns the ports of outgoing connections. */
   private static final int FIRST_PORT = 14_000;
+
   private static final int LAST_PORT = 19_999;
   private static final int MAX_ATTEMPTS = 100;
 
@@ -20,14 +21,20 @@ public final class FreePorts {
 
   /** Returns a layout on loopback whose ports are all free now. */
   public static ClusterLayout createLayout(int shardCount, int routerCount, Settings settings) {
-    int portCount = routerCount * NodeConfig.getPortCount(NodeName.router(0)) + shardCount * NodeName.MEMBER_COUNT * NodeConfig.getPortCount(NodeName.server(0, 0));
+    int portCount =
+        routerCount * NodeConfig.getPortCount(NodeName.router(0))
+            + shardCount * NodeName.MEMBER_COUNT * NodeConfig.getPortCount(NodeName.server(0, 0));
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(FIRST_PORT, Math.max(FIRST_PORT + 1, LAST_PORT - portCount));
+      int basePort =
+          ThreadLocalRandom.current()
+              .nextInt(FIRST_PORT, Math.max(FIRST_PORT + 1, LAST_PORT - portCount));
       if (IntStream.range(basePort, basePort + portCount).allMatch(FreePorts::isFree)) {
-        return new ClusterLayout(shardCount, routerCount, ClusterLayout.LOOPBACK, basePort, settings);
+        return new ClusterLayout(
+            shardCount, routerCount, ClusterLayout.LOOPBACK, basePort, settings);
       }
     }
-    throw new LaunchException("found no " + portCount + " consecutive free ports from " + FIRST_PORT);
+    throw new LaunchException(
+        "found no " + portCount + " consecutive free ports from " + FIRST_PORT);
   }
 
   private static boolean isFree(int port) {

@@ -1,5 +1,7 @@
 package io.schemalog.launcher;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -27,11 +29,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /**
- * The node processes of a cluster on this machine. Keeps no state of its own: each process is
- * found through {@code run/NODE.pid}, so separate commands can start and stop it.
+ * The node processes of a cluster on this machine. Keeps no state of its own: each process is found
+ * through {@code run/NODE.pid}, so separate commands can start and stop it.
  */
 public final class LocalCluster {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
@@ -73,12 +74,16 @@ public final class LocalCluster {
   public void startNodes(List<NodeName> nodes, IntConsumer progressListener) {
     List<NodeName> stopped = nodes.stream().filter(node -> findProcess(node).isEmpty()).toList();
     AtomicInteger listeningCount = new AtomicInteger(nodes.size() - stopped.size());
-    var _ = Futures.mapConcurrently(groupIntoProcesses(stopped), Runtime.getRuntime().availableProcessors() + 1, group -> {
-      Process process = launch(group);
-      group.forEach(node -> waitUntilListening(node, process));
-      progressListener.accept(listeningCount.addAndGet(group.size()));
-      return process;
-    });
+    var _ =
+        Futures.mapConcurrently(
+            groupIntoProcesses(stopped),
+            Runtime.getRuntime().availableProcessors() + 1,
+            group -> {
+              Process process = launch(group);
+              group.forEach(node -> waitUntilListening(node, process));
+              progressListener.accept(listeningCount.addAndGet(group.size()));
+              return process;
+            });
   }
 
   /** Starts {@code node} unless it is running, and returns at once. */
@@ -89,13 +94,17 @@ public final class LocalCluster {
   /** Runs {@code node} on this process's standard streams, and returns its exit status. */
   public int runInForeground(NodeName node) throws IOException, InterruptedException {
     requirePortsFree(node);
-    Process process = NodeCommand.createBuilder(directory, List.of(node), classPath).inheritIO().start();
+    Process process =
+        NodeCommand.createBuilder(directory, List.of(node), classPath).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> terminate(List.of(process.toHandle()))));
     writePidFile(node, process);
     return process.waitFor();
   }
 
-  /** Sends SIGTERM and waits for the exit. Like all signals, it reaches every server of a packed process. */
+  /**
+   * Sends SIGTERM and waits for the exit. Like all signals, it reaches every server of a packed
+   * process.
+   */
   public void stop(NodeName node) {
     terminate(findProcess(node).stream().toList());
   }
@@ -132,7 +141,8 @@ public final class LocalCluster {
       return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile(node)).strip()))
           .filter(process -> {
             String commandLine = process.info().commandLine().orElse("") + " ";
-            return commandLine.contains(" " + node + " ") && commandLine.contains("Main " + directory.path() + " ");
+            return commandLine.contains(" " + node + " ")
+                && commandLine.contains("Main " + directory.path() + " ");
           });
     } catch (NoSuchFileException | NumberFormatException _) {
       return Optional.empty();
@@ -145,15 +155,20 @@ public final class LocalCluster {
     return nodes.stream().flatMap(node -> findProcess(node.name()).stream()).distinct().toList();
   }
 
-  /** Servers first, in shard order, so that shards serve early; a process never has two of a shard. */
+  /**
+   * Servers first, in shard order, so that shards serve early; a process never has two of a shard.
+   */
   private List<List<NodeName>> groupIntoProcesses(List<NodeName> nodes) {
     int serversPerProcess = directory.config().settings().get(Settings.SERVERS_PER_PROCESS);
     Map<NodeName, List<NodeName>> groups = new TreeMap<>();
     for (NodeName node : nodes) {
-      NodeName key = node.isServer() ? NodeName.server(node.shard() / serversPerProcess, node.member()) : node;
+      NodeName key =
+          node.isServer() ? NodeName.server(node.shard() / serversPerProcess, node.member()) : node;
       groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(node);
     }
-    return groups.values().stream().sorted(Comparator.comparing(group -> !group.getFirst().isServer())).toList();
+    return groups.values().stream()
+        .sorted(Comparator.comparing(group -> !group.getFirst().isServer()))
+        .toList();
   }
 
   private Process launch(List<NodeName> nodes) {
@@ -161,8 +176,11 @@ public final class LocalCluster {
     try {
       Path log = getLogFile(nodes.getFirst());
       PrivateFiles.createDirectories(requireNonNull(log.getParent()));
-      ProcessBuilder builder = NodeCommand.createBuilder(directory, nodes, classPath)
-          .redirectInput(new File("/dev/null")).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile()));
+      ProcessBuilder builder =
+          NodeCommand.createBuilder(directory, nodes, classPath)
+              .redirectInput(new File("/dev/null"))
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.appendTo(log.toFile()));
       if (Files.isExecutable(SETSID)) {
         // Detaches the node from the terminal, whose signals would otherwise stop it.
         builder.command().addFirst(SETSID.toString());
@@ -199,7 +217,8 @@ public final class LocalCluster {
         Futures.sleep(POLL_INTERVAL.multipliedBy(2));
       }
     }
-    throw new LaunchException(node + " exited with status " + process.exitValue() + "; see " + getLogFile(node));
+    throw new LaunchException(
+        node + " exited with status " + process.exitValue() + "; see " + getLogFile(node));
   }
 
   private Path getPidFile(NodeName node) {
@@ -212,9 +231,11 @@ public final class LocalCluster {
   }
 
   private void sendSignal(NodeName node, String signal) {
-    ProcessHandle process = findProcess(node).orElseThrow(() -> new LaunchException(node + " is not running"));
+    ProcessHandle process =
+        findProcess(node).orElseThrow(() -> new LaunchException(node + " is not running"));
     try {
-      Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start();
+      Process kill =
+          new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start();
       if (Futures.await(kill.onExit()).exitValue() != 0) {
         throw new LaunchException("cannot send SIG" + signal + " to " + node);
       }
@@ -247,9 +268,12 @@ public final class LocalCluster {
     return running;
   }
 
-  /** A process that has exited stays "alive" until it is reaped, which in a container may be never. */
+  /**
+   * A process that has exited stays "alive" until it is reaped, which in a container may be never.
+   */
   private static boolean isRunning(ProcessHandle process) {
-    try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(process.pid()), "task"))) {
+    try (Stream<Path> threads =
+        Files.list(Path.of("/proc", Long.toString(process.pid()), "task"))) {
       return threads.count() > 1 || process.info().command().isPresent();
     } catch (IOException | UncheckedIOException _) {
       return process.isAlive();

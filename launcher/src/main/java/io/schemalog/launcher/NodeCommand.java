@@ -12,30 +12,35 @@ final class NodeCommand {
   static final String SERVER_MAIN = "io.schemalog.server.ServerMain";
   static final String ROUTER_MAIN = "io.schemalog.router.RouterMain";
 
-  private static final List<String> COMMON_OPTIONS = List.of(
-      "-XX:+UseSerialGC",
-      "-XX:+ExitOnOutOfMemoryError",
-      "-XX:-UsePerfData",
-      "--enable-native-access=ALL-UNNAMED",
-      "-Dio.netty.leakDetection.level=disabled",
-      "-Dorg.slf4j.simpleLogger.showDateTime=true",
-      "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
-      "-Dorg.slf4j.simpleLogger.showShortLogName=true");
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "--enable-native-access=ALL-UNNAMED",
+          "-Dio.netty.leakDetection.level=disabled",
+          "-Dorg.slf4j.simpleLogger.showDateTime=true",
+          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+          "-Dorg.slf4j.simpleLogger.showShortLogName=true");
   private static final List<String> SERVER_OPTIONS = List.of("-Xms24m", "-Xmn8m");
   private static final List<String> ROUTER_OPTIONS = List.of("-Xms96m", "-Xmn32m");
 
   private NodeCommand() {}
 
   /** Returns the command for {@code nodes}: one router, or the servers that share a process. */
-  static ProcessBuilder createBuilder(ClusterDirectory directory, List<NodeName> nodes, String classPath) {
+  static ProcessBuilder createBuilder(
+      ClusterDirectory directory, List<NodeName> nodes, String classPath) {
     boolean isServer = nodes.getFirst().isServer();
     Settings settings = directory.config().settings();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_OPTIONS);
     command.addAll(isServer ? SERVER_OPTIONS : ROUTER_OPTIONS);
-    command.add("-Xmx" + nodes.size() * settings.get(isServer ? Settings.SERVER_HEAP : Settings.ROUTER_HEAP));
-    String extraOptions = System.getenv(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS");
+    command.add(
+        "-Xmx"
+            + nodes.size() * settings.get(isServer ? Settings.SERVER_HEAP : Settings.ROUTER_HEAP));
+    String extraOptions =
+        System.getenv(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS");
     if (extraOptions != null && !extraOptions.isBlank()) {
       command.addAll(List.of(extraOptions.strip().split("\\s+", -1)));
     }

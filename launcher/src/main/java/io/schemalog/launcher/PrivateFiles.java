@@ -1,14 +1,14 @@
 package io.schemalog.launcher;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import static java.util.Objects.requireNonNull;
 
 /** Writes files that only their owner can read. */
 final class PrivateFiles {
@@ -26,6 +26,8 @@ final class PrivateFiles {
   }
 
   static Path createDirectories(Path directory) throws IOException {
-    return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    return Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 }

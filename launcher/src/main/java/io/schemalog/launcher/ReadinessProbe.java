@@ -44,7 +44,8 @@ public final class ReadinessProbe {
    */
   public void waitUntilServing(Duration timeout, Consumer<String> progressListener) {
     long deadline = System.nanoTime() + timeout.toNanos();
-    Set<Integer> waitingShards = new TreeSet<>(IntStream.range(0, config.shardCount()).boxed().toList());
+    Set<Integer> waitingShards =
+        new TreeSet<>(IntStream.range(0, config.shardCount()).boxed().toList());
     while (true) {
       List<String> problems = findShardProblems(waitingShards);
       if (problems.isEmpty()) {
@@ -53,10 +54,14 @@ public final class ReadinessProbe {
       if (problems.isEmpty()) {
         return;
       }
-      String description = problems.stream().limit(MAX_PROBLEMS_SHOWN).collect(Collectors.joining("; "))
-          + (problems.size() > MAX_PROBLEMS_SHOWN ? "; and " + (problems.size() - MAX_PROBLEMS_SHOWN) + " more" : "");
+      String description =
+          problems.stream().limit(MAX_PROBLEMS_SHOWN).collect(Collectors.joining("; "))
+              + (problems.size() > MAX_PROBLEMS_SHOWN
+                  ? "; and " + (problems.size() - MAX_PROBLEMS_SHOWN) + " more"
+                  : "");
       if (System.nanoTime() - deadline > 0) {
-        throw new LaunchException("the cluster does not serve after " + Durations.format(timeout) + ": " + description);
+        throw new LaunchException(
+            "the cluster does not serve after " + Durations.format(timeout) + ": " + description);
       }
       progressListener.accept(description);
       Futures.sleep(POLL_INTERVAL);
@@ -65,14 +70,26 @@ public final class ReadinessProbe {
 
   /** Removes the shards that serve from {@code waitingShards}, and describes the others. */
   private List<String> findShardProblems(Set<Integer> waitingShards) {
-    Map<NodeName, ControlResponse.Status> statuses = servers.getStatuses(waitingShards.stream().flatMap(shard -> NodeName.serversOf(shard).stream()).toList());
+    Map<NodeName, ControlResponse.Status> statuses =
+        servers.getStatuses(
+            waitingShards.stream().flatMap(shard -> NodeName.serversOf(shard).stream()).toList());
     List<String> problems = new ArrayList<>();
     for (int shard : List.copyOf(waitingShards)) {
-      List<ServerRole> roles = NodeName.serversOf(shard).stream().map(statuses::get).filter(Objects::nonNull).map(ControlResponse.Status::role).toList();
+      List<ServerRole> roles =
+          NodeName.serversOf(shard).stream()
+              .map(statuses::get)
+              .filter(Objects::nonNull)
+              .map(ControlResponse.Status::role)
+              .toList();
       if (roles.contains(ServerRole.PRIMARY) && !roles.contains(ServerRole.RECOVERING)) {
         waitingShards.remove(shard);
       } else {
-        problems.add("shard " + shard + (roles.contains(ServerRole.PRIMARY) ? " has a recovering server" : " has no primary (" + roles.size() + " of 3 servers answer)"));
+        problems.add(
+            "shard "
+                + shard
+                + (roles.contains(ServerRole.PRIMARY)
+                    ? " has a recovering server"
+                    : " has no primary (" + roles.size() + " of 3 servers answer)"));
       }
     }
     return problems;

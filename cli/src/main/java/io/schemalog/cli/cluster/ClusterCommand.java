@@ -22,50 +22,117 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code cluster init}, {@code up}, {@code wait}, {@code start}, {@code down} and {@code replace}. */
-@Command(name = "cluster", description = "Creates, starts, stops and repairs a cluster.", footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2", subcommands = ReplaceCommand.class)
+/**
+ * {@code cluster init}, {@code up}, {@code wait}, {@code start}, {@code down} and {@code replace}.
+ */
+@Command(
+    name = "cluster",
+    description = "Creates, starts, stops and repairs a cluster.",
+    footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2",
+    subcommands = ReplaceCommand.class)
 public final class ClusterCommand {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
 
-  @Command(name = "init", description = "Writes the directory of a cluster on several machines. Copy it to each.", footer = "%nExample:%n  schemalog cluster init --hosts db1,db2,db3 --shards 16")
-  void initialize(@Mixin ClusterOption cluster, @Option(names = "--hosts", required = true, split = ",", paramLabel = "HOST", description = "Three or more machines.") List<String> hosts, @Mixin LayoutOptions layout) {
-    ClusterDirectory directory = ClusterInitializer.create(cluster.getPath(), layout.createLayout(hosts));
-    System.out.println("Wrote " + directory.path() + ". Copy it to each machine, and run 'cluster up --host HOST' there.");
+  @Command(
+      name = "init",
+      description = "Writes the directory of a cluster on several machines. Copy it to each.",
+      footer = "%nExample:%n  schemalog cluster init --hosts db1,db2,db3 --shards 16")
+  void initialize(
+      @Mixin ClusterOption cluster,
+      @Option(
+              names = "--hosts",
+              required = true,
+              split = ",",
+              paramLabel = "HOST",
+              description = "Three or more machines.")
+          List<String> hosts,
+      @Mixin LayoutOptions layout) {
+    ClusterDirectory directory =
+        ClusterInitializer.create(cluster.getPath(), layout.createLayout(hosts));
+    System.out.println(
+        "Wrote "
+            + directory.path()
+            + ". Copy it to each machine, and run 'cluster up --host HOST' there.");
   }
 
-  @Command(name = "up", description = "Creates the cluster if needed, starts its nodes and waits until they serve.", footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2")
-  void startAll(@Mixin ClusterOption cluster, @Mixin LayoutOptions layout,
-      @Option(names = "--host", paramLabel = "HOST", description = "Starts only this machine's nodes, and returns once they listen.") @Nullable String host) {
-    boolean isNew = host == null && Files.notExists(ClusterDirectory.getClusterFile(cluster.getPath()));
-    ClusterDirectory directory = isNew ? ClusterInitializer.create(cluster.getPath(), layout.createLayout(ClusterLayout.LOOPBACK)) : updateSettings(cluster.open(), layout);
+  @Command(
+      name = "up",
+      description = "Creates the cluster if needed, starts its nodes and waits until they serve.",
+      footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2")
+  void startAll(
+      @Mixin ClusterOption cluster,
+      @Mixin LayoutOptions layout,
+      @Option(
+              names = "--host",
+              paramLabel = "HOST",
+              description = "Starts only this machine's nodes, and returns once they listen.")
+          @Nullable String host) {
+    boolean isNew =
+        host == null && Files.notExists(ClusterDirectory.getClusterFile(cluster.getPath()));
+    ClusterDirectory directory =
+        isNew
+            ? ClusterInitializer.create(
+                cluster.getPath(), layout.createLayout(ClusterLayout.LOOPBACK))
+            : updateSettings(cluster.open(), layout);
     List<NodeName> nodes = selectNodes(directory.config(), host);
     ProgressReporter progress = new ProgressReporter();
-    new LocalCluster(directory).startNodes(nodes, count -> progress.report("Started " + count + " of " + nodes.size() + " nodes"));
+    new LocalCluster(directory)
+        .startNodes(
+            nodes, count -> progress.report("Started " + count + " of " + nodes.size() + " nodes"));
     if (host != null) {
-      System.out.println(nodes.size() + " nodes listen on " + host + ". 'cluster wait' returns once every shard serves.");
+      System.out.println(
+          nodes.size()
+              + " nodes listen on "
+              + host
+              + ". 'cluster wait' returns once every shard serves.");
     } else {
       waitUntilServing(cluster, STARTUP_TIMEOUT);
     }
   }
 
-  @Command(name = "wait", description = "Waits until every shard and router serves.", footer = "%nExample:%n  schemalog cluster wait --timeout 2m")
-  void waitUntilServing(@Mixin ClusterOption cluster, @Option(names = "--timeout", defaultValue = "5m", paramLabel = "DURATION", description = "When to give up (default: 5m).") Duration timeout) {
+  @Command(
+      name = "wait",
+      description = "Waits until every shard and router serves.",
+      footer = "%nExample:%n  schemalog cluster wait --timeout 2m")
+  void waitUntilServing(
+      @Mixin ClusterOption cluster,
+      @Option(
+              names = "--timeout",
+              defaultValue = "5m",
+              paramLabel = "DURATION",
+              description = "When to give up (default: 5m).")
+          Duration timeout) {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ProgressReporter progress = new ProgressReporter();
-      new ReadinessProbe(loop).waitUntilServing(timeout, problem -> progress.report("Waiting: " + problem));
+      new ReadinessProbe(loop)
+          .waitUntilServing(timeout, problem -> progress.report("Waiting: " + problem));
       ClusterConfig config = loop.getDirectory().config();
-      System.out.printf("%d shards and %d routers serve. Connect with:%n  mysql --defaults-file=%s %s%n", config.shardCount(), config.routerCount(), cluster.getPath().resolve("client.cnf"), ClusterDirectory.DATABASE);
+      System.out.printf(
+          "%d shards and %d routers serve. Connect with:%n  mysql --defaults-file=%s %s%n",
+          config.shardCount(),
+          config.routerCount(),
+          cluster.getPath().resolve("client.cnf"),
+          ClusterDirectory.DATABASE);
     }
   }
 
-  @Command(name = "start", description = "Starts one stopped node, without waiting for its recovery.", footer = "%nExample:%n  schemalog cluster start shard0-b")
-  void startNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "NODE", description = "Such as shard17-a or router3.") NodeName node) {
+  @Command(
+      name = "start",
+      description = "Starts one stopped node, without waiting for its recovery.",
+      footer = "%nExample:%n  schemalog cluster start shard0-b")
+  void startNode(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "NODE", description = "Such as shard17-a or router3.")
+          NodeName node) {
     LocalCluster local = new LocalCluster(cluster.open());
     local.startNodes(List.of(node), _ -> {});
     System.out.println(node + " is running.");
   }
 
-  @Command(name = "down", description = "Stops all nodes on this machine and keeps their data.", footer = "%nExample:%n  schemalog cluster down")
+  @Command(
+      name = "down",
+      description = "Stops all nodes on this machine and keeps their data.",
+      footer = "%nExample:%n  schemalog cluster down")
   void stopAll(@Mixin ClusterOption cluster) {
     System.out.println("Stopped " + new LocalCluster(cluster.open()).stopAll() + " processes.");
   }
@@ -73,22 +140,29 @@ public final class ClusterCommand {
   private static ClusterDirectory updateSettings(ClusterDirectory directory, LayoutOptions layout) {
     ClusterConfig config = directory.config();
     Settings settings = layout.applyTo(config);
-    if (Settings.getDeclared().stream().allMatch(setting -> settings.get(setting).equals(config.settings().get(setting)))) {
+    if (Settings.getDeclared().stream()
+        .allMatch(setting -> settings.get(setting).equals(config.settings().get(setting)))) {
       return directory;
     }
     LocalCluster local = new LocalCluster(directory);
     if (config.nodes().stream().anyMatch(node -> local.findProcess(node.name()).isPresent())) {
-      throw new LaunchException("running nodes would not see the new settings; run 'cluster down' first");
+      throw new LaunchException(
+          "running nodes would not see the new settings; run 'cluster down' first");
     }
     return ClusterInitializer.update(directory, config.withSettings(settings));
   }
 
   private static List<NodeName> selectNodes(ClusterConfig config, @Nullable String host) {
-    List<NodeName> nodes = config.nodes().stream()
-        .filter(node -> host == null ? node.address().isLoopback() : node.address().host().equals(host))
-        .map(NodeConfig::name).toList();
+    List<NodeName> nodes =
+        config.nodes().stream()
+            .filter(node ->
+                host == null ? node.address().isLoopback() : node.address().host().equals(host))
+            .map(NodeConfig::name)
+            .toList();
     if (nodes.isEmpty()) {
-      throw new IllegalArgumentException("pass --host with this machine's name in the cluster file: one of " + config.nodes().stream().map(node -> node.address().host()).distinct().toList());
+      throw new IllegalArgumentException(
+          "pass --host with this machine's name in the cluster file: one of "
+              + config.nodes().stream().map(node -> node.address().host()).distinct().toList());
     }
     return nodes;
   }

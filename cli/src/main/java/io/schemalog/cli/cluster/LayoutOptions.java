@@ -16,29 +16,55 @@ final class LayoutOptions {
   private static final int DEFAULT_ROUTER_COUNT = 2;
   private static final int DEFAULT_BASE_PORT = 13300;
 
-  @Option(names = "--shards", paramLabel = "N", description = "Shards, of three servers each (default: " + DEFAULT_SHARD_COUNT + ").")
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shards, of three servers each (default: " + DEFAULT_SHARD_COUNT + ").")
   private @Nullable Integer shardCount;
 
-  @Option(names = "--routers", paramLabel = "R", description = "Routers (default: " + DEFAULT_ROUTER_COUNT + ").")
+  @Option(
+      names = "--routers",
+      paramLabel = "R",
+      description = "Routers (default: " + DEFAULT_ROUTER_COUNT + ").")
   private @Nullable Integer routerCount;
 
-  @Option(names = "--base-port", paramLabel = "P", description = "The first port on each machine (default: " + DEFAULT_BASE_PORT + ").")
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first port on each machine (default: " + DEFAULT_BASE_PORT + ").")
   private @Nullable Integer basePort;
 
-  @Option(names = "--servers-per-process", paramLabel = "K", description = "Packs K servers into each JVM, for scale tests.")
+  @Option(
+      names = "--servers-per-process",
+      paramLabel = "K",
+      description = "Packs K servers into each JVM, for scale tests.")
   private @Nullable String serversPerProcess;
 
-  @Option(names = "--log-retention", paramLabel = "DURATION", description = "How long log and history are kept (default: 24h).")
+  @Option(
+      names = "--log-retention",
+      paramLabel = "DURATION",
+      description = "How long log and history are kept (default: 24h).")
   private @Nullable String logRetention;
 
-  @Option(names = "--transaction-mode", paramLabel = "single|multi", description = "multi allows non-atomic writes across shards, for bulk loads.")
+  @Option(
+      names = "--transaction-mode",
+      paramLabel = "single|multi",
+      description = "multi allows non-atomic writes across shards, for bulk loads.")
   private @Nullable String transactionMode;
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Any setting that cluster.yaml lists.")
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Any setting that cluster.yaml lists.")
   private Map<String, String> otherSettings = new LinkedHashMap<>();
 
   ClusterLayout createLayout(List<String> hosts) {
-    return new ClusterLayout(Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT), Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT), hosts, Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT), applyTo(Settings.DEFAULTS));
+    return new ClusterLayout(
+        Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
+        Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT),
+        hosts,
+        Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
+        applyTo(Settings.DEFAULTS));
   }
 
   /** Refuses options that an existing cluster cannot take, and returns its updated settings. */
@@ -65,7 +91,14 @@ final class LayoutOptions {
 
   private static void requireUnchanged(String option, @Nullable Integer given, int existing) {
     if (given != null && given != existing) {
-      throw new IllegalArgumentException("the existing cluster has " + option + " " + existing + ", not " + given + "; omit the option, or pass another --cluster DIR");
+      throw new IllegalArgumentException(
+          "the existing cluster has "
+              + option
+              + " "
+              + existing
+              + ", not "
+              + given
+              + "; omit the option, or pass another --cluster DIR");
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.schemalog.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.NodeName;
@@ -9,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import static java.util.Objects.requireNonNull;
 
 /** {@code server} and {@code router}, which run one node in the foreground. */
 public final class NodeCommands {
@@ -32,14 +33,18 @@ public final class NodeCommands {
     public Integer call() throws IOException, InterruptedException {
       NodeName name = requireNonNull(node);
       if (name.isServer() != runsServer) {
-        throw new IllegalArgumentException(name + " is not a " + (runsServer ? "server" : "router"));
+        throw new IllegalArgumentException(
+            name + " is not a " + (runsServer ? "server" : "router"));
       }
       return new LocalCluster(cluster.open()).runInForeground(name);
     }
   }
 
   /** Runs a server. */
-  @Command(name = "server", description = "Runs one server in the foreground.", footer = "%nExample:%n  schemalog server shard0-a")
+  @Command(
+      name = "server",
+      description = "Runs one server in the foreground.",
+      footer = "%nExample:%n  schemalog server shard0-a")
   public static final class Server extends Foreground {
     Server() {
       super(true);
@@ -47,7 +52,10 @@ public final class NodeCommands {
   }
 
   /** Runs a router. */
-  @Command(name = "router", description = "Runs one router in the foreground.", footer = "%nExample:%n  schemalog router router0")
+  @Command(
+      name = "router",
+      description = "Runs one router in the foreground.",
+      footer = "%nExample:%n  schemalog router router0")
   public static final class Router extends Foreground {
     Router() {
       super(false);

@@ -1,5 +1,7 @@
 package io.schemalog.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.LocalCluster;
@@ -24,45 +26,74 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import static java.util.Objects.requireNonNull;
 
 /** {@code cluster replace}: gives up a server's data and starts its next generation, empty. */
-@Command(name = "replace", description = {"Gives up a lost server's data and lets an empty one take its place.", "On several machines, run it on the new server's, then copy cluster.yaml to the others."}, footer = "%nExample:%n  schemalog cluster replace shard3-b --address db7:13400")
+@Command(
+    name = "replace",
+    description = {
+      "Gives up a lost server's data and lets an empty one take its place.",
+      "On several machines, run it on the new server's, then copy cluster.yaml to the others."
+    },
+    footer = "%nExample:%n  schemalog cluster replace shard3-b --address db7:13400")
 final class ReplaceCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Parameters(paramLabel = "NODE", description = "The lost server.")
   private @Nullable NodeName node;
 
-  @Option(names = "--address", paramLabel = "HOST:PORT", description = "The new server's address (default: unchanged).")
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "The new server's address (default: unchanged).")
   private @Nullable Address address;
 
   @Override
   public void run() {
     NodeName server = requireNonNull(node);
     if (!server.isServer()) {
-      throw new IllegalArgumentException(server + " holds no data; start it again with 'cluster start'");
+      throw new IllegalArgumentException(
+          server + " holds no data; start it again with 'cluster start'");
     }
     ClusterDirectory directory = cluster.open();
     NodeConfig previous = directory.config().getNode(server);
-    ClusterConfig config = directory.config().withNode(new NodeConfig(server, Objects.requireNonNullElse(address, previous.address()), previous.generation() + 1));
+    ClusterConfig config =
+        directory
+            .config()
+            .withNode(
+                new NodeConfig(
+                    server,
+                    Objects.requireNonNullElse(address, previous.address()),
+                    previous.generation() + 1));
     if (config.usesTls() != directory.usesTls()) {
-      throw new IllegalArgumentException("a cluster on loopback cannot move a server to " + address);
+      throw new IllegalArgumentException(
+          "a cluster on loopback cannot move a server to " + address);
     }
     reportRisk(server);
     LocalCluster local = new LocalCluster(ClusterInitializer.update(directory, config));
     local.kill(server);
     moveDataAside(directory.getDataDirectory(server), previous.generation());
     local.startNodes(List.of(server), _ -> {});
-    System.out.println(server + " runs at " + config.getNode(server).address() + " and copies its shard's data; 'status' shows when it is a replica.");
+    System.out.println(
+        server
+            + " runs at "
+            + config.getNode(server).address()
+            + " and copies its shard's data; 'status' shows when it is a replica.");
   }
 
   private void reportRisk(NodeName server) {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      List<NodeName> peers = NodeName.serversOf(server.shard()).stream().filter(peer -> !peer.equals(server)).toList();
-      Collection<ControlResponse.Status> statuses = new ControlClient(loop).getStatuses(peers).values();
-      if (statuses.size() < peers.size() || statuses.stream().anyMatch(status -> status.role() == ServerRole.RECOVERING)) {
-        System.err.println("Risk: " + peers + " are not both serving. A write that only " + server + " and one of them held is lost if that one's disk is old or empty too.");
+      List<NodeName> peers =
+          NodeName.serversOf(server.shard()).stream().filter(peer -> !peer.equals(server)).toList();
+      Collection<ControlResponse.Status> statuses =
+          new ControlClient(loop).getStatuses(peers).values();
+      if (statuses.size() < peers.size()
+          || statuses.stream().anyMatch(status -> status.role() == ServerRole.RECOVERING)) {
+        System.err.println(
+            "Risk: "
+                + peers
+                + " are not both serving. A write that only "
+                + server
+                + " and one of them held is lost if that one's disk is old or empty too.");
       }
     }
   }
@@ -75,7 +106,10 @@ final class ReplaceCommand implements Runnable {
       } catch (IOException e) {
         throw new UncheckedIOException("cannot move " + data + " to " + target + ": " + e, e);
       }
-      System.err.println("The previous data is kept in " + target + "; delete it when the new server is a replica.");
+      System.err.println(
+          "The previous data is kept in "
+              + target
+              + "; delete it when the new server is a replica.");
     }
   }
 }

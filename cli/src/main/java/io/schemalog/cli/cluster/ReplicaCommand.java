@@ -17,20 +17,36 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code replica delay} and {@code replica promote}. */
-@Command(name = "replica", description = "Delays or promotes a replica.", footer = "%nExample:%n  schemalog replica delay shard0-b 90s")
+@Command(
+    name = "replica",
+    description = "Delays or promotes a replica.",
+    footer = "%nExample:%n  schemalog replica delay shard0-b 90s")
 public final class ReplicaCommand {
   private static final Duration PROMOTION_TIMEOUT = Duration.ofSeconds(30);
 
-  @Command(name = "delay", description = "Sets a server's apply delay until it restarts; 0s clears it.", footer = "%nExample:%n  schemalog replica delay shard0-b 90s")
-  void setDelay(@Mixin ClusterOption cluster, @Parameters(paramLabel = "NODE", description = "A server.") NodeName node, @Parameters(paramLabel = "DELAY", description = "Such as 90s.") Duration delay) {
+  @Command(
+      name = "delay",
+      description = "Sets a server's apply delay until it restarts; 0s clears it.",
+      footer = "%nExample:%n  schemalog replica delay shard0-b 90s")
+  void setDelay(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "NODE", description = "A server.") NodeName node,
+      @Parameters(paramLabel = "DELAY", description = "Such as 90s.") Duration delay) {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      new ControlClient(loop).call(requireServer(loop, node), new ControlRequest.SetApplyDelay(delay.toMillis()));
-      System.out.println(node + " applies changes " + Durations.format(delay) + " late while it is a replica.");
+      new ControlClient(loop)
+          .call(requireServer(loop, node), new ControlRequest.SetApplyDelay(delay.toMillis()));
+      System.out.println(
+          node + " applies changes " + Durations.format(delay) + " late while it is a replica.");
     }
   }
 
-  @Command(name = "promote", description = "Makes a server its shard's primary, without failing a query.", footer = "%nExample:%n  schemalog replica promote shard0-b")
-  void promote(@Mixin ClusterOption cluster, @Parameters(paramLabel = "NODE", description = "A server.") NodeName node) {
+  @Command(
+      name = "promote",
+      description = "Makes a server its shard's primary, without failing a query.",
+      footer = "%nExample:%n  schemalog replica promote shard0-b")
+  void promote(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "NODE", description = "A server.") NodeName node) {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ControlClient control = new ControlClient(loop);
       if (!isPrimary(control, requireServer(loop, node))) {
@@ -39,7 +55,12 @@ public final class ReplicaCommand {
       long deadline = System.nanoTime() + PROMOTION_TIMEOUT.toNanos();
       while (!isPrimary(control, node)) {
         if (System.nanoTime() - deadline > 0) {
-          throw new CommandException(ExitStatus.FAILURE, node + " is not primary after " + Durations.format(PROMOTION_TIMEOUT) + "; see 'status'");
+          throw new CommandException(
+              ExitStatus.FAILURE,
+              node
+                  + " is not primary after "
+                  + Durations.format(PROMOTION_TIMEOUT)
+                  + "; see 'status'");
         }
         Futures.sleep(Duration.ofMillis(20));
       }
@@ -48,7 +69,9 @@ public final class ReplicaCommand {
   }
 
   private static boolean isPrimary(ControlClient control, NodeName node) {
-    return control.call(node, new ControlRequest.GetStatus()) instanceof ControlResponse.Status status && status.role() == ServerRole.PRIMARY;
+    return control.call(node, new ControlRequest.GetStatus())
+            instanceof ControlResponse.Status status
+        && status.role() == ServerRole.PRIMARY;
   }
 
   private static NodeName requireServer(NettyEventLoop loop, NodeName node) {
