@@ -7,6 +7,11 @@ import io.schemalog.cli.bench.DemoCommand;
 import io.schemalog.cli.cluster.ClusterCommand;
 import io.schemalog.cli.cluster.NodeCommands;
 import io.schemalog.cli.cluster.ReplicaCommand;
+import io.schemalog.cli.cluster.StatusCommand;
+import io.schemalog.cli.schema.HistoryCommand;
+import io.schemalog.cli.schema.PruneCommand;
+import io.schemalog.cli.schema.RolloutCommand;
+import io.schemalog.cli.schema.SchemaCommand;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.cluster.Address;
@@ -36,7 +41,12 @@ import picocli.CommandLine.TypeConversionException;
       ClusterCommand.class,
       NodeCommands.Server.class,
       NodeCommands.Router.class,
+      StatusCommand.class,
       ReplicaCommand.class,
+      RolloutCommand.class,
+      HistoryCommand.class,
+      SchemaCommand.class,
+      PruneCommand.class,
       StreamCommand.class,
       BenchCommand.class,
     })

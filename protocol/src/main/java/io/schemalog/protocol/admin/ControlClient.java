@@ -1,18 +1,19 @@
 package io.schemalog.protocol.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
-import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.EventLoop;
-import io.schemalog.protocol.transport.Service;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,9 +29,7 @@ public final class ControlClient {
   private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
 
   public ControlClient(EventLoop loop) {
-    rpc =
-        new RpcClient<>(
-            loop, new RpcProtocol<>(Service.CONTROL, ControlRequest.CODEC, ControlResponse.CODEC));
+    rpc = new RpcClient<>(loop, ControlRequest.PROTOCOL);
   }
 
   /**
@@ -87,6 +86,12 @@ public final class ControlClient {
   public <R extends ControlResponse> R callPrimary(
       int shard, ControlRequest request, Class<R> responseType) {
     return responseType.cast(callPrimary(shard, request));
+  }
+
+  /** Returns the server that has just confirmed with a majority that it is the primary. */
+  public NodeName findPrimary(int shard) {
+    callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
+    return NodeName.server(shard, requireNonNull(primaryMembers.get(shard)));
   }
 
   /** Asks all {@code servers} at once; those that do not answer are absent from the result. */

@@ -1,0 +1,159 @@
+package io.schemalog.cli.cluster;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemalog.cli.ClusterOption;
+import io.schemalog.cli.JsonOutput;
+import io.schemalog.cli.TextTable;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.admin.ClusterSurvey;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code status}: nodes, roles, lag, and the tables that differ between shards. */
+@Command(
+    name = "status",
+    description = "Shows nodes, roles, lag, and which tables differ between shards.",
+    footer = "%nExample:%n  schemalog status --json")
+public final class StatusCommand implements Runnable {
+  private static final int MAX_TABLES_SHOWN = 20;
+
+  @Mixin private ClusterOption cluster = new ClusterOption();
+  @Mixin private JsonOutput json = new JsonOutput();
+
+  @Override
+  public void run() {
+    try (NettyEventLoop loop = cluster.startAdminLoop()) {
+      ClusterConfig config = loop.getDirectory().config();
+      Future<Map<NodeName, RouterResponse.Status>> routers =
+          CompletableFuture.supplyAsync(
+              () ->
+                  new RolloutClient(loop, config)
+                      .getRouterStatuses(config.routers().stream().map(NodeConfig::name).toList()),
+              Thread::startVirtualThread);
+      ClusterSurvey survey = ClusterSurvey.collect(new ControlClient(loop), config);
+      ObjectNode status = describeCluster(loop.getDirectory(), Futures.await(routers), survey);
+      if (json.isEnabled()) {
+        System.out.println(status);
+      } else {
+        printNodes(status);
+        printDifferences(survey);
+      }
+    }
+  }
+
+  private static ObjectNode describeCluster(
+      ClusterDirectory directory,
+      Map<NodeName, RouterResponse.Status> routerStatuses,
+      ClusterSurvey survey) {
+    LocalCluster local = new LocalCluster(directory);
+    // A paused node does not answer, but its process is still of interest.
+    Function<NodeName, @Nullable Long> findLocalPid =
+        node -> local.findProcess(node).map(ProcessHandle::pid).orElse(null);
+    ObjectNode root = JsonOutput.createObject();
+    ArrayNode routers = root.putArray("routers");
+    for (NodeConfig router : directory.config().routers()) {
+      RouterResponse.Status status = routerStatuses.get(router.name());
+      describeNode(routers, router)
+          .put(
+              "pid",
+              status == null ? findLocalPid.apply(router.name()) : Long.valueOf(status.processId()))
+          .put("up", status != null)
+          .put("problem", status == null ? null : status.problem());
+    }
+    ArrayNode servers = root.putArray("servers");
+    for (NodeConfig server : directory.config().servers()) {
+      ControlResponse.Status status = survey.statuses().get(server.name());
+      ObjectNode node =
+          describeNode(servers, server)
+              .put("shard", server.name().shard())
+              .put("data_directory", directory.getDataDirectory(server.name()).toString());
+      if (status == null) {
+        node.put("role", "down")
+            .put("pid", findLocalPid.apply(server.name()))
+            .putNull("applied_position")
+            .putNull("lag_seconds");
+      } else {
+        node.put("role", status.role().name().toLowerCase(Locale.ROOT))
+            .put("pid", status.processId())
+            .put("applied_position", status.appliedPosition().toString())
+            .put("lag_seconds", status.lagMillis() / 1000.0)
+            .put("schema_position", status.schemaPosition().toString())
+            .put("oldest_position", status.oldestPosition().toString())
+            .put("table_count", status.tableCount())
+            .put("log_bytes", status.logBytes());
+      }
+    }
+    survey.listDifferingTables().forEach(root.putArray("differing_tables")::add);
+    return root;
+  }
+
+  private static ObjectNode describeNode(ArrayNode nodes, NodeConfig node) {
+    return nodes
+        .addObject()
+        .put("name", node.name().toString())
+        .put("address", node.address().toString())
+        .put("http_address", node.httpAddress().toString());
+  }
+
+  private static void printNodes(ObjectNode status) {
+    TextTable table = new TextTable("NODE", "ADDRESS", "STATE", "PID", "APPLIED", "LAG", "TABLES");
+    status
+        .get("routers")
+        .forEach(router ->
+            table.addRow(
+                router.get("name").asText(),
+                router.get("address").asText(),
+                !router.get("up").asBoolean()
+                    ? "down"
+                    : router.hasNonNull("problem") ? "degraded" : "up",
+                router.get("pid").asText(""),
+                "",
+                "",
+                ""));
+    status
+        .get("servers")
+        .forEach(server ->
+            table.addRow(
+                server.get("name").asText(),
+                server.get("address").asText(),
+                server.get("role").asText(),
+                server.get("pid").asText(""),
+                server.get("applied_position").asText(""),
+                server.hasNonNull("lag_seconds") ? server.get("lag_seconds").asText() + "s" : "",
+                server.path("table_count").asText("")));
+    table.print();
+  }
+
+  private static void printDifferences(ClusterSurvey survey) {
+    List<String> tables = survey.listDifferingTables();
+    if (!tables.isEmpty()) {
+      System.out.println(
+          "\n"
+              + tables.size()
+              + " table(s) differ between shards; see 'schema diff': "
+              + String.join(", ", tables.subList(0, Math.min(tables.size(), MAX_TABLES_SHOWN)))
+              + (tables.size() > MAX_TABLES_SHOWN ? ", ..." : ""));
+    } else if (!survey.tablesByShard().isEmpty()) {
+      System.out.println(
+          "\nAll " + survey.tablesByShard().size() + " shards that answer have the same tables.");
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.schemalog.protocol.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Futures;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the servers report at one moment: their states, and the tables of each shard.
+ *
+ * @param statuses the servers that answered
+ * @param tablesByShard the definitions on each shard's most current server; absent if none answered
+ */
+public record ClusterSurvey(
+    Map<NodeName, ControlResponse.Status> statuses,
+    NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard) {
+  private static final int MAX_CONCURRENT_REQUESTS = 16;
+
+  /** The shards that have one definition of a table; {@code definition} is null if they lack it. */
+  public record Variant(@Nullable TableDefinition definition, List<Integer> shards) {}
+
+  /** Fetches the tables once for each distinct catalog hash, not once for each shard. */
+  public static ClusterSurvey collect(ControlClient control, ClusterConfig config) {
+    Map<NodeName, ControlResponse.Status> statuses =
+        control.getStatuses(config.servers().stream().map(NodeConfig::name).toList());
+    Map<Fingerprint, List<NodeName>> serversByHash = new HashMap<>();
+    for (int shard = 0; shard < config.shardCount(); shard++) {
+      NodeName.serversOf(shard).stream()
+          .filter(server ->
+              statuses.containsKey(server) && statuses.get(server).role() != ServerRole.RECOVERING)
+          .max(
+              Comparator.comparingLong(
+                  server -> requireNonNull(statuses.get(server)).appliedPosition().index()))
+          .ifPresent(server ->
+              serversByHash
+                  .computeIfAbsent(
+                      requireNonNull(statuses.get(server)).catalogHash(), _ -> new ArrayList<>())
+                  .add(server));
+    }
+    NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard = new TreeMap<>();
+    Futures.mapConcurrently(
+            serversByHash.entrySet(),
+            MAX_CONCURRENT_REQUESTS,
+            group -> fetchTables(control, group.getValue(), statuses))
+        .forEach(tablesByShard::putAll);
+    return new ClusterSurvey(statuses, tablesByShard);
+  }
+
+  /** Asks {@code servers} in turn until one still has the catalog that they all reported. */
+  private static Map<Integer, Map<String, TableDefinition>> fetchTables(
+      ControlClient control,
+      List<NodeName> servers,
+      Map<NodeName, ControlResponse.Status> statuses) {
+    Map<Integer, Map<String, TableDefinition>> tablesByShard = new HashMap<>();
+    Map<String, TableDefinition> shared = null;
+    for (NodeName server : servers) {
+      if (shared != null) {
+        tablesByShard.put(server.shard(), shared);
+        continue;
+      }
+      try {
+        Map<String, TableVersion> versions =
+            ((ControlResponse.Tables) control.call(server, new ControlRequest.ListTables()))
+                .tables();
+        Map<String, TableDefinition> tables = new HashMap<>();
+        Catalog catalog = Catalog.EMPTY;
+        for (Map.Entry<String, TableVersion> table : versions.entrySet()) {
+          tables.put(table.getKey(), table.getValue().definition());
+          catalog = catalog.with(table.getKey(), table.getValue().definition());
+        }
+        tablesByShard.put(server.shard(), tables);
+        shared =
+            catalog.hash().equals(requireNonNull(statuses.get(server)).catalogHash())
+                ? tables
+                : null;
+      } catch (UncheckedIOException _) {
+        // The server has just gone down; its shard is reported as not answering.
+      }
+    }
+    return tablesByShard;
+  }
+
+  /** Returns the names of the tables that are not the same on all shards that answered. */
+  public List<String> listDifferingTables() {
+    Set<Map<String, TableDefinition>> catalogs = Collections.newSetFromMap(new IdentityHashMap<>());
+    catalogs.addAll(tablesByShard.values());
+    return catalogs.stream()
+        .flatMap(tables -> tables.keySet().stream())
+        .distinct()
+        .filter(table ->
+            catalogs.stream().map(tables -> tables.get(table)).distinct().limit(2).count() > 1)
+        .sorted()
+        .toList();
+  }
+
+  /** Groups the shards by their definition of {@code table}, in the order of their first shards. */
+  public List<Variant> listVariants(String table) {
+    Map<Optional<TableDefinition>, List<Integer>> shardsByDefinition = new LinkedHashMap<>();
+    tablesByShard.forEach((shard, tables) ->
+        shardsByDefinition
+            .computeIfAbsent(Optional.ofNullable(tables.get(table)), _ -> new ArrayList<>())
+            .add(shard));
+    return shardsByDefinition.entrySet().stream()
+        .map(entry -> new Variant(entry.getKey().orElse(null), entry.getValue()))
+        .toList();
+  }
+}

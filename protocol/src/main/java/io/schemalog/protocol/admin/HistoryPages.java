@@ -1,0 +1,39 @@
+package io.schemalog.protocol.admin;
+
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.HistoryItem;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a shard's history page by page. */
+public final class HistoryPages {
+  private HistoryPages() {}
+
+  /**
+   * Passes every saved change to {@code action}, oldest first.
+   *
+   * @param server the server to read; null reads the primary, after all that it has acknowledged
+   * @param table null for all tables
+   */
+  public static void forEachItem(
+      ControlClient control,
+      int shard,
+      @Nullable NodeName server,
+      @Nullable String table,
+      Consumer<HistoryItem> action) {
+    NodeName source = server != null ? server : control.findPrimary(shard);
+    long afterIndex = 0;
+    while (true) {
+      ControlResponse.History page =
+          (ControlResponse.History)
+              control.call(source, new ControlRequest.GetHistory(table, afterIndex));
+      page.items().forEach(action);
+      if (!page.hasMore()) {
+        return;
+      }
+      afterIndex = page.items().getLast().position().index();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.schemalog.router.rollout;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlRules;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Parsed statements, grouped into batches. A batch is a run of statements on disjoint tables, which
+ * a shard can take in one request. Every driver derives the same batches from the same text.
+ */
+record ParsedScript(List<Step> steps, List<List<Step>> batches) {
+  private static final int MAX_BATCH_STEPS = 256;
+  private static final int MAX_BATCH_CHARACTERS = 1 << 20;
+
+  /** One statement, and its index in the script. */
+  record Step(int index, RolloutSpec.Statement statement, DdlResolver resolver) {
+    List<TableChange> resolve(Map<String, TableVersion> tables, Instant now) {
+      return resolver.resolve(tables, now);
+    }
+
+    /** Returns the same id on every shard and in every attempt, which makes the step idempotent. */
+    String getChangeId(String prefix) {
+      return formatChangeId(prefix, index);
+    }
+
+    SqlException addLineTo(SqlException failure) {
+      return ParsedScript.addLine(statement, failure);
+    }
+  }
+
+  static String formatChangeId(String prefix, int index) {
+    return prefix + "." + index;
+  }
+
+  static ParsedScript parse(List<RolloutSpec.Statement> statements, int shardCount) {
+    List<Step> steps = new ArrayList<>();
+    List<List<Step>> batches = new ArrayList<>();
+    Set<String> batchTables = new HashSet<>();
+    int batchCharacters = 0;
+    for (RolloutSpec.Statement statement : statements) {
+      Step step;
+      try {
+        step =
+            new Step(
+                steps.size(),
+                statement,
+                DdlResolver.parse(statement.sql(), DdlRules.forCluster(shardCount)));
+      } catch (SqlException e) {
+        throw addLine(statement, e);
+      }
+      List<String> tables = step.resolver().listTableNames();
+      if (batches.isEmpty()
+          || batches.getLast().size() == MAX_BATCH_STEPS
+          || batchCharacters > MAX_BATCH_CHARACTERS
+          || tables.stream().anyMatch(batchTables::contains)) {
+        batches.add(new ArrayList<>());
+        batchTables.clear();
+        batchCharacters = 0;
+      }
+      steps.add(step);
+      batches.getLast().add(step);
+      batchTables.addAll(tables);
+      batchCharacters += statement.sql().length();
+    }
+    return new ParsedScript(steps, batches);
+  }
+
+  static List<String> listTableNames(List<Step> steps) {
+    return steps.stream()
+        .flatMap(step -> step.resolver().listTableNames().stream())
+        .distinct()
+        .toList();
+  }
+
+  private static SqlException addLine(RolloutSpec.Statement statement, SqlException failure) {
+    return statement.line() == 0
+        ? failure
+        : new SqlException(
+            failure.error(), "line " + statement.line() + ": " + failure.getMessage(), failure);
+  }
+}

@@ -1,0 +1,243 @@
+package io.schemalog.router.rollout;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.rpc.Futures;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves one rollout forward, in one epoch, until it needs no driver or a later epoch begins. */
+final class RolloutDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(RolloutDriver.class);
+  private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SHARD_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long FIRST_EPOCH = 1;
+
+  private final ControlClient control;
+  private final RolloutStore store;
+  private final RolloutLease lease;
+  private final RolloutPlan plan;
+  private final String id;
+  private final long epoch;
+  private final CompletableFuture<List<String>> admission = new CompletableFuture<>();
+  private final CompletableFuture<Rollout> exit = new CompletableFuture<>();
+
+  RolloutDriver(
+      ControlClient control, RolloutStore store, RolloutStore.Stored stored, RolloutPlan plan) {
+    this.control = control;
+    this.store = store;
+    this.lease = new RolloutLease(store, stored);
+    this.plan = plan;
+    this.id = stored.rollout().id();
+    this.epoch = stored.rollout().epoch();
+  }
+
+  /** Completes with notes once the rollout has started or must wait; fails if it is rejected. */
+  CompletableFuture<List<String>> getAdmission() {
+    return admission;
+  }
+
+  /** Completes when this driver stops, with the state as it last knew it. */
+  CompletableFuture<Rollout> getExit() {
+    return exit;
+  }
+
+  void start() {
+    Thread.ofVirtual()
+        .name("rollout-" + id)
+        .start(() -> {
+          Thread driver = Thread.currentThread();
+          Thread renewer = Thread.ofVirtual().start(() -> renewLease(driver));
+          try {
+            drive();
+          } catch (SupersededException | CancellationException e) {
+            LOG.info("stopped driving rollout {} in epoch {}", id, epoch);
+          } catch (RuntimeException e) {
+            LOG.warn("stopped driving rollout {}; a router will take it over", id, e);
+          } finally {
+            renewer.interrupt();
+            admission.complete(List.of());
+            exit.complete(lease.getRollout());
+          }
+        });
+  }
+
+  private void renewLease(Thread driver) {
+    try {
+      while (!exit.isDone()) {
+        Futures.sleep(RolloutLease.RENEWAL_INTERVAL);
+        lease.renew();
+      }
+    } catch (RuntimeException e) {
+      driver.interrupt();
+    }
+  }
+
+  private void drive() {
+    while (lease.getRollout().status().needsDriver()) {
+      switch (lease.getRollout().status()) {
+        case QUEUED -> admit();
+        case RUNNING -> migrateShards();
+        case PAUSING -> halt(RolloutStatus.PAUSED);
+        case CANCELLING -> halt(RolloutStatus.CANCELLED);
+        case PAUSED, FAILED, CANCELLED, REJECTED, DONE -> throw new AssertionError();
+      }
+    }
+    if (lease.getRollout().status().isFinal()) {
+      store.leaveQueue(id);
+    }
+  }
+
+  private void admit() {
+    try {
+      waitForTurn();
+      RolloutCheck check = RolloutCheck.run(control, plan);
+      store.putUndoScripts(id, check.undoScripts());
+      lease.setStatus(RolloutStatus.RUNNING, null);
+      admission.complete(check.notes());
+    } catch (SqlException e) {
+      lease.setStatus(RolloutStatus.REJECTED, e);
+      admission.completeExceptionally(e);
+    }
+  }
+
+  private void waitForTurn() {
+    RolloutQueue queue = new RolloutQueue(store, plan.spec().tables());
+    while (plan.spec().origin() != RolloutSpec.Origin.REVERT) {
+      Rollout blocker = queue.findBlocker(id).orElse(null);
+      if (blocker == null) {
+        return;
+      }
+      if (plan.spec().origin() == RolloutSpec.Origin.SESSION
+          && blocker.status() == RolloutStatus.FAILED) {
+        throw new SqlException(
+            SqlError.ROLLOUT_STOPPED,
+            "rollout "
+                + blocker.id()
+                + " has failed on the same table; resume, cancel or revert it first");
+      }
+      admission.complete(
+          List.of(
+              "queued behind "
+                  + blocker.id()
+                  + ", which changes the same table; it is checked when its turn comes"));
+      Futures.sleep(QUEUE_POLL_INTERVAL);
+    }
+  }
+
+  /** Migrates up to the end of the canary or of the rollout. */
+  private void migrateShards() {
+    List<ShardProgress> shards = lease.getRollout().shards();
+    int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
+    List<ShardProgress> remaining = listUnsaved(shards.subList(0, canaryCount));
+    if (remaining.isEmpty()) {
+      remaining = listUnsaved(shards);
+    }
+    boolean isPaced = !plan.spec().duration().isZero();
+    Duration interval = plan.spec().duration().dividedBy(shards.size());
+    AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+    long start = System.nanoTime();
+    List<ShardProgress> targets = remaining;
+    var _ =
+        Futures.mapConcurrently(
+            IntStream.range(0, targets.size()).boxed().toList(),
+            isPaced ? 1 : RolloutPlan.MAX_CONCURRENT_SHARDS,
+            index -> {
+              if (failure.get() == null) {
+                Futures.sleep(interval.multipliedBy(index).minusNanos(System.nanoTime() - start));
+                migrateShard(targets.get(index), isPaced)
+                    .ifPresent(error -> failure.compareAndSet(null, error));
+              }
+              return index;
+            });
+    if (failure.get() != null) {
+      lease.setStatus(RolloutStatus.FAILED, failure.get());
+    } else {
+      lease.setStatus(
+          listUnsaved(lease.getRollout().shards()).isEmpty()
+              ? RolloutStatus.DONE
+              : RolloutStatus.PAUSED,
+          null);
+    }
+  }
+
+  private Optional<SqlException> migrateShard(ShardProgress known, boolean storesProgress) {
+    int shard = known.shard();
+    ShardMigration migration = new ShardMigration(control, shard, plan.getScript(shard), id, epoch);
+    lease.setProgress(known.withState(ShardProgress.State.PENDING));
+    if (storesProgress) {
+      lease.renew();
+    }
+    try {
+      retryWhileUnreachable(() -> {
+        if (epoch > FIRST_EPOCH) {
+          migration.recover(known);
+        }
+        migration.apply();
+      });
+    } catch (SqlException e) {
+      lease.setProgress(
+          new ShardProgress(
+              shard,
+              ShardProgress.State.FAILED,
+              migration.getProgress().completedStatements(),
+              null,
+              e.getMessage()));
+      return Optional.of(RolloutPlan.addShard(shard, e));
+    }
+    lease.setProgress(migration.getProgress());
+    return Optional.empty();
+  }
+
+  /** Fences every unfinished shard, and only then reports the rollout as stopped. */
+  private void halt(RolloutStatus status) {
+    Rollout rollout = lease.getRollout();
+    var _ =
+        Futures.mapConcurrently(
+            rollout.started() ? listUnsaved(rollout.shards()) : List.<ShardProgress>of(),
+            RolloutPlan.MAX_CONCURRENT_SHARDS,
+            known -> {
+              ShardMigration migration =
+                  new ShardMigration(
+                      control, known.shard(), plan.getScript(known.shard()), id, epoch);
+              retryWhileUnreachable(() -> migration.recover(known));
+              if (known.state() != ShardProgress.State.FAILED) {
+                lease.setProgress(migration.getProgress());
+              }
+              return known;
+            });
+    lease.setStatus(
+        listUnsaved(lease.getRollout().shards()).isEmpty() ? RolloutStatus.DONE : status, null);
+  }
+
+  private void retryWhileUnreachable(Runnable action) {
+    while (true) {
+      try {
+        action.run();
+        return;
+      } catch (UncheckedIOException e) {
+        LOG.warn("rollout {} waits: {}", id, e.getMessage());
+        Futures.sleep(SHARD_RETRY_DELAY);
+      }
+    }
+  }
+
+  private static List<ShardProgress> listUnsaved(List<ShardProgress> shards) {
+    return shards.stream()
+        .filter(progress -> progress.state() != ShardProgress.State.SAVED)
+        .toList();
+  }
+}

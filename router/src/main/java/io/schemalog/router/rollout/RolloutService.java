@@ -1,0 +1,130 @@
+package io.schemalog.router.rollout;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A router's entry point for schema changes: from its sessions, and from operators' commands. */
+public final class RolloutService implements SchemaChangeService {
+  private static final Logger LOG = LoggerFactory.getLogger(RolloutService.class);
+  private static final Executor THREADS = Thread::startVirtualThread;
+
+  private final EventLoop loop;
+  private final int shardCount;
+  private final ControlClient control;
+  private final RolloutStore store;
+  private final RolloutController controller;
+  private final RolloutCommands commands;
+
+  public RolloutService(NettyEventLoop controlLoop, NodeName router) {
+    loop = controlLoop;
+    shardCount = controlLoop.getDirectory().config().shardCount();
+    control = new ControlClient(controlLoop);
+    store = new RolloutStore(control);
+    controller = new RolloutController(control, store, router, shardCount);
+    commands = new RolloutCommands(control, store, controller, shardCount);
+  }
+
+  /** Offers the {@link RouterRequest}s; {@code healthProblem} is called on the control loop. */
+  public void register(ServiceRegistry services, Supplier<Optional<String>> healthProblem) {
+    RouterRequest.PROTOCOL.register(
+        services,
+        (request, responder) -> {
+          if (request instanceof RouterRequest.GetStatus) {
+            responder.accept(
+                new RouterResponse.Status(
+                    ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
+          } else {
+            CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
+                .thenAcceptAsync(responder, loop);
+          }
+        });
+  }
+
+  /** Starts to watch for rollouts that have lost their driver. */
+  public void start() {
+    Thread.ofVirtual().name("rollout-leases").start(controller::watchLeases);
+  }
+
+  /** Returns the unfinished and the recent rollouts, oldest first. Blocks. */
+  public List<Rollout> listRollouts() {
+    return store.list();
+  }
+
+  @Override
+  public CompletableFuture<Void> applyToShard(int shard, String sql) {
+    return runStatement(() ->
+        new ShardMigration(
+                control,
+                shard,
+                ParsedScript.parse(List.of(new RolloutSpec.Statement(0, sql)), shardCount),
+                null,
+                0)
+            .apply());
+  }
+
+  @Override
+  public CompletableFuture<Void> applyToAllShards(String sql) {
+    return runStatement(() -> commands.runStatement(sql));
+  }
+
+  private static CompletableFuture<Void> runStatement(Runnable statement) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    CompletableFuture.runAsync(statement, THREADS)
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            result.complete(null);
+          } else if (failure.getCause() instanceof SqlException error) {
+            result.completeExceptionally(error);
+          } else {
+            LOG.warn("the outcome of a schema change is unknown", failure);
+            result.completeExceptionally(
+                new SqlException(
+                    SqlError.OUTCOME_UNKNOWN,
+                    "The change may still be saved: " + failure.getMessage(),
+                    failure));
+          }
+        });
+    return result;
+  }
+
+  private RouterResponse handleCommand(RouterRequest request) {
+    try {
+      return switch (request) {
+        case RouterRequest.StartRollout start -> commands.start(start);
+        case RouterRequest.ListRollouts _ -> new RouterResponse.Rollouts(store.list(), List.of());
+        case RouterRequest.GetRollout get -> describe(store.get(get.id()).rollout());
+        case RouterRequest.PauseRollout pause -> describe(commands.pause(pause.id()));
+        case RouterRequest.ResumeRollout resume -> describe(commands.resume(resume.id()));
+        case RouterRequest.CancelRollout cancel -> describe(commands.cancel(cancel.id()));
+        case RouterRequest.RevertRollout revert -> commands.revert(revert.id(), revert.duration());
+        case RouterRequest.GetStatus _ -> throw new AssertionError("answered on the loop");
+      };
+    } catch (RolloutException | SqlException | UncheckedIOException e) {
+      return new RouterResponse.Failed(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      LOG.error("a rollout command failed", e);
+      return new RouterResponse.Failed(e.toString());
+    }
+  }
+
+  private static RouterResponse describe(Rollout rollout) {
+    return new RouterResponse.Rollouts(List.of(rollout), List.of());
+  }
+}

@@ -1,0 +1,225 @@
+package io.schemalog.router.rollout;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.router.rollout.ParsedScript.Step;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a script to one shard, each statement exactly once. The shard's history is the record of
+ * progress, so any router can continue where another stopped.
+ */
+final class ShardMigration {
+  private static final Duration PENDING_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private record ResolvedStep(Step step, SchemaChange change) {}
+
+  private final ControlClient control;
+  private final int shard;
+  private final ParsedScript script;
+  private final String changeIdPrefix;
+  private final @Nullable String rolloutId;
+  private final long epoch;
+  private final BitSet completed = new BitSet();
+  private @Nullable LogPosition lastPosition;
+
+  /** Creates the migration of a rollout, or of a direct change if {@code rolloutId} is null. */
+  ShardMigration(
+      ControlClient control,
+      int shard,
+      ParsedScript script,
+      @Nullable String rolloutId,
+      long epoch) {
+    this.control = control;
+    this.shard = shard;
+    this.script = script;
+    this.changeIdPrefix = rolloutId != null ? rolloutId : UUID.randomUUID().toString();
+    this.rolloutId = rolloutId;
+    this.epoch = epoch;
+  }
+
+  /** Fences earlier drivers, then learns from the shard what they have saved. */
+  void recover(ShardProgress known) {
+    control.callPrimary(shard, new ControlRequest.FenceRollout(changeIdPrefix, epoch));
+    completed.set(0, known.completedStatements());
+    refreshProgress();
+  }
+
+  /**
+   * Applies the remaining statements. Can be called again after it has thrown.
+   *
+   * @throws SqlException if a statement does not resolve or a row violates it
+   * @throws UncheckedIOException if the shard has no primary
+   */
+  void apply() {
+    for (List<Step> batch : script.batches()) {
+      while (!listRemaining(batch).isEmpty()) {
+        try {
+          applyBatch(listRemaining(batch));
+        } catch (SqlException e) {
+          // The error may be the effect of an earlier attempt whose response was lost.
+          int completedBefore = completed.cardinality();
+          refreshProgress();
+          if (completed.cardinality() == completedBefore) {
+            throw e;
+          }
+        } catch (UncheckedIOException e) {
+          // A long validation outlasts the request; a shard that is down fails this call too.
+          refreshProgress();
+        }
+      }
+    }
+  }
+
+  /** Checks the shard's rows against the script's only statement, and changes nothing. */
+  void validate(Map<String, TableVersion> tables) {
+    Step step = script.steps().getFirst();
+    List<ResolvedStep> resolved = List.of(resolve(step, tables));
+    if (altersTable(resolved)
+        && send(resolved, true).getFirst() instanceof ChangeOutcome.Rejected rejected) {
+      throw rejected.error();
+    }
+  }
+
+  ShardProgress getProgress() {
+    int count = completed.nextClearBit(0);
+    if (count >= script.steps().size() && lastPosition != null) {
+      return new ShardProgress(shard, ShardProgress.State.SAVED, count, lastPosition, null);
+    }
+    return new ShardProgress(
+        shard,
+        completed.isEmpty() ? ShardProgress.State.QUEUED : ShardProgress.State.PENDING,
+        count,
+        null,
+        null);
+  }
+
+  private List<Step> listRemaining(List<Step> batch) {
+    return batch.stream().filter(step -> !completed.get(step.index())).toList();
+  }
+
+  /** Returns whether each change is saved or absent, once none of them is pending. */
+  static List<ChangeOutcome> getSettledOutcomes(
+      ControlClient control, int shard, List<String> changeIds) {
+    while (true) {
+      List<ChangeOutcome> outcomes =
+          control
+              .callPrimary(
+                  shard,
+                  new ControlRequest.GetChangeStatus(changeIds),
+                  ControlResponse.ChangeOutcomes.class)
+              .outcomes();
+      if (!outcomes.contains(new ChangeOutcome.Pending())) {
+        return outcomes;
+      }
+      Futures.sleep(PENDING_POLL_INTERVAL);
+    }
+  }
+
+  private void refreshProgress() {
+    List<String> changeIds =
+        script.steps().stream().map(step -> step.getChangeId(changeIdPrefix)).toList();
+    List<ChangeOutcome> outcomes = getSettledOutcomes(control, shard, changeIds);
+    for (List<Step> batch : script.batches()) {
+      for (Step step : batch) {
+        if (outcomes.get(step.index()) instanceof ChangeOutcome.Saved saved) {
+          // A no-op leaves no record, but a batch starts only when all earlier ones are complete.
+          completed.set(0, batch.getFirst().index());
+          markCompleted(step, saved.position());
+        }
+      }
+    }
+  }
+
+  /** Applies the statements of {@code batch} that precede the first one that would fail. */
+  private void applyBatch(List<Step> batch) {
+    ControlResponse.Tables tables =
+        control.callPrimary(
+            shard,
+            new ControlRequest.DescribeTables(ParsedScript.listTableNames(batch)),
+            ControlResponse.Tables.class);
+    List<ResolvedStep> resolved = new ArrayList<>();
+    for (Step step : batch) {
+      try {
+        resolved.add(resolve(step, tables.tables()));
+      } catch (SqlException e) {
+        if (resolved.isEmpty()) {
+          throw step.addLineTo(e);
+        }
+        break;
+      }
+    }
+    if (resolved.size() > 1 && altersTable(resolved)) {
+      long passingCount =
+          send(resolved, true).stream()
+              .takeWhile(outcome -> !(outcome instanceof ChangeOutcome.Rejected))
+              .count();
+      resolved = resolved.subList(0, Math.max(1, (int) passingCount));
+    }
+    List<ChangeOutcome> outcomes = send(resolved, false);
+    for (int index = 0; index < resolved.size(); index++) {
+      Step step = resolved.get(index).step();
+      switch (outcomes.get(index)) {
+        case ChangeOutcome.Saved saved -> markCompleted(step, saved.position());
+        case ChangeOutcome.NoEffect _ -> markCompleted(step, tables.position());
+        case ChangeOutcome.Rejected rejected -> throw step.addLineTo(rejected.error());
+        case ChangeOutcome.Fenced _ -> throw new SupersededException(changeIdPrefix);
+        case ChangeOutcome.Stale _, ChangeOutcome.Pending _, ChangeOutcome.Absent _ -> {
+          // Stays remaining, and is resolved again.
+        }
+      }
+    }
+  }
+
+  private ResolvedStep resolve(Step step, Map<String, TableVersion> tables) {
+    return new ResolvedStep(
+        step,
+        new SchemaChange(
+            step.getChangeId(changeIdPrefix),
+            step.statement().sql(),
+            rolloutId,
+            step.resolve(tables, Instant.now())));
+  }
+
+  private static boolean altersTable(List<ResolvedStep> steps) {
+    return steps.stream()
+        .flatMap(step -> step.change().tables().stream())
+        .anyMatch(TableChange.Alter.class::isInstance);
+  }
+
+  private List<ChangeOutcome> send(List<ResolvedStep> steps, boolean validateOnly) {
+    ControlRequest.ApplySchemaChanges request =
+        ControlRequest.ApplySchemaChanges.of(
+            epoch, steps.stream().map(ResolvedStep::change).toList());
+    return control
+        .callPrimary(
+            shard,
+            validateOnly ? request.toValidation() : request,
+            ControlResponse.ChangeOutcomes.class)
+        .outcomes();
+  }
+
+  private void markCompleted(Step step, LogPosition position) {
+    completed.set(step.index());
+    if (lastPosition == null || position.index() > lastPosition.index()) {
+      lastPosition = position;
+    }
+  }
+}
