@@ -44,7 +44,7 @@ row.get(5) == null ? row.get(6).replace("DEFAULT_GENERATED", "").strip() : row.g
   }
 
   /** Reads the bytes that the server sent, so that the driver converts nothing. */
-  private List<List<String>> queryRows(String sql) throws SQLException {
+  List<List<String>> queryRows(String sql) throws SQLException {
     List<List<String>> rows = new ArrayList<>();
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {

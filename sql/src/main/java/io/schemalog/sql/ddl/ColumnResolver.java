@@ -12,7 +12,10 @@ import io.schemalog.catalog.value.ValueText;
 import io.schemalog.sql.ddl.syntax.ColumnSpec;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.TypeSpec;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,15 @@ import org.jspecify.annotations.Nullable;
  */
 record ColumnResolver(DdlRules rules, Collation tableCollation, boolean convertsColumns) {
   private static final Pattern ZERO_DATE = Pattern.compile("0|0000-00-00( 00:00:00(\\.0*)?)?");
+
+  /** The types for which a hexadecimal or bit literal is a number. */
+  private static final Set<TypeKind.Family> NUMERIC_FAMILIES =
+      Set.of(
+          TypeKind.Family.INTEGER,
+          TypeKind.Family.DECIMAL,
+          TypeKind.Family.FLOAT,
+          TypeKind.Family.DOUBLE,
+          TypeKind.Family.YEAR);
 
   Column resolveColumn(int id, ColumnSpec spec) {
     String name = spec.name();
@@ -145,7 +157,12 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
       String fraction = type.scale() == 0 ? "" : "." + "0".repeat(type.scale());
       return new ColumnDefault.Expression("0000-00-00" + (isDate ? "" : " 00:00:00" + fraction));
     }
-    return coerceLiteral(column, value);
+    boolean isNumeric = NUMERIC_FAMILIES.contains(type.family());
+    return coerceLiteral(
+        column,
+        isNumeric && value instanceof byte[] bytes && bytes.length <= Long.BYTES
+            ? new BigDecimal(new BigInteger(1, bytes))
+            : value);
   }
 
   private static void checkAcceptsLiteral(Column column) {

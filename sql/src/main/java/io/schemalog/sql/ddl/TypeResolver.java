@@ -104,7 +104,7 @@ final class TypeResolver {
 
   private ColumnType resolveString(Collation collation) {
     TypeKind kind = getKind();
-    if (kind.isLargeObject() && getArgument(0, 0) > 0) {
+    if (kind.isLargeObject() && !spec.arguments().isEmpty()) {
       long maxLength = ColumnType.of(TypeKind.LONGBLOB).maxByteLength();
       if (getArgument(0, 0) > maxLength) {
         throw createDisplayWidthError(maxLength);

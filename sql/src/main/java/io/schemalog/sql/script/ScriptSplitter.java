@@ -70,6 +70,7 @@ final class ScriptSplitter {
     boolean hasInvalidBytes = false;
     int end = endLimit;
     int nextOffset = endLimit;
+    Token previous = first;
     for (Token token = first; token.start() < endLimit; token = lexer.readToken()) {
       int delimiterOffset = findDelimiter(token);
       if (delimiterOffset == token.start()) {
@@ -77,6 +78,12 @@ final class ScriptSplitter {
         nextOffset = delimiterOffset + delimiter.length();
         break;
       }
+      if (StatementClassifier.revealsMissingDelimiter(first, previous, token)) {
+        throw new SqlException(
+            SqlError.SYNTAX_ERROR,
+            "missing '" + delimiter + "' before " + text.substring(previous.start(), token.end()));
+      }
+      previous = token;
       hasInvalidBytes |= token.value().indexOf(REPLACEMENT_CHARACTER) >= 0;
       if (leadingTokens.size() < StatementClassifier.LEADING_TOKEN_COUNT) {
         leadingTokens.add(delimiterOffset < 0 ? token : truncateToken(token, delimiterOffset));

@@ -1,14 +1,17 @@
 package io.schemalog.sql.script;
 
+import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.SyntaxErrors;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.script.ScriptStatement.Kind;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Classifies a statement by its leading keywords, without parsing the rest. */
-final class StatementClassifier {
+public final class StatementClassifier {
   /** Enough for the longest prefix: {@code CREATE ALGORITHM=.. DEFINER=.. SQL SECURITY .. VIEW}. */
   static final int LEADING_TOKEN_COUNT = 24;
 
@@ -30,7 +33,33 @@ final class StatementClassifier {
           STOP TABLE UNINSTALL UPDATE USE VALUES WITH XA\
           """);
 
+  /** Statements that can contain words such as {@code DROP TABLE}, as routine bodies do. */
+  private static final Set<String> VERBS_BEFORE_DDL_KEYWORDS =
+      splitWords("CREATE ALTER DROP RENAME SHOW");
+
   private StatementClassifier() {}
+
+  /** The name of the statement that {@code sql} starts with, if it is of kind {@code OTHER}. */
+  public static Optional<String> findOtherStatementName(String sql) {
+    SqlLexer lexer = new SqlLexer(sql);
+    List<Token> tokens =
+        Stream.generate(lexer::readToken)
+            .limit(LEADING_TOKEN_COUNT)
+            .takeWhile(token -> token.kind() != Token.Kind.END)
+            .toList();
+    return tokens.isEmpty()
+        ? Optional.empty()
+        : Optional.of(classifyStatement(1, sql, tokens))
+            .filter(statement -> statement.kind() == Kind.OTHER)
+            .map(ScriptStatement::name);
+  }
+
+  /** Whether the statement that starts with {@code verb} would swallow DDL at these two tokens. */
+  static boolean revealsMissingDelimiter(Token verb, Token previous, Token current) {
+    return (current.matches("TABLE") || current.matches("INDEX"))
+        && DEFINITION_VERBS.stream().anyMatch(previous::matches)
+        && VERBS_BEFORE_DDL_KEYWORDS.stream().noneMatch(verb::matches);
+  }
 
   /** An unknown keyword is an error, so that a misspelled DDL statement is never skipped. */
   static ScriptStatement classifyStatement(int line, String sql, List<Token> leadingTokens) {

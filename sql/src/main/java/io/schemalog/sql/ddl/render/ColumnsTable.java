@@ -40,7 +40,10 @@ public final class ColumnsTable {
   private static String escapeField(@Nullable String value) {
     return value == null
         ? "\\N"
-        : value
+        :
+        // information_schema is in utf8mb3, which has no supplementary characters.
+        value
+            .replaceAll("[^\\x{0}-\\x{FFFF}]", "?")
             .replace("\\", "\\\\")
             .replace("\t", "\\t")
             .replace("\n", "\\n")

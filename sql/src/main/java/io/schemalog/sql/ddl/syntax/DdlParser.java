@@ -14,10 +14,10 @@ import io.schemalog.sql.ddl.syntax.TableClause.AddColumn;
 import io.schemalog.sql.ddl.syntax.TableClause.DropIndex;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
-import io.schemalog.sql.script.MigrationScript;
-import io.schemalog.sql.script.ScriptStatement;
+import io.schemalog.sql.script.StatementClassifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A recursive-descent parser for table DDL. Every token must be consumed by a rule, so no attribute
@@ -32,6 +32,12 @@ public final class DdlParser {
    * @throws SqlException 1064 for invalid syntax; 1235 naming a statement that is not table DDL
    */
   public static DdlStatement parseStatement(String sql) {
+    Optional<String> other = StatementClassifier.findOtherStatementName(sql);
+    if (other.isPresent()) {
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED,
+          "Schemalog does not support " + other.get() + " as a schema change");
+    }
     TokenCursor cursor = new TokenCursor(sql);
     DdlStatement statement;
     if (cursor.accept("ALTER", "TABLE")) {
@@ -55,7 +61,7 @@ public final class DdlParser {
         || (cursor.isAt("CREATE") && cursor.peekToken(2).matches("INDEX"))) {
       statement = readCreateIndex(cursor);
     } else {
-      throw createUnknownStatementError(sql, cursor);
+      throw cursor.createError("expected table DDL");
     }
     if (!cursor.isAtEnd()) {
       throw cursor.createError("expected the end of the statement");
@@ -156,13 +162,5 @@ public final class DdlParser {
       // ALGORITHM and LOCK come in either order.
     }
     return new AlterTable(table, table, List.copyOf(clauses));
-  }
-
-  private static SqlException createUnknownStatementError(String sql, TokenCursor cursor) {
-    return MigrationScript.parse(sql).statements().stream()
-        .filter(statement -> statement.kind() != ScriptStatement.Kind.TABLE_DDL)
-        .findFirst()
-        .map(other -> new SqlException(SqlError.NOT_SUPPORTED, other.name() + " is not supported"))
-        .orElseGet(() -> cursor.createError("expected table DDL"));
   }
 }

@@ -45,7 +45,11 @@ final class ExpressionText {
       } else {
         boolean isCall = index + 1 < tokens.size() && tokens.get(index + 1).matches("(");
         text.append(followsOperand && !followsIntroducer ? " " : "");
-        text.append(formatOperand(token, isCall, followsIntroducer));
+        boolean isIntervalUnit = index >= 2 && tokens.get(index - 2).matches("INTERVAL");
+        text.append(
+            isIntervalUnit
+                ? token.value().toLowerCase(Locale.ROOT)
+                : formatOperand(token, isCall, followsIntroducer));
       }
     }
     return hasTopLevelOperator ? "(" + text + ")" : text.toString();

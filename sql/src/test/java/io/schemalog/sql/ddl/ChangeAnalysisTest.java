@@ -1,0 +1,112 @@
+package io.schemalog.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.render.DefinitionDiff;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Breaking changes, reverts and differences. */
+class ChangeAnalysisTest {
+  private final TestSchema schema =
+      new TestSchema(
+          4,
+          "CREATE TABLE t (id INT PRIMARY KEY, a INT, b VARCHAR(9) NOT NULL DEFAULT '', e ENUM('x','y'), KEY (a))",
+          "CREATE TABLE u (id BIGINT PRIMARY KEY)",
+          "CREATE TABLE v (id CHAR(2) PRIMARY KEY)");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE w LIKE t",
+        "ALTER TABLE t ADD c INT FIRST, ADD d INT NOT NULL DEFAULT 0, ADD KEY (b), DROP KEY a",
+        "ALTER TABLE t MODIFY a BIGINT AFTER b, MODIFY b TEXT",
+        "ALTER TABLE t MODIFY a DECIMAL(12,2), MODIFY e ENUM('y','z','x')"
+      })
+  void expansionIsNotBreaking(String sql) {
+    assertThat(BreakingChanges.find(schema.getTables(), schema.resolve(sql))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          DROP TABLE t                         | DROP            | drops table t
+          TRUNCATE t                           | TRUNCATE        | truncates table t
+          RENAME TABLE t TO w                  | RENAME          | renames table t to w
+          ALTER TABLE t DROP a, ADD a INT      | DROP            | drops column t.a
+          ALTER TABLE t RENAME COLUMN a TO c   | RENAME          | renames column t.a to c
+          ALTER TABLE t MODIFY a INT UNSIGNED  | NARROWING       | from int to int unsigned
+          ALTER TABLE t MODIFY a DECIMAL(11,2) | NARROWING       | from int to decimal(11,2)
+          ALTER TABLE t MODIFY e ENUM('x')     | NARROWING       | t.e
+          ALTER TABLE t MODIFY a INT NOT NULL  | NARROWING       | t.a to NOT NULL
+          ALTER TABLE t ADD c INT NOT NULL     | REQUIRED_COLUMN | t.c
+          ALTER TABLE t ALTER b DROP DEFAULT   | REQUIRED_COLUMN | t.b
+          """)
+  void namesBreakingChange(String sql, BreakingChange.Kind kind, String description) {
+    assertThat(BreakingChanges.find(schema.getTables(), schema.resolve(sql)))
+        .singleElement()
+        .satisfies(
+            change -> assertThat(change.kind()).isEqualTo(kind),
+            change -> assertThat(change.description()).contains(description));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CREATE TABLE w LIKE t                               | rows written to the new table w
+          DROP TABLE t, u                                     | its rows cannot be restored
+          TRUNCATE t                                          | truncated from table t cannot be restored
+          ALTER TABLE t DROP a, ADD c INT FIRST, RENAME TO w  | dropped column t.a cannot be restored
+          ALTER TABLE t MODIFY a BIGINT FIRST                 | make the revert fail
+          ALTER TABLE t CHANGE a e INT AFTER b, CHANGE e a ENUM('x','y'), COMMENT 'x' |
+          RENAME TABLE t TO hold, u TO t, v TO u, hold TO v   |
+          RENAME TABLE t TO t_old, u TO t                     |
+          """)
+  void revertRestoresTheStructure(String sql, String note) {
+    Map<String, String> before = showCreateTables();
+    Revert revert = Revert.of(schema.getTables(), schema.resolve(sql));
+    schema.execute(sql);
+    revert.statements().forEach(schema::execute);
+    assertThat(showCreateTables()).isEqualTo(before);
+    if (note == null) {
+      assertThat(revert.notes()).isEmpty();
+    } else {
+      assertThat(revert.notes()).anyMatch(actual -> actual.contains(note));
+    }
+  }
+
+  @Test
+  void describesDifferences() {
+    TableDefinition before = schema.getDefinition("t");
+    schema.execute("ALTER TABLE t DROP e, CHANGE a c BIGINT, ADD d DATE, MODIFY id INT AFTER b");
+    TableDefinition after = schema.getDefinition("t");
+    assertThat(DefinitionDiff.describeById(before, after))
+        .containsExactly(
+            "- column `e` enum('x','y') DEFAULT NULL",
+            "~ column name: `a` -> `c`",
+            "~ column `c`: int DEFAULT NULL -> bigint DEFAULT NULL",
+            "~ column `id`: moved AFTER `b`",
+            "+ column `d` date DEFAULT NULL AFTER `id`",
+            "- KEY `a` (`a`)",
+            "+ KEY `a` (`c`)");
+    assertThat(DefinitionDiff.describeByName(before, after))
+        .contains("- column `a` int DEFAULT NULL", "+ column `c` bigint DEFAULT NULL FIRST");
+    assertThat(DefinitionDiff.describeByName(after, after)).isEmpty();
+  }
+
+  private Map<String, String> showCreateTables() {
+    return schema.getTables().keySet().stream()
+        .collect(Collectors.toMap(name -> name, schema::showCreateTable));
+  }
+}
