@@ -1,0 +1,113 @@
+package io.schemalog.router;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.monitoring.MonitoringServer;
+import io.schemalog.monitoring.ProcessMetrics;
+import io.schemalog.mysql.server.MysqlServer;
+import io.schemalog.mysql.server.ServerLimits;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.protocol.transport.TrafficCounters;
+import io.schemalog.router.rollout.RolloutService;
+import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.router.routing.RoutingContext;
+import io.schemalog.router.routing.RoutingMetrics;
+import io.schemalog.router.routing.RoutingSettings;
+import io.schemalog.router.session.SessionContext;
+import io.schemalog.sql.query.PlanCache;
+import io.schemalog.sql.query.QueryParser;
+import io.schemalog.tracker.SchemaSubscriber;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles a router. One control loop runs the tracker, rollouts and HTTP; each query loop owns
+ * its client connections and its own server connections, and reads the tracker's view without
+ * locks.
+ */
+final class Router {
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+  private Router() {}
+
+  /** Starts the router's daemon threads, and returns once it listens on all its ports. */
+  static void start(ClusterDirectory directory, NodeName name) {
+    if (name.isServer()) {
+      throw new IllegalArgumentException(name + " is not a router");
+    }
+    ClusterConfig config = directory.config();
+    Address address = config.getNode(name).address();
+    NettyEventLoop controlLoop = createLoop(directory, name, "control");
+    SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.shardCount());
+    tracker.start();
+    RolloutService rollouts = new RolloutService(controlLoop, name);
+
+    PlanCache plans = new PlanCache();
+    RoutingSettings settings = RoutingSettings.of(config.shardCount(), config.settings());
+    RoutingMetrics metrics = new RoutingMetrics();
+    List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
+    List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
+    for (int index = 0; index < config.settings().get(Settings.ROUTER_THREADS); index++) {
+      NettyEventLoop loop = createLoop(directory, name, "query" + index);
+      RoutingContext context = new RoutingContext(loop, tracker, plans, settings, metrics);
+      QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
+      router.start();
+      traffic.add(loop.getTraffic());
+      queryLoops.add(
+          new ClientAcceptor.QueryLoop(loop.getThread(), new SessionContext(router, rollouts)));
+    }
+    loadParser(plans);
+    MysqlServer mysql = createMysqlServer(directory);
+    ClientAcceptor.listen(address, mysql, queryLoops);
+
+    MetricRegistry registry = new MetricRegistry();
+    ProcessMetrics.register(registry, traffic);
+    metrics.register(registry);
+    registry.addGauge("router_connections", "Open client connections.", mysql::getConnectionCount);
+    registry.addGauge("router_cached_plans", "Plans in the cache.", plans::countPlans);
+    ViewHealth health = new ViewHealth(tracker.view());
+    health.register(registry);
+    MonitoringServer monitoring = new MonitoringServer(registry, health::findProblem);
+    monitoring.listen(controlLoop, name);
+
+    ServiceRegistry services = new ServiceRegistry();
+    rollouts.register(services, health::findProblem);
+    controlLoop.listen(name, services);
+    rollouts.start();
+    LOG.info("{} accepts MySQL connections at {}", name, address);
+  }
+
+  private static NettyEventLoop createLoop(ClusterDirectory directory, NodeName name, String job) {
+    return new NettyEventLoop(
+        new IoThread(name + "-" + job), directory, Credential.NODE, name.toString());
+  }
+
+  private static MysqlServer createMysqlServer(ClusterDirectory directory) {
+    Map<String, String> passwords =
+        Map.of(ClusterDirectory.APPLICATION_USER, directory.getSecret(Credential.APPLICATION));
+    return new MysqlServer(
+        passwords::get,
+        directory.usesTls() ? directory.getServerSslContext() : null,
+        ServerLimits.DEFAULT);
+  }
+
+  /** Loads the parser's classes while the views arrive, so that the first query does not. */
+  private static void loadParser(PlanCache plans) {
+    byte[] sql = "SELECT c FROM t WHERE id = 1".getBytes(UTF_8);
+    var _ = new QueryParser(plans, InstantSource.system()).parse(sql, 0, sql.length);
+  }
+}

@@ -1,0 +1,166 @@
+package io.schemalog.router.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.query.RequestId;
+import io.schemalog.sql.query.PlanCache;
+import io.schemalog.sql.query.Query;
+import io.schemalog.sql.query.QueryPlan;
+import io.schemalog.tracker.ConfirmedTable;
+import io.schemalog.tracker.ShardView;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that runs a plan: the router's side of the query guard. Each request is stamped from the
+ * same view and definition that its plan was built from.
+ */
+abstract class PlannedCall extends ShardCall {
+  /** A table that changes more often than this during one statement gets a retryable error. */
+  static final int MAX_REPLAN_COUNT = 32;
+
+  private final QueryPart part;
+  private final byte[] parameters;
+  private @Nullable QueryPlan plan;
+  private @Nullable ConfirmedTable confirmed;
+  private long viewSchemaIndex;
+  private long minimumSchemaIndex;
+  private int replanCount;
+
+  PlannedCall(
+      ShardClient shard, QueryPart part, long deadlineNanos, Consumer<CallOutcome> listener) {
+    super(shard, deadlineNanos, listener);
+    this.part = part;
+    this.parameters = part.query().encodeParameters(part.countFoundRows());
+  }
+
+  /** Plans against the current view. If it returns false, the call is not to be sent now. */
+  final boolean updatePlan() {
+    ShardView view = shard.getContext().view().getShardView(shard.getNumber());
+    if (view == null) {
+      holdForPrimary();
+      return false;
+    }
+    Query query = part.query();
+    TableDefinition definition = view.findTable(query.tableName());
+    if (definition == null) {
+      confirmError(RoutingErrors.createNoSuchTable(query.tableName()), view);
+      return false;
+    }
+    TableDefinition routedWith = part.routedWith();
+    if (routedWith != null && !query.routesAlike(routedWith, definition)) {
+      finish(new CallOutcome.Misrouted());
+      return false;
+    }
+    PlanCache plans = shard.getContext().plans();
+    try {
+      plan =
+          part.partial()
+              ? plans.getPartialPlan(query, definition)
+              : plans.getPlan(query, definition);
+    } catch (SqlException e) {
+      confirmError(e, view);
+      return false;
+    }
+    viewSchemaIndex = view.position().index();
+    minimumSchemaIndex = view.getLastReplacedIndex(query.tableName());
+    return true;
+  }
+
+  final QueryPlan getPlan() {
+    return requireNonNull(plan);
+  }
+
+  /** Sends the plan for the version of the table that has {@code fingerprint}. */
+  final void sendRead(ServerLink link, ReadMode mode, Fingerprint fingerprint) {
+    send(link, fingerprint, mode, null, QueryRequest.AUTOCOMMIT, /* beginsTransaction= */ false);
+  }
+
+  final void sendToPrimary(
+      ServerLink link,
+      @Nullable RequestId requestId,
+      long transactionId,
+      boolean beginsTransaction) {
+    Fingerprint fingerprint = getPlan().definition().fingerprint();
+    send(link, fingerprint, ReadMode.READ_INDEX, requestId, transactionId, beginsTransaction);
+  }
+
+  @Override
+  void handleResponse(ServerLink source, QueryResponse response) {
+    switch (response) {
+      case QueryResponse.Rows rows -> finishWithRows(rows);
+      case QueryResponse.RouterBehind behind -> catchUp(behind.schemaIndex());
+      default -> handleCommonResponse(response);
+    }
+  }
+
+  final void finishWithRows(QueryResponse.Rows rows) {
+    finish(new Outcome.Rows(getPlan(), rows.rowCount(), rows.rows()));
+  }
+
+  private void send(
+      ServerLink link,
+      Fingerprint fingerprint,
+      ReadMode mode,
+      @Nullable RequestId requestId,
+      long transactionId,
+      boolean beginsTransaction) {
+    long correlationId = beginAttempt(link);
+    try {
+      link.send(
+          new QueryRequest.Execute(
+              correlationId,
+              part.query().tableName(),
+              fingerprint,
+              viewSchemaIndex,
+              minimumSchemaIndex,
+              mode,
+              requestId,
+              transactionId,
+              beginsTransaction,
+              getPlan().encoded(),
+              parameters));
+    } catch (IllegalArgumentException e) {
+      fail(
+          new SqlException(
+              SqlError.LIMIT_EXCEEDED, "The planned statement is too large: " + e.getMessage(), e));
+    }
+  }
+
+  private void catchUp(long schemaIndex) {
+    if (++replanCount > MAX_REPLAN_COUNT) {
+      fail(
+          new SqlException(
+              SqlError.SCHEMA_MISMATCH,
+              "Table '%s' changed %d times on shard %d during the statement"
+                  .formatted(part.query().tableName(), MAX_REPLAN_COUNT, shard.getNumber())));
+      return;
+    }
+    suspendUntil(
+        shard.getContext().tracker().catchUp(shard.getNumber(), schemaIndex),
+        _ -> retry(RoutingMetrics.Retry.ROUTER_BEHIND));
+  }
+
+  /** A stale view may be the cause of {@code error}, so only a confirmed view may report it. */
+  private void confirmError(SqlException error, ShardView view) {
+    String table = part.query().tableName();
+    if (confirmed != null
+        && confirmed.view().position().index() >= view.getLastChangedIndex(table)) {
+      finish(new CallOutcome.Unplannable(part.query(), error, confirmed));
+      return;
+    }
+    suspendUntil(
+        shard.getContext().tracker().confirmTable(shard.getNumber(), table),
+        result -> {
+          confirmed = result;
+          attempt();
+        });
+  }
+}

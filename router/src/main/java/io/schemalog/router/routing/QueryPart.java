@@ -1,0 +1,14 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.query.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one shard runs for a statement.
+ *
+ * @param routedWith the definition that chose the shard, or null if the session's target did
+ * @param partial whether the rows will be merged with those of other shards
+ */
+record QueryPart(
+    Query query, @Nullable TableDefinition routedWith, boolean partial, boolean countFoundRows) {}

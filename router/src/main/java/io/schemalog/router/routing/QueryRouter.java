@@ -1,0 +1,150 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.query.Query;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the queries of one event loop over that loop's own server connections, so a query never
+ * changes threads. Owned by the loop; listeners run on it, possibly before the call returns.
+ */
+public final class QueryRouter {
+  /** How often deadlines, held calls and silent servers are checked while any call is open. */
+  static final Duration TICK = Duration.ofMillis(25);
+
+  private final RoutingContext context;
+  private final List<ShardClient> shards;
+  private long lastTransactionId;
+  private int definitionShard;
+  private int lastAnyShard;
+  private boolean ticking;
+
+  /**
+   * Creates a router.
+   *
+   * @param sessionId a random number, which makes request ids unique across loops and restarts
+   */
+  public QueryRouter(RoutingContext context, long sessionId) {
+    this.context = context;
+    this.shards =
+        IntStream.range(0, context.settings().shardCount())
+            .mapToObj(shard -> new ShardClient(context, shard, sessionId))
+            .toList();
+    this.lastAnyShard = Math.floorMod(sessionId, shards.size());
+  }
+
+  /** Starts to follow the tracker. Callable from any thread. */
+  public void start() {
+    context.view().addListener(shard -> context.loop().execute(shards.get(shard)::onTrackerUpdate));
+    context.loop().execute(() -> shards.forEach(ShardClient::onTrackerUpdate));
+  }
+
+  public RoutingContext getContext() {
+    return context;
+  }
+
+  /** Runs {@code query}. A retryable failure has rolled back the transaction, if there is one. */
+  public void execute(Query query, QueryOptions options, Consumer<Outcome> listener) {
+    new RoutedStatement(this, query, options, listener).start();
+  }
+
+  public Transaction beginTransaction() {
+    return new Transaction(() -> ++lastTransactionId);
+  }
+
+  public void commit(Transaction transaction, Consumer<Outcome> listener) {
+    List<Transaction.Branch> branches = transaction.end();
+    List<Transaction.Branch> written =
+        branches.stream().filter(branch -> branch.needsCommit).toList();
+    Optional<Transaction.Branch> lost =
+        written.stream().filter(Transaction.Branch::isLost).findFirst();
+    branches.stream()
+        .filter(branch -> lost.isPresent() || !branch.needsCommit)
+        .forEach(Transaction.Branch::rollBack);
+    Consumer<CallOutcome> countingListener =
+        outcome -> {
+          if (outcome instanceof Outcome.Failed failed) {
+            context.metrics().countError(failed.error().error());
+          }
+          listener.accept((Outcome) outcome);
+        };
+    if (lost.isPresent()) {
+      countingListener.accept(
+          new Outcome.Failed(RoutingErrors.createTransactionLost(lost.get().shard.getNumber())));
+    } else if (written.isEmpty()) {
+      listener.accept(Outcome.Written.NOTHING);
+    } else {
+      scheduleTick();
+      long deadlineNanos = context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
+      WriteGatherer gatherer =
+          new WriteGatherer(written.size(), "was committed on the others", countingListener);
+      for (int index = 0; index < written.size(); index++) {
+        new CommitCall(written.get(index), deadlineNanos, gatherer.createPartListener(index))
+            .start();
+      }
+    }
+  }
+
+  /**
+   * Makes the views of the target's reachable shards include every change saved before this call.
+   *
+   * @param listener receives an error if no shard could be reached, otherwise null
+   */
+  public void refreshViews(Target target, Consumer<@Nullable SqlException> listener) {
+    ViewRefresh.start(context, target.listShards(shards.size()), listener);
+  }
+
+  /** Returns the definition of {@code table} on some shard whose view has it. */
+  public @Nullable TableDefinition findDefinition(String table) {
+    for (int distance = 0; distance < shards.size(); distance++) {
+      int shard = (definitionShard + distance) % shards.size();
+      TableDefinition definition = context.findTable(shard, table);
+      if (definition != null) {
+        definitionShard = shard;
+        return definition;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the shards in turn, skipping those without a working primary. */
+  int chooseAnyShard() {
+    for (int tried = 0; tried < shards.size(); tried++) {
+      lastAnyShard = (lastAnyShard + 1) % shards.size();
+      if (shards.get(lastAnyShard).findPrimary() != null) {
+        break;
+      }
+    }
+    return lastAnyShard;
+  }
+
+  /** Returns a shard on which a call is about to start, and so makes sure of the tick. */
+  ShardClient getShardForCall(int shard) {
+    scheduleTick();
+    return shards.get(shard);
+  }
+
+  private void scheduleTick() {
+    if (!ticking) {
+      ticking = true;
+      context.loop().schedule(TICK, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    ticking = false;
+    long now = context.loop().nanoTime();
+    for (ShardClient shard : shards) {
+      if (shard.getCalls().size() > 0) {
+        scheduleTick();
+        shard.onTick(now);
+      }
+    }
+  }
+}

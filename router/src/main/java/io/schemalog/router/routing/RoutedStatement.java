@@ -1,0 +1,189 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.query.Query;
+import io.schemalog.sql.query.Route;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query from routing to its outcome. Whatever the router concludes from views alone, it
+ * concludes again after refreshing them before it tells the client.
+ */
+final class RoutedStatement implements Consumer<CallOutcome> {
+  private final QueryRouter router;
+  private final RoutingContext context;
+  private final Query query;
+  private final QueryOptions options;
+  private final Consumer<Outcome> listener;
+  private final long startNanos;
+  private boolean viewsRefreshed;
+
+  RoutedStatement(
+      QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
+    this.router = router;
+    this.context = router.getContext();
+    this.query = query;
+    this.options = options;
+    this.listener = listener;
+    this.startNanos = context.loop().nanoTime();
+  }
+
+  void start() {
+    Target target = options.target();
+    if (target.isOneShard() || context.settings().shardCount() == 1) {
+      runOnShard(Math.max(target.shard(), 0), null);
+      return;
+    }
+    TableDefinition definition = router.findDefinition(query.tableName());
+    if (definition == null) {
+      failAfterRefresh(RoutingErrors.createNoSuchTable(query.tableName()));
+      return;
+    }
+    Route route;
+    try {
+      route = query.route(definition, context.settings().shardCount());
+    } catch (SqlException e) {
+      failAfterRefresh(e);
+      return;
+    }
+    switch (route) {
+      case Route.OneShard one -> runOnShard(one.shard(), definition);
+      case Route.AnyShard _ -> runOnShard(chooseAnyShard(), definition);
+      case Route.ManyShards many -> runOnShards(many.parts(), definition);
+    }
+  }
+
+  /** Receives the outcome of the only part, or the combined outcome of all. */
+  @Override
+  public void accept(CallOutcome outcome) {
+    switch (outcome) {
+      case Outcome result -> finish(result);
+      case CallOutcome.Unplannable failure -> explainFailure(failure);
+      case CallOutcome.Misrouted _ ->
+          failAfterRefresh(
+              new SqlException(
+                  SqlError.SCHEMA_MISMATCH,
+                  "The primary key of table '" + query.tableName() + "' differs between shards"));
+    }
+  }
+
+  private int chooseAnyShard() {
+    Transaction transaction = options.transaction();
+    return transaction == null || transaction.getShards().isEmpty()
+        ? router.chooseAnyShard()
+        : transaction.getShards().iterator().next();
+  }
+
+  private void runOnShard(int shard, @Nullable TableDefinition routedWith) {
+    Transaction transaction = options.transaction();
+    if (transaction != null
+        && !context.settings().allowsMultiShardWrites()
+        && !transaction.getShards().isEmpty()
+        && !transaction.getShards().contains(shard)) {
+      finish(new Outcome.Failed(RoutingErrors.createCrossShard("The transaction")));
+      return;
+    }
+    QueryPart part =
+        new QueryPart(query, routedWith, /* partial= */ false, options.countFoundRows());
+    createCall(shard, part, transaction, this).start();
+  }
+
+  private void runOnShards(List<Route.Part> parts, TableDefinition routedWith) {
+    Transaction transaction = options.transaction();
+    if ((transaction != null || query.kind().isWrite())
+        && !context.settings().allowsMultiShardWrites()) {
+      failAfterRefresh(
+          RoutingErrors.createCrossShard(transaction == null ? "The write" : "The transaction"));
+    } else if (query.kind().isWrite()) {
+      String partialEffect =
+          transaction == null ? "was applied on the others" : "the transaction was rolled back";
+      WriteGatherer gatherer = new WriteGatherer(parts.size(), partialEffect, this);
+      for (int index = 0; index < parts.size(); index++) {
+        QueryPart part =
+            new QueryPart(
+                parts.get(index).query(),
+                routedWith,
+                /* partial= */ false,
+                options.countFoundRows());
+        createCall(parts.get(index).shard(), part, transaction, gatherer.createPartListener(index))
+            .start();
+      }
+    } else {
+      ReadGatherer gatherer = new ReadGatherer(query, parts.size(), transaction != null, this);
+      for (Route.Part routed : parts) {
+        QueryPart part =
+            new QueryPart(
+                routed.query(), routedWith, /* partial= */ true, options.countFoundRows());
+
+        gatherer.startPart(
+            partListener -> createCall(routed.shard(), part, transaction, partListener));
+      }
+    }
+  }
+
+  private ShardCall createCall(
+      int shardNumber,
+      QueryPart part,
+      @Nullable Transaction transaction,
+      Consumer<CallOutcome> callListener) {
+    ShardClient shard = router.getShardForCall(shardNumber);
+    long deadlineNanos = startNanos + context.settings().queryTimeout().toNanos();
+    if (transaction != null) {
+      return new TransactionStatement(shard, part, transaction, deadlineNanos, callListener);
+    }
+    if (query.kind().isWrite()) {
+      return new AutocommitWrite(shard, part, deadlineNanos, callListener);
+    }
+    return options.target().replica()
+        ? new ReplicaRead(shard, part, deadlineNanos, callListener)
+        : new PrimaryRead(shard, part, deadlineNanos, callListener);
+  }
+
+  private void explainFailure(CallOutcome.Unplannable failure) {
+    SqlException retryable = PendingChanges.findRetryableError(context, failure);
+    if (retryable != null || viewsRefreshed || context.settings().shardCount() == 1) {
+      finish(new Outcome.Failed(retryable != null ? retryable : failure.error()));
+    } else {
+      refreshViews(() -> explainFailure(failure));
+    }
+  }
+
+  /** Starts over with refreshed views; if they already are, {@code error} is the outcome. */
+  private void failAfterRefresh(SqlException error) {
+    if (viewsRefreshed) {
+      finish(new Outcome.Failed(error));
+    } else {
+      refreshViews(this::start);
+    }
+  }
+
+  private void refreshViews(Runnable continuation) {
+    viewsRefreshed = true;
+    router.refreshViews(
+        Target.DEFAULT,
+        error -> {
+          if (error == null) {
+            continuation.run();
+          } else {
+            finish(new Outcome.Failed(error));
+          }
+        });
+  }
+
+  private void finish(Outcome outcome) {
+    context.metrics().countQuery(query.kind(), context.loop().nanoTime() - startNanos);
+    if (outcome instanceof Outcome.Failed(SqlException failure)) {
+      SqlError error = failure.error();
+      context.metrics().countError(error);
+      Transaction transaction = options.transaction();
+      if (transaction != null && (error.isRetryable() || error == SqlError.PARTIAL_FAILURE)) {
+        transaction.rollBack();
+      }
+    }
+    listener.accept(outcome);
+  }
+}

@@ -1,0 +1,27 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.sql.query.PlanCache;
+import io.schemalog.tracker.ClusterView;
+import io.schemalog.tracker.SchemaSubscriber;
+import io.schemalog.tracker.ShardView;
+import org.jspecify.annotations.Nullable;
+
+/** What every part of one loop's routing needs. All but {@code loop} are shared between loops. */
+public record RoutingContext(
+    EventLoop loop,
+    SchemaSubscriber tracker,
+    PlanCache plans,
+    RoutingSettings settings,
+    RoutingMetrics metrics) {
+  ClusterView view() {
+    return tracker.view();
+  }
+
+  /** Returns the definition in this router's view of {@code shard}, if it has one. */
+  @Nullable TableDefinition findTable(int shard, String table) {
+    ShardView shardView = view().getShardView(shard);
+    return shardView == null ? null : shardView.findTable(table);
+  }
+}

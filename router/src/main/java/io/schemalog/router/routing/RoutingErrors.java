@@ -1,0 +1,64 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.query.QueryResponse;
+import java.util.concurrent.CompletionException;
+
+/** The errors that routing itself raises. */
+public final class RoutingErrors {
+  private RoutingErrors() {}
+
+  public static SqlException createNoSuchTable(String table) {
+    return new SqlException(
+        SqlError.NO_SUCH_TABLE,
+        "Table '" + ClusterDirectory.DATABASE + "." + table + "' doesn't exist");
+  }
+
+  /** Returns the SQL error with which a future failed, or error 1105 for any other failure. */
+  public static SqlException toSqlException(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return cause instanceof SqlException error
+        ? error
+        : new SqlException(SqlError.INTERNAL_ERROR, cause.toString(), cause);
+  }
+
+  static SqlException createNoPrimary(int shard) {
+    return new SqlException(
+        SqlError.NO_PRIMARY,
+        "Shard " + shard + " has had no reachable primary within query_timeout");
+  }
+
+  static SqlException createOverloaded(int shard, String reason) {
+    return new SqlException(SqlError.OVERLOADED, "Shard " + shard + " is overloaded: " + reason);
+  }
+
+  static SqlException createOutcomeUnknown(int shard) {
+    return new SqlException(
+        SqlError.OUTCOME_UNKNOWN,
+        "Shard " + shard + " did not confirm the write; it may or may not have been applied");
+  }
+
+  static SqlException createTransactionLost(int shard) {
+    return new SqlException(
+        SqlError.NO_PRIMARY,
+        "The transaction was rolled back because the primary of shard " + shard + " was lost");
+  }
+
+  static SqlException createCrossShard(String subject) {
+    return new SqlException(
+        SqlError.CROSS_SHARD_WRITE,
+        subject
+            + " would span shards and could not be atomic; restrict it to one value of the first"
+            + " primary-key column, read outside a transaction, or use --transaction-mode multi");
+  }
+
+  static SqlException createUnexpectedResponse(QueryResponse response) {
+    return new SqlException(
+        SqlError.INTERNAL_ERROR, "Unexpected response " + response.getClass().getSimpleName());
+  }
+}

@@ -1,0 +1,229 @@
+package io.schemalog.router.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.QueryResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to one shard, through all its attempts. It has no timer of its own: the router's tick
+ * enforces its deadline.
+ *
+ * <pre>
+ * HELD      -> IN_FLIGHT  an attempt found a server
+ * HELD      -> SUSPENDED  it needs the tracker first
+ * IN_FLIGHT -> HELD       any response, a closed connection or a superseded server
+ * SUSPENDED -> HELD       the tracker answered
+ * any       -> FINISHED   an outcome, the deadline or cancellation
+ * </pre>
+ */
+abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
+  private enum State {
+    HELD,
+    IN_FLIGHT,
+    SUSPENDED,
+    FINISHED
+  }
+
+  final ShardClient shard;
+  private final long deadlineNanos;
+  private final Consumer<CallOutcome> listener;
+  private State state = State.HELD;
+  private @Nullable ServerLink link;
+  private long correlationId;
+  private long attemptTerm;
+
+  ShardCall(ShardClient shard, long deadlineNanos, Consumer<CallOutcome> listener) {
+    this.shard = shard;
+    this.deadlineNanos = deadlineNanos;
+    this.listener = listener;
+  }
+
+  /** Sends the request, suspends, finishes, or does nothing and so stays held. */
+  abstract void attempt();
+
+  /** Handles the response to the latest attempt. The call is held again by then. */
+  abstract void handleResponse(ServerLink source, QueryResponse response);
+
+  /** Called when an attempt will get no response, although the server may have executed it. */
+  void onAttemptLost() {}
+
+  /** Called once, before the listener. */
+  void onFinished() {}
+
+  /** Returns whether an earlier attempt may have had an effect, so that 40001 would be wrong. */
+  boolean isOutcomeUnknown() {
+    return false;
+  }
+
+  /** Returns whether to stop waiting for the attempt on {@code current}. */
+  boolean isSuperseded(ServerLink current) {
+    return shard.getTerm() > attemptTerm;
+  }
+
+  final void start() {
+    shard.getCalls().add(this);
+    if (shard.getCalls().size() > ShardClient.MAX_CALL_COUNT) {
+      failAsOverloaded(ShardClient.MAX_CALL_COUNT + " statements are waiting");
+    } else {
+      attempt();
+    }
+  }
+
+  /** Reacts to a change of the shard's servers. */
+  void review() {
+    if (state == State.HELD) {
+      attempt();
+    } else if (state == State.IN_FLIGHT && isSuperseded(requireNonNull(link))) {
+      link.removeReceiver(correlationId);
+      onConnectionLost();
+    }
+  }
+
+  final void onTick(long nowNanos) {
+    if (state == State.FINISHED || nowNanos - deadlineNanos < 0) {
+      review();
+      return;
+    }
+    boolean serverAnswers = state == State.IN_FLIGHT && requireNonNull(link).isResponsive();
+    if (state == State.IN_FLIGHT) {
+      onAttemptLost();
+    }
+    if (isOutcomeUnknown()) {
+      fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+    } else if (serverAnswers) {
+      failAsOverloaded("the statement did not finish within query_timeout");
+    } else {
+      fail(RoutingErrors.createNoPrimary(shard.getNumber()));
+    }
+  }
+
+  @Override
+  public final void onResponse(ServerLink source, QueryResponse response) {
+    state = State.HELD;
+    handleResponse(source, response);
+  }
+
+  @Override
+  public final void onConnectionLost() {
+    if (state == State.IN_FLIGHT) {
+      state = State.HELD;
+      onAttemptLost();
+      retry(RoutingMetrics.Retry.ATTEMPT_LOST);
+    }
+  }
+
+  /** Ends the call without telling its listener. */
+  final void cancel() {
+    if (state == State.FINISHED) {
+      return;
+    }
+    if (state == State.IN_FLIGHT) {
+      requireNonNull(link).removeReceiver(correlationId);
+    }
+    state = State.FINISHED;
+    shard.getCalls().remove(this);
+    onFinished();
+  }
+
+  final void finish(CallOutcome outcome) {
+    if (state != State.FINISHED) {
+      cancel();
+      listener.accept(outcome);
+    }
+  }
+
+  final void fail(SqlException error) {
+    finish(new Outcome.Failed(error));
+  }
+
+  final void failAsOverloaded(String reason) {
+    fail(RoutingErrors.createOverloaded(shard.getNumber(), reason));
+  }
+
+  final boolean isFinished() {
+    return state == State.FINISHED;
+  }
+
+  final void retry(RoutingMetrics.Retry reason) {
+    shard.getContext().metrics().countRetry(reason);
+    attempt();
+  }
+
+  /** Starts an attempt on {@code target}, and returns the correlation id for its request. */
+  final long beginAttempt(ServerLink target) {
+    state = State.IN_FLIGHT;
+    link = target;
+    attemptTerm = shard.getTerm();
+    correlationId = target.addReceiver(this);
+    return correlationId;
+  }
+
+  /** Returns the primary if it can take a request now. Otherwise the call is held or has failed. */
+  final @Nullable ServerLink findWritablePrimary() {
+    ServerLink primary = shard.findPrimary();
+    if (primary == null) {
+      holdForPrimary();
+      return null;
+    }
+    return primary.isWritable() ? primary : null;
+  }
+
+  final void holdForPrimary() {
+    if (!shard.markUnavailable() && !isOutcomeUnknown()) {
+      fail(RoutingErrors.createNoPrimary(shard.getNumber()));
+    }
+  }
+
+  /** Handles the responses that mean the same for every kind of call. */
+  final void handleCommonResponse(QueryResponse response) {
+    switch (response) {
+      case QueryResponse.Written written -> {
+        shard.markAvailable();
+        finish(new Outcome.Written(written.affectedRows(), written.lastInsertId()));
+      }
+      case QueryResponse.Failed failed -> fail(failed.error());
+      case QueryResponse.RolledBack rolledBack -> fail(rolledBack.error());
+      case QueryResponse.RequestTooOld _ ->
+          fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+      case QueryResponse.NotPrimary redirect -> followRedirect(redirect);
+      case QueryResponse.ServerBehind _ -> holdForPrimary();
+      case QueryResponse.Overloaded _ -> {
+        if (!isOutcomeUnknown()) {
+          failAsOverloaded("its server shed the statement");
+        }
+      }
+      default -> fail(RoutingErrors.createUnexpectedResponse(response));
+    }
+  }
+
+  /** Suspends the call until the tracker completes {@code future}. */
+  final <T> void suspendUntil(CompletableFuture<T> future, Consumer<T> continuation) {
+    state = State.SUSPENDED;
+    future.whenCompleteAsync(
+        (value, failure) -> {
+          if (state == State.SUSPENDED) {
+            // After a failure the call stays held, and asks again at the next tick.
+            state = State.HELD;
+            if (failure == null) {
+              continuation.accept(value);
+            }
+          }
+        },
+        shard.getContext().loop());
+  }
+
+  private void followRedirect(QueryResponse.NotPrimary redirect) {
+    shard.getContext().metrics().countRetry(RoutingMetrics.Retry.NOT_PRIMARY);
+    if (shard.observePrimary(redirect.term(), redirect.primaryMember())) {
+      shard.reviewCalls();
+    } else if (shard.getTerm() > attemptTerm) {
+      attempt();
+    } else {
+      holdForPrimary();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.tracker.ServerStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's state for one shard: its servers, the primary it believes in, and its unfinished
+ * calls. Every bound is per shard, so a failed shard takes nothing from the others.
+ */
+final class ShardClient {
+  /** Calls beyond this many, held or in flight, are shed. */
+  static final int MAX_CALL_COUNT = 4096;
+
+  private static final long AVAILABLE = Long.MIN_VALUE;
+
+  private final RoutingContext context;
+  private final int number;
+  private final List<ServerLink> links;
+  private final WriteSequence writes;
+  private final ReplicaSelector replicas;
+  private final TermWitness witness;
+  private final CallList calls = new CallList();
+
+  /** Never lowered: {@link RequestId} relies on it. */
+  private long term;
+
+  private @Nullable ServerLink primary;
+  private long unavailableSinceNanos = AVAILABLE;
+
+  ShardClient(RoutingContext context, int number, long sessionId) {
+    this.context = context;
+    this.number = number;
+    this.links =
+        NodeName.serversOf(number).stream()
+            .map(node -> new ServerLink(context.loop(), node, this))
+            .toList();
+    this.writes = new WriteSequence(sessionId);
+    this.replicas = new ReplicaSelector(context, number, links);
+    this.witness = new TermWitness(context.loop());
+  }
+
+  RoutingContext getContext() {
+    return context;
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  WriteSequence getWrites() {
+    return writes;
+  }
+
+  ReplicaSelector getReplicas() {
+    return replicas;
+  }
+
+  TermWitness getWitness() {
+    return witness;
+  }
+
+  CallList getCalls() {
+    return calls;
+  }
+
+  /** Returns the link to the primary if it is open and answering. */
+  @Nullable ServerLink findPrimary() {
+    if (primary == null) {
+      return null;
+    }
+    primary.connectIfIdle();
+    return primary.isResponsive() ? primary : null;
+  }
+
+  /** Records that {@code member} leads in {@code newTerm}, and returns whether that is news. */
+  boolean observePrimary(long newTerm, int member) {
+    if (newTerm <= term || member < 0 || member >= links.size()) {
+      return false;
+    }
+    term = newTerm;
+    primary = links.get(member);
+    markAvailable();
+    return true;
+  }
+
+  /**
+   * Records that a call found no working primary, and returns whether to hold it. Once an outage
+   * has outlasted the query timeout, calls fail at once: holding each would tie up the connections
+   * that clients need for other shards.
+   */
+  boolean markUnavailable() {
+    long now = context.loop().nanoTime();
+    if (unavailableSinceNanos == AVAILABLE) {
+      unavailableSinceNanos = now;
+    }
+    return now - unavailableSinceNanos < context.settings().queryTimeout().toNanos();
+  }
+
+  void markAvailable() {
+    unavailableSinceNanos = AVAILABLE;
+  }
+
+  void onTrackerUpdate() {
+    ServerStatus announced = context.view().getShardStatus(number).primary();
+    if (announced != null) {
+      observePrimary(announced.term(), announced.node().member());
+    }
+    connectToReachableServers();
+    reviewCalls();
+  }
+
+  /** Opens connections before a query needs them. */
+  void connectToReachableServers() {
+    for (ServerStatus server : context.view().getShardStatus(number).servers()) {
+      if (server.reachable()) {
+        links.get(server.node().member()).connectIfIdle();
+      }
+    }
+  }
+
+  void onLinkRecovered(ServerLink link) {
+    if (link.equals(primary)) {
+      markAvailable();
+    }
+    reviewCalls();
+  }
+
+  /** Lets held calls try again, and calls on a superseded server move. */
+  void reviewCalls() {
+    calls.copy().forEach(ShardCall::review);
+  }
+
+  void onTick(long nowNanos) {
+    links.forEach(ServerLink::onTick);
+    calls.copy().forEach(call -> call.onTick(nowNanos));
+  }
+}

@@ -1,0 +1,53 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * What a session's database name selects: {@code orders}, {@code orders:17}, {@code orders@replica}
+ * or {@code orders:17@replica}.
+ *
+ * @param shard a shard, or {@link #ALL_SHARDS}
+ */
+public record Target(int shard, boolean replica) {
+  public static final int ALL_SHARDS = -1;
+  public static final Target DEFAULT = new Target(ALL_SHARDS, false);
+
+  private static final Pattern FORMAT =
+      Pattern.compile(ClusterDirectory.DATABASE + "(?::(\\d{1,6}))?(?:@(replica|primary))?");
+
+  /** Parses a database name, or throws error 1049. */
+  public static Target parse(String name, int shardCount) {
+    Matcher matcher = FORMAT.matcher(name);
+    if (matcher.matches()) {
+      int shard = matcher.group(1) == null ? ALL_SHARDS : Integer.parseInt(matcher.group(1));
+      if (shard < shardCount) {
+        return new Target(shard, "replica".equals(matcher.group(2)));
+      }
+    }
+    throw new SqlException(
+        SqlError.UNKNOWN_DATABASE,
+        "Unknown database '%s'; expected %s[:SHARD][@replica], with a shard from 0 to %d"
+            .formatted(name, ClusterDirectory.DATABASE, shardCount - 1));
+  }
+
+  public boolean isOneShard() {
+    return shard != ALL_SHARDS;
+  }
+
+  public List<Integer> listShards(int shardCount) {
+    return isOneShard() ? List.of(shard) : IntStream.range(0, shardCount).boxed().toList();
+  }
+
+  @Override
+  public String toString() {
+    return ClusterDirectory.DATABASE
+        + (isOneShard() ? ":" + shard : "")
+        + (replica ? "@replica" : "");
+  }
+}

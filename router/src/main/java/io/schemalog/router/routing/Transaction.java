@@ -1,0 +1,96 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.protocol.query.QueryRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's transaction: one branch on each shard that it has used. There is more than one only in
+ * transaction mode {@code multi}.
+ */
+public final class Transaction {
+  /** The part of a transaction on one shard. It lives on one connection to one term's primary. */
+  static final class Branch {
+    final ShardClient shard;
+    final ServerLink link;
+    final long id;
+    private final int connectionNumber;
+    private final long term;
+
+    /** Whether the client has seen an outcome from it, after which it cannot start over. */
+    boolean established;
+
+    /** Whether it has written or locked rows. */
+    boolean needsCommit;
+
+    private Branch(ShardClient shard, ServerLink link, long id) {
+      this.shard = shard;
+      this.link = link;
+      this.id = id;
+      this.connectionNumber = link.getConnectionNumber();
+      this.term = shard.getTerm();
+    }
+
+    boolean isLost() {
+      return link.getConnectionNumber() != connectionNumber || shard.getTerm() != term;
+    }
+
+    void rollBack() {
+      if (link.getConnectionNumber() == connectionNumber) {
+        link.send(new QueryRequest.Rollback(id));
+      }
+    }
+  }
+
+  private final LongSupplier idGenerator;
+  private final Map<Integer, Branch> branches = new TreeMap<>();
+  private boolean ended;
+
+  Transaction(LongSupplier idGenerator) {
+    this.idGenerator = idGenerator;
+  }
+
+  public boolean isEnded() {
+    return ended;
+  }
+
+  public void rollBack() {
+    end().forEach(Branch::rollBack);
+  }
+
+  /** Ends the transaction and returns its branches, for the caller to commit or roll back. */
+  List<Branch> end() {
+    List<Branch> open = List.copyOf(branches.values());
+    branches.clear();
+    ended = true;
+    return open;
+  }
+
+  /** Returns the shards that have a branch. */
+  Set<Integer> getShards() {
+    return branches.keySet();
+  }
+
+  @Nullable Branch findBranch(int shard) {
+    return branches.get(shard);
+  }
+
+  Branch beginBranch(ShardClient shard, ServerLink link) {
+    Branch branch = new Branch(shard, link, idGenerator.getAsLong());
+    branches.put(shard.getNumber(), branch);
+    return branch;
+  }
+
+  /** Rolls back the branch on {@code shard} unless it is established. */
+  void discardUnestablishedBranch(int shard) {
+    Branch branch = branches.get(shard);
+    if (branch != null && !branch.established) {
+      branches.remove(shard);
+      branch.rollBack();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.query.QueryResponse;
+import java.util.function.Consumer;
+
+/**
+ * A statement inside a transaction. The first one on a shard is held through a failover like any
+ * other; a later one fails if its branch is lost.
+ */
+final class TransactionStatement extends PlannedCall {
+  private final Transaction transaction;
+  private final boolean needsCommit;
+
+  TransactionStatement(
+      ShardClient shard,
+      QueryPart part,
+      Transaction transaction,
+      long deadlineNanos,
+      Consumer<CallOutcome> listener) {
+    super(shard, part, deadlineNanos, listener);
+    this.transaction = transaction;
+    this.needsCommit = part.query().kind() != PlanKind.SELECT;
+  }
+
+  @Override
+  void attempt() {
+    transaction.discardUnestablishedBranch(shard.getNumber());
+    Transaction.Branch branch = transaction.findBranch(shard.getNumber());
+    if (transaction.isEnded() || (branch != null && branch.isLost())) {
+      failAsLost();
+      return;
+    }
+    ServerLink primary = updatePlan() ? findWritablePrimary() : null;
+    if (primary != null) {
+      long id = (branch == null ? transaction.beginBranch(shard, primary) : branch).id;
+      sendToPrimary(primary, null, id, /* beginsTransaction= */ branch == null);
+    }
+  }
+
+  @Override
+  void handleResponse(ServerLink source, QueryResponse response) {
+    Transaction.Branch branch = transaction.findBranch(shard.getNumber());
+    if (branch == null || (branch.established && response instanceof QueryResponse.NotPrimary)) {
+      failAsLost();
+      return;
+    }
+    if (response instanceof QueryResponse.Rows
+        || response instanceof QueryResponse.Written
+        || response instanceof QueryResponse.Failed) {
+      branch.established = true;
+      branch.needsCommit |= needsCommit;
+    }
+    super.handleResponse(source, response);
+  }
+
+  @Override
+  boolean isSuperseded(ServerLink current) {
+    return transaction.isEnded() || super.isSuperseded(current);
+  }
+
+  @Override
+  void onFinished() {
+    transaction.discardUnestablishedBranch(shard.getNumber());
+  }
+
+  private void failAsLost() {
+    fail(RoutingErrors.createTransactionLost(shard.getNumber()));
+  }
+}

@@ -1,0 +1,79 @@
+package io.schemalog.router.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the outcomes of a write or a commit on several shards, which is not atomic. */
+final class WriteGatherer {
+  private final @Nullable CallOutcome[] outcomes;
+  private final String partialEffect;
+  private final Consumer<CallOutcome> listener;
+  private int remainingCount;
+
+  /**
+   * Creates a gatherer for {@code partCount} outcomes.
+   *
+   * @param partialEffect what happens to the parts that succeeded if another fails
+   */
+  WriteGatherer(int partCount, String partialEffect, Consumer<CallOutcome> listener) {
+    this.outcomes = new CallOutcome[partCount];
+    this.partialEffect = partialEffect;
+    this.listener = listener;
+    this.remainingCount = partCount;
+  }
+
+  Consumer<CallOutcome> createPartListener(int partIndex) {
+    return outcome -> {
+      outcomes[partIndex] = outcome;
+      if (--remainingCount == 0) {
+        listener.accept(combineOutcomes());
+      }
+    };
+  }
+
+  private CallOutcome combineOutcomes() {
+    long affectedRows = 0;
+    long lastInsertId = 0;
+    List<CallOutcome> failures = new ArrayList<>();
+    for (CallOutcome outcome : outcomes) {
+      if (outcome instanceof Outcome.Written written) {
+        affectedRows += written.affectedRows();
+        lastInsertId = lastInsertId == 0 ? written.lastInsertId() : lastInsertId;
+      } else if (outcome instanceof Outcome.Failed(SqlException error)
+          && error.error() == SqlError.OUTCOME_UNKNOWN) {
+        return outcome;
+      } else {
+        failures.add(requireNonNull(outcome));
+      }
+    }
+    if (failures.isEmpty()) {
+      return new Outcome.Written(affectedRows, lastInsertId);
+    }
+    if (failures.size() == outcomes.length) {
+      return failures.getFirst();
+    }
+    return new Outcome.Failed(
+        new SqlException(
+            SqlError.PARTIAL_FAILURE,
+            "Failed on %d of %d shards, and %s: %s"
+                .formatted(
+                    failures.size(),
+                    outcomes.length,
+                    partialEffect,
+                    describe(failures.getFirst()))));
+  }
+
+  private static String describe(CallOutcome failure) {
+    return switch (failure) {
+      case Outcome.Failed failed -> failed.error().getMessage();
+      case CallOutcome.Unplannable unplannable -> unplannable.error().getMessage();
+      default -> "the table's primary key differs between shards";
+    };
+  }
+}

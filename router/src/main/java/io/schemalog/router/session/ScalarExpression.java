@@ -1,0 +1,16 @@
+package io.schemalog.router.session;
+
+import org.jspecify.annotations.Nullable;
+
+/** An expression without columns, as drivers use in SET and in a SELECT without a table. */
+interface ScalarExpression {
+  /** What an expression can refer to. */
+  record Scope(SessionState session, @Nullable Object[] arguments) {}
+
+  /** Returns the value in the representation of {@link io.schemalog.catalog.Values}. */
+  @Nullable Object evaluate(Scope scope);
+
+  static ScalarExpression ofConstant(@Nullable Object value) {
+    return _ -> value;
+  }
+}

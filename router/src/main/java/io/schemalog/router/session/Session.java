@@ -1,0 +1,210 @@
+package io.schemalog.router.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.mysql.server.ClientConnection;
+import io.schemalog.mysql.server.ResultLayout;
+import io.schemalog.mysql.server.SessionHandler;
+import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.router.rollout.SchemaChangeService;
+import io.schemalog.router.routing.Outcome;
+import io.schemalog.router.routing.QueryOptions;
+import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.router.routing.RoutingErrors;
+import io.schemalog.router.routing.Target;
+import io.schemalog.router.routing.Transaction;
+import io.schemalog.sql.query.MergedResult;
+import io.schemalog.sql.query.PreparedQuery;
+import io.schemalog.sql.query.Query;
+import io.schemalog.sql.query.QueryParser;
+import io.schemalog.sql.query.StatementClass;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts one client's statements into queries, schema changes and {@link SessionStatement}s, and
+ * runs the first two. Owned by the connection's event loop.
+ */
+final class Session implements SessionHandler {
+  private record Prepared(int parameterCount, Consumer<@Nullable Object[]> action)
+      implements Statement {
+    @Override
+    public int getParameterCount() {
+      return parameterCount;
+    }
+
+    @Override
+    public void execute(@Nullable Object[] arguments) {
+      action.accept(arguments);
+    }
+  }
+
+  private final SessionContext context;
+  private final ClientConnection connection;
+  private SessionState state;
+
+  Session(SessionContext context, ClientConnection connection) {
+    this.context = context;
+    this.connection = connection;
+    this.state = new SessionState(context.getRouter(), connection);
+  }
+
+  @Override
+  public void execute(byte[] sql, int offset, int length) {
+    Query query = context.getParser().parse(sql, offset, length);
+    if (query != null) {
+      executeQuery(query);
+      return;
+    }
+    Prepared statement = prepareOther(sql, offset, length);
+    if (statement.parameterCount() > 0) {
+      throw new SqlException(SqlError.SYNTAX_ERROR, "Only a prepared statement can contain '?'");
+    }
+    statement.execute(new Object[0]);
+  }
+
+  @Override
+  public Statement prepare(byte[] sql, int offset, int length) {
+    PreparedQuery query = context.getParser().prepare(sql, offset, length);
+    return query == null
+        ? prepareOther(sql, offset, length)
+        : new Prepared(query.parameterCount(), arguments -> executeQuery(query.bind(arguments)));
+  }
+
+  @Override
+  public void useDatabase(String name) {
+    state.setTarget(Target.parse(name, context.getShardCount()));
+  }
+
+  @Override
+  public void reset() {
+    state.rollBack();
+    Target target = state.getTarget();
+    state = new SessionState(context.getRouter(), connection);
+    state.setTarget(target);
+  }
+
+  @Override
+  public int getStatusFlags() {
+    return state.getStatusFlags();
+  }
+
+  @Override
+  public void close() {
+    state.rollBack();
+  }
+
+  private Prepared prepareOther(byte[] sql, int offset, int length) {
+    String text = decodeUtf8(sql, offset, length);
+    if (QueryParser.classify(sql, offset, length) == StatementClass.SCHEMA_CHANGE) {
+      return new Prepared(0, _ -> executeSchemaChange(text));
+    }
+    SessionStatementParser parser = new SessionStatementParser(text);
+    SessionStatement statement = parser.parseStatement();
+    return new Prepared(
+        parser.getParameterCount(),
+        arguments -> new SessionStatementExecutor(context, state, arguments).execute(statement));
+  }
+
+  private void executeQuery(Query query) {
+    Target target = state.resolveTarget(query.databaseName());
+    if (query.kind() != PlanKind.SELECT) {
+      requireWritable(target);
+    }
+    if (connection.isStatementTranscoded()) {
+      requireNoBinaryColumn(query.tableName());
+    }
+    Transaction transaction = state.joinTransaction();
+    QueryOptions options =
+        new QueryOptions(
+            target, target.replica() ? null : transaction, connection.countsFoundRows());
+    context.getRouter().execute(query, options, outcome -> sendOutcome(query.tableName(), outcome));
+  }
+
+  private void sendOutcome(String table, Outcome outcome) {
+    state.onQueryFinished();
+    switch (outcome) {
+      case Outcome.Rows rows ->
+          sendRows(context.getLayout(rows.plan()), table, rows.rowCount(), rows.rows());
+      case Outcome.MergedRows(MergedResult merged) ->
+          sendRows(
+              SessionContext.createLayout(merged.columns(), _ -> false),
+              table,
+              merged.rowCount(),
+              merged.rows());
+      case Outcome.Written written -> {
+        state.recordResult(written.affectedRows(), written.lastInsertId());
+        connection.sendOk(written.affectedRows(), written.lastInsertId());
+      }
+      case Outcome.Failed failed -> state.fail(failed.error());
+    }
+  }
+
+  private void sendRows(ResultLayout layout, String table, int rowCount, byte[] rows) {
+    state.recordResult(-1, 0);
+    int sentCount = (int) Math.min(rowCount, state.getVariables().getSelectLimit());
+    connection.sendRows(layout, ClusterDirectory.DATABASE, table, sentCount, rows);
+  }
+
+  /** As in MySQL, a schema change first commits the open transaction. */
+  private void executeSchemaChange(String sql) {
+    Target target = state.getTarget();
+    requireWritable(target);
+    state.commit(() -> applySchemaChange(target, sql));
+  }
+
+  private void applySchemaChange(Target target, String sql) {
+    SchemaChangeService service = context.getSchemaChanges();
+    QueryRouter router = context.getRouter();
+    (target.isOneShard()
+            ? service.applyToShard(target.shard(), sql)
+            : service.applyToAllShards(sql))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                state.fail(RoutingErrors.toSqlException(failure));
+              } else {
+                // With a stale view, a lagging replica would show this client the old structure.
+                router.refreshViews(target, _ -> connection.sendOk(0, 0));
+              }
+            },
+            router.getContext().loop());
+  }
+
+  private void requireWritable(Target target) {
+    if (target.replica()) {
+      throw new SqlException(
+          SqlError.READ_ONLY, "Target '" + target + "' is read-only; use it without @replica");
+    }
+    if (state.isReadOnly()) {
+      throw new SqlException(
+          SqlError.READ_ONLY_TRANSACTION, "Cannot execute statement in a READ ONLY transaction.");
+    }
+  }
+
+  private void requireNoBinaryColumn(String table) {
+    TableDefinition definition = context.getRouter().findDefinition(table);
+    if (definition != null
+        && definition.columnTypes().stream()
+            .anyMatch(type -> type.family() == TypeKind.Family.BYTES)) {
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED,
+          "On a latin1 connection, a statement on a table with binary columns must be ASCII; use utf8mb4");
+    }
+  }
+
+  private static String decodeUtf8(byte[] sql, int offset, int length) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(sql, offset, length)).toString();
+    } catch (CharacterCodingException e) {
+      throw new SqlException(SqlError.SYNTAX_ERROR, "The statement is not valid UTF-8", e);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.schemalog.router.session;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.server.ClientConnection;
+import io.schemalog.mysql.server.ResultField;
+import io.schemalog.mysql.server.ResultLayout;
+import io.schemalog.mysql.server.SessionHandler;
+import io.schemalog.router.rollout.SchemaChangeService;
+import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.sql.query.QueryParser;
+import io.schemalog.sql.query.QueryPlan;
+import io.schemalog.sql.query.ResultColumn;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.Predicate;
+
+/** What the sessions of one event loop share. Owned by that loop. */
+public final class SessionContext {
+
+  private final QueryRouter router;
+  private final QueryParser parser;
+  private final SchemaChangeService schemaChanges;
+
+  /** Weak keys, so that the plan cache's bound holds here too. */
+  private final Map<QueryPlan, ResultLayout> layouts = new WeakHashMap<>();
+
+  public SessionContext(QueryRouter router, SchemaChangeService schemaChanges) {
+    this.router = router;
+    this.parser = new QueryParser(router.getContext().plans(), InstantSource.system());
+    this.schemaChanges = schemaChanges;
+  }
+
+  public SessionHandler createSession(ClientConnection connection) {
+    return new Session(this, connection);
+  }
+
+  QueryRouter getRouter() {
+    return router;
+  }
+
+  QueryParser getParser() {
+    return parser;
+  }
+
+  SchemaChangeService getSchemaChanges() {
+    return schemaChanges;
+  }
+
+  int getShardCount() {
+    return router.getContext().settings().shardCount();
+  }
+
+  ResultLayout getLayout(QueryPlan plan) {
+    ResultLayout layout = layouts.get(plan);
+    if (layout == null) {
+
+      TableDefinition table = plan.definition();
+      layout =
+          createLayout(
+              plan.columns(),
+              column -> table.primaryKeyOrdinals().contains(table.findOrdinalById(column.id())));
+      layouts.put(plan, layout);
+    }
+    return layout;
+  }
+
+  static ResultLayout createLayout(List<ResultColumn> columns, Predicate<Column> isPrimaryKey) {
+    List<ResultField> fields = new ArrayList<>();
+    for (ResultColumn column : columns) {
+      Column source = column.source();
+      boolean primaryKey = source != null && isPrimaryKey.test(source);
+      fields.add(
+          new ResultField(column.name(), column.type(), column.nullable(), source, primaryKey));
+    }
+    return new ResultLayout(fields);
+  }
+}

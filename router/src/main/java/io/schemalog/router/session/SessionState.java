@@ -1,0 +1,149 @@
+package io.schemalog.router.session;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.server.ClientConnection;
+import io.schemalog.mysql.wire.ServerStatus;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.router.routing.Outcome;
+import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.router.routing.Target;
+import io.schemalog.router.routing.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/** What a session remembers between statements. Owned by the connection's event loop. */
+final class SessionState {
+  private final QueryRouter router;
+  private final ClientConnection connection;
+  private Target target = Target.DEFAULT;
+  private SessionVariables variables;
+  private @Nullable Transaction transaction;
+
+  /** The access mode of the open transaction, or of the next; null to follow the variable. */
+  private @Nullable Boolean readOnly;
+
+  private long lastInsertId;
+  private long affectedRows = -1;
+
+  SessionState(QueryRouter router, ClientConnection connection) {
+    this.router = router;
+    this.connection = connection;
+    this.variables = SessionVariables.create(connection.getStatementCharacterSet());
+  }
+
+  ClientConnection getConnection() {
+    return connection;
+  }
+
+  Target getTarget() {
+    return target;
+  }
+
+  /** Returns the target of a table that is qualified with {@code database}, or not at all. */
+  Target resolveTarget(@Nullable String database) {
+    return database == null || database.equals(ClusterDirectory.DATABASE)
+        ? target
+        : Target.parse(database, router.getContext().settings().shardCount());
+  }
+
+  void setTarget(Target newTarget) {
+    target = newTarget;
+  }
+
+  SessionVariables getVariables() {
+    return variables;
+  }
+
+  void setVariables(SessionVariables newVariables) {
+    variables = newVariables;
+    connection.setStatementCharacterSet(variables.getStatementCharacterSet());
+    connection.setResultCharacterSet(variables.getResultCharacterSet());
+  }
+
+  long getLastInsertId() {
+    return lastInsertId;
+  }
+
+  /** Returns the rows that the latest query changed, or -1 if it was a SELECT. */
+  long getAffectedRows() {
+    return affectedRows;
+  }
+
+  void recordResult(long newAffectedRows, long insertId) {
+    affectedRows = newAffectedRows;
+    lastInsertId = insertId == 0 ? lastInsertId : insertId;
+  }
+
+  boolean isInTransaction() {
+    return transaction != null;
+  }
+
+  boolean isReadOnly() {
+    return readOnly == null ? variables.isReadOnly() : readOnly;
+  }
+
+  void setReadOnly(boolean newReadOnly) {
+    readOnly = newReadOnly;
+  }
+
+  void beginTransaction() {
+    readOnly = isReadOnly();
+    transaction = router.beginTransaction();
+  }
+
+  /** Returns the transaction of the next query, which starts one if autocommit is off. */
+  @Nullable Transaction joinTransaction() {
+    if (transaction == null && !variables.isAutocommit()) {
+      beginTransaction();
+    }
+    return transaction;
+  }
+
+  /** Forgets the transaction if the query was autocommit or has rolled it back. */
+  void onQueryFinished() {
+    if (transaction == null || transaction.isEnded()) {
+      transaction = null;
+      readOnly = null;
+    }
+  }
+
+  /** Commits the open transaction, if any, and then continues; a failure is the reply instead. */
+  void commit(Runnable continuation) {
+    Transaction open = transaction;
+    if (open == null) {
+      continuation.run();
+      return;
+    }
+    transaction = null;
+    readOnly = null;
+    router.commit(
+        open,
+        outcome -> {
+          if (outcome instanceof Outcome.Failed failed) {
+            connection.sendError(failed.error());
+          } else {
+            continuation.run();
+          }
+        });
+  }
+
+  void rollBack() {
+    if (transaction != null) {
+      transaction.rollBack();
+    }
+    onQueryFinished();
+  }
+
+  /** Replies with {@code error}, keeping the promise of a retryable one. */
+  void fail(SqlException error) {
+    if (error.error().isRetryable()) {
+      rollBack();
+    }
+    connection.sendError(error);
+  }
+
+  int getStatusFlags() {
+    return (variables.isAutocommit() ? ServerStatus.AUTOCOMMIT : 0)
+        | (transaction == null ? 0 : ServerStatus.IN_TRANSACTION)
+        | (transaction != null && isReadOnly() ? ServerStatus.IN_READ_ONLY_TRANSACTION : 0);
+  }
+}

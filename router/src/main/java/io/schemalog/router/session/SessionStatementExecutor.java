@@ -1,0 +1,133 @@
+package io.schemalog.router.session;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.router.routing.Target;
+import io.schemalog.sql.parser.TableName;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Executes one {@link SessionStatement} and sends its reply. */
+final class SessionStatementExecutor {
+  private final SessionContext context;
+  private final SessionState state;
+  private final ScalarExpression.Scope scope;
+
+  SessionStatementExecutor(
+      SessionContext context, SessionState state, @Nullable Object[] arguments) {
+    this.context = context;
+    this.state = state;
+    this.scope = new ScalarExpression.Scope(state, arguments);
+  }
+
+  void execute(SessionStatement statement) {
+    Introspection introspection = new Introspection(context.getRouter().getContext());
+    switch (statement) {
+      case SessionStatement.Use use -> {
+        state.setTarget(Target.parse(use.database(), context.getShardCount()));
+        sendOk();
+      }
+      case SessionStatement.Begin begin -> state.commit(() -> beginTransaction(begin.readOnly()));
+      case SessionStatement.Commit _ -> state.commit(this::sendOk);
+      case SessionStatement.Rollback _ -> {
+        state.rollBack();
+        sendOk();
+      }
+      case SessionStatement.SetVariables set -> setVariables(set.assignments());
+      case SessionStatement.SetNextTransaction set -> setNextTransaction(set.assignments());
+      case SessionStatement.SelectValues select -> send(selectValues(select));
+      case SessionStatement.ShowVariables show -> send(listVariables(show.filter()));
+      case SessionStatement.ShowWarnings _ -> send(new LocalResult("Level", "Code", "Message"));
+      case SessionStatement.ShowDatabases show -> send(Introspection.listDatabases(show.filter()));
+      case SessionStatement.ShowShardVersions _ -> send(introspection.listShardVersions());
+      case SessionStatement.ShowTables show ->
+          sendFromCurrentViews(show.database(), target -> introspection.listTables(target, show));
+      case SessionStatement.ShowColumns show ->
+          sendFromCurrentViews(
+              show.table().database(), target -> introspection.listColumns(target, show));
+      case SessionStatement.ShowCreateTable(TableName table) ->
+          sendFromCurrentViews(
+              table.database(), target -> introspection.showCreateTable(target, table.name()));
+    }
+  }
+
+  private void beginTransaction(@Nullable Boolean readOnly) {
+    if (readOnly != null) {
+      state.setReadOnly(readOnly);
+    }
+    state.beginTransaction();
+    sendOk();
+  }
+
+  private void setVariables(List<SessionStatement.Assignment> assignments) {
+    SessionVariables updated = state.getVariables().apply(assignments, scope);
+    Runnable install =
+        () -> {
+          state.setVariables(updated);
+          sendOk();
+        };
+    if (updated.isAutocommit() && !state.getVariables().isAutocommit()) {
+      state.commit(install);
+    } else {
+      install.run();
+    }
+  }
+
+  private void setNextTransaction(List<SessionStatement.Assignment> assignments) {
+    if (state.isInTransaction()) {
+      throw new SqlException(
+          SqlError.TRANSACTION_IN_PROGRESS,
+          "Transaction characteristics can't be changed while a transaction is in progress");
+    }
+    state.setReadOnly(state.getVariables().apply(assignments, scope).isReadOnly());
+    sendOk();
+  }
+
+  private LocalResult selectValues(SessionStatement.SelectValues select) {
+    LocalResult result = new LocalResult(select.labels());
+    if (select.hasRow()) {
+      result.addRow(select.values().stream().map(value -> value.evaluate(scope)).toArray());
+    }
+    return result;
+  }
+
+  private LocalResult listVariables(Predicate<String> filter) {
+    LocalResult result = new LocalResult("Variable_name", "Value");
+    SystemVariable.ALL.keySet().stream()
+        .filter(filter)
+        .forEach(name -> result.addRow(name, Objects.toString(state.getVariables().get(name), "")));
+    return result;
+  }
+
+  /** Answers from views that include every change acknowledged before the statement. */
+  private void sendFromCurrentViews(
+      @Nullable String database, Function<Target, LocalResult> answer) {
+    Target target = state.resolveTarget(database);
+    context
+        .getRouter()
+        .refreshViews(
+            target,
+            error -> {
+              if (error != null) {
+                state.fail(error);
+                return;
+              }
+              try {
+                send(answer.apply(target));
+              } catch (SqlException e) {
+                state.fail(e);
+              }
+            });
+  }
+
+  private void send(LocalResult result) {
+    result.sendTo(state.getConnection());
+  }
+
+  private void sendOk() {
+    state.getConnection().sendOk(0, 0);
+  }
+}

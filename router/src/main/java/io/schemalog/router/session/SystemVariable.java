@@ -1,0 +1,135 @@
+package io.schemalog.router.session;
+
+import io.schemalog.mysql.server.CharacterSet;
+import io.schemalog.mysql.server.MysqlServer;
+import io.schemalog.mysql.server.ServerLimits;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A system variable that drivers read or set.
+ *
+ * @param normalizer returns the value to store, or null to refuse it
+ * @param acceptedValues describes what {@code normalizer} accepts, for the error message
+ */
+record SystemVariable(
+    Object defaultValue, Function<String, @Nullable Object> normalizer, String acceptedValues) {
+  private static final String DEFAULT_SQL_MODE =
+      "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,"
+          + "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION";
+  private static final Set<String> STRICT_MODES =
+      Set.of("STRICT_TRANS_TABLES", "STRICT_ALL_TABLES", "TRADITIONAL");
+
+  /** Every variable, by name. A value is accepted only if the cluster then behaves as it says. */
+  static final SortedMap<String, SystemVariable> ALL = declareVariables();
+
+  private static SortedMap<String, SystemVariable> declareVariables() {
+    SortedMap<String, SystemVariable> all = new TreeMap<>();
+    all.put(SessionVariables.AUTOCOMMIT, createFlag(1));
+    all.put(SessionVariables.READ_ONLY, createFlag(0));
+    all.put(SessionVariables.SELECT_LIMIT, createCount(Long.MAX_VALUE));
+    all.put(
+        SessionVariables.ISOLATION,
+        createChoice("REPEATABLE-READ", "READ-COMMITTED", "READ-UNCOMMITTED"));
+    for (String name : SessionVariables.CHARACTER_SETS) {
+      all.put(name, new SystemVariable("utf8mb4", SystemVariable::normalizeCharacterSet, "a name"));
+    }
+    // The connection's collation decides only comparisons that involve no column.
+    all.put(
+        SessionVariables.COLLATION,
+        new SystemVariable("utf8mb4_0900_bin", SystemVariable::normalizeCollation, "a name"));
+    all.put(
+        "sql_mode",
+        new SystemVariable(
+            DEFAULT_SQL_MODE,
+            SystemVariable::normalizeSqlMode,
+            "a strict subset of " + DEFAULT_SQL_MODE));
+    all.put("time_zone", createChoice("+00:00", "UTC", "SYSTEM", "+0:00", "-00:00", "GMT"));
+    // These permit the server to skip a check or to drop a slow client; it does neither.
+    for (String name : List.of("foreign_key_checks", "unique_checks", "sql_notes")) {
+      all.put(name, createFlag(1));
+    }
+    for (String name :
+        List.of("wait_timeout", "interactive_timeout", "net_read_timeout", "net_write_timeout")) {
+      all.put(name, createCount(31_536_000));
+    }
+    Map.<String, Object>ofEntries(
+            Map.entry("auto_increment_increment", 1L),
+            Map.entry("character_set_database", "utf8mb4"),
+            Map.entry("character_set_server", "utf8mb4"),
+            Map.entry("collation_database", "utf8mb4_0900_bin"),
+            Map.entry("collation_server", "utf8mb4_0900_bin"),
+            Map.entry("default_storage_engine", "InnoDB"),
+            Map.entry("init_connect", ""),
+            Map.entry("license", "See LICENSE"),
+            Map.entry("lower_case_table_names", 0L),
+            Map.entry("max_allowed_packet", (long) ServerLimits.DEFAULT.maxPacketLength()),
+            Map.entry("max_connections", (long) ServerLimits.DEFAULT.maxConnections()),
+            Map.entry("max_execution_time", 0L),
+            Map.entry("net_buffer_length", 16_384L),
+            Map.entry("performance_schema", 0L),
+            Map.entry("read_only", 0L),
+            Map.entry("socket", ""),
+            Map.entry("sql_auto_is_null", 0L),
+            Map.entry("sql_safe_updates", 0L),
+            Map.entry("system_time_zone", "UTC"),
+            Map.entry("version", MysqlServer.VERSION),
+            Map.entry("version_comment", "Schemalog"))
+        .forEach((name, value) -> all.put(name, createConstant(value)));
+    return Collections.unmodifiableSortedMap(all);
+  }
+
+  private static SystemVariable createConstant(Object value) {
+    return new SystemVariable(
+        value, text -> text.equalsIgnoreCase(value.toString()) ? value : null, "'" + value + "'");
+  }
+
+  private static SystemVariable createChoice(String... choices) {
+    List<String> accepted = List.of(choices);
+    return new SystemVariable(
+        accepted.getFirst(),
+        text -> accepted.stream().filter(text::equalsIgnoreCase).findFirst().orElse(null),
+        "one of " + accepted);
+  }
+
+  private static SystemVariable createFlag(long defaultValue) {
+    Map<String, Long> values = Map.of("0", 0L, "OFF", 0L, "1", 1L, "ON", 1L);
+    return new SystemVariable(
+        defaultValue, text -> values.get(text.toUpperCase(Locale.ROOT)), "ON or OFF");
+  }
+
+  private static SystemVariable createCount(long defaultValue) {
+    return new SystemVariable(
+        defaultValue,
+        text ->
+            text.matches("\\d{1,20}")
+                ? new BigInteger(text).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue()
+                : null,
+        "a non-negative integer");
+  }
+
+  private static String normalizeCharacterSet(String name) {
+    return CharacterSet.forName(name).getName();
+  }
+
+  private static String normalizeCollation(String name) {
+    var _ = CharacterSet.forName(name.replaceFirst("_.*", ""));
+    return name.toLowerCase(Locale.ROOT);
+  }
+
+  private static @Nullable String normalizeSqlMode(String text) {
+    Set<String> modes = new HashSet<>(List.of(text.toUpperCase(Locale.ROOT).split(",", -1)));
+    boolean strict = modes.removeAll(STRICT_MODES);
+    modes.removeAll(List.of(DEFAULT_SQL_MODE.split(",", -1)));
+    return strict && modes.isEmpty() ? DEFAULT_SQL_MODE : null;
+  }
+}

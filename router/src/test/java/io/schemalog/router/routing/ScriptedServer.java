@@ -1,0 +1,106 @@
+package io.schemalog.router.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.tracker.Heartbeat;
+import io.schemalog.tracker.PublisherHost;
+import io.schemalog.tracker.SchemaPublisher;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/** A server with a real schema publisher, whose answers to queries the test gives one by one. */
+final class ScriptedServer implements PublisherHost, ConnectionHandler<QueryMessage> {
+  final SchemaPublisher publisher;
+  final Deque<QueryRequest> requests = new ArrayDeque<>();
+  SchemaHistory history;
+  ServerRole role;
+  long term = 1;
+  long lagMillis;
+
+  /** Whether it ignores requests for its term, as a paused process does. */
+  boolean silent;
+
+  private final ManualLoop loop;
+  private Connection<QueryMessage> connection;
+
+  ScriptedServer(ManualLoop loop, NodeName name) {
+    this.loop = loop;
+    this.history = SchemaHistory.empty(name.shard());
+    this.role = name.member() == 0 ? ServerRole.PRIMARY : ServerRole.REPLICA;
+    this.publisher = new SchemaPublisher(loop, this);
+  }
+
+  <R extends QueryRequest> R takeRequest(Class<R> expectedType) {
+    loop.advance(Duration.ZERO);
+    assertThat(requests).isNotEmpty();
+    return expectedType.cast(requests.remove());
+  }
+
+  QueryRequest.Execute takeExecute() {
+    return takeRequest(QueryRequest.Execute.class);
+  }
+
+  void respond(QueryResponse response) {
+    connection.send(response);
+    loop.advance(Duration.ZERO);
+  }
+
+  void respondWithNoRows(QueryRequest.Execute request) {
+    respond(new QueryResponse.Rows(request.correlationId(), term, 0, new byte[0]));
+  }
+
+  void closeQueryConnection() {
+    loop.advance(Duration.ZERO);
+    connection.close();
+  }
+
+  void promote(long newTerm) {
+    role = ServerRole.PRIMARY;
+    term = newTerm;
+    publisher.onRoleChanged();
+    loop.advance(Duration.ZERO);
+  }
+
+  @Override
+  public SchemaHistory getHistory() {
+    return history;
+  }
+
+  @Override
+  public Heartbeat getHeartbeat() {
+    long schemaIndex = history.schemaPosition().index();
+    return new Heartbeat(term, role, schemaIndex, schemaIndex, lagMillis);
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    callback.accept(role == ServerRole.PRIMARY);
+  }
+
+  @Override
+  public void onOpen(Connection<QueryMessage> opened) {
+    connection = opened;
+  }
+
+  @Override
+  public void onMessage(Connection<QueryMessage> source, QueryMessage message) {
+    if (!(message instanceof QueryRequest.GetTerm probe)) {
+      requests.add((QueryRequest) message);
+    } else if (!silent) {
+      source.send(new QueryResponse.Term(probe.correlationId(), term));
+    }
+  }
+
+  @Override
+  public void onClose(Connection<QueryMessage> closed, Throwable cause) {}
+}

@@ -1,0 +1,141 @@
+package io.schemalog.router.routing;
+
+import static io.schemalog.router.routing.RoutingFixture.PRIMARY;
+import static io.schemalog.router.routing.RoutingFixture.QUERY_TIMEOUT;
+import static io.schemalog.router.routing.RoutingFixture.assertFailed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryRequest.Execute;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.RequestId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WriteRoutingTest {
+  private static final String UPDATE = "UPDATE item SET a = a + 1 WHERE id = 1";
+
+  private final RoutingFixture fixture = new RoutingFixture();
+  private final ScriptedServer primary = fixture.getServer(0, 0);
+  private final ScriptedServer successor = fixture.getServer(0, 1);
+
+  @Test
+  void aWriteInFlightOnASupersededPrimaryIsResentUnderItsId() {
+    var outcome = fixture.execute(PRIMARY, UPDATE);
+    RequestId first = primary.takeExecute().requestId();
+    successor.promote(2);
+    Execute resent = successor.takeExecute();
+    assertThat(resent.requestId())
+        .isEqualTo(new RequestId(first.sessionId(), first.sequence(), first.lowWatermark(), 2, 1));
+    successor.respond(new QueryResponse.Written(resent.correlationId(), 1, 0));
+    assertThat(outcome).isCompletedWithValue(new Outcome.Written(1, 0));
+  }
+
+  @Test
+  void aWriteOfUnknownOutcomeIsResolvedEvenIfItsTableIsGone() {
+    var outcome = fixture.execute(PRIMARY, UPDATE);
+    primary.takeExecute();
+    fixture.apply(0, "DROP TABLE item");
+    successor.promote(2);
+    successor.respond(new QueryResponse.Written(successor.takeExecute().correlationId(), 1, 0));
+    assertThat(outcome).isCompletedWithValue(new Outcome.Written(1, 0));
+  }
+
+  @Test
+  void overloadIsRetryableOnlyIfNoAttemptMayHaveApplied() {
+    var shed = fixture.execute(PRIMARY, UPDATE);
+    primary.respond(new QueryResponse.Overloaded(primary.takeExecute().correlationId()));
+    assertFailed(shed, SqlError.OVERLOADED);
+
+    var unknown = fixture.execute(PRIMARY, UPDATE);
+    primary.takeExecute();
+    primary.closeQueryConnection();
+    fixture.loop.advance(Duration.ofSeconds(1));
+    primary.respond(new QueryResponse.Overloaded(primary.takeExecute().correlationId()));
+    assertThat(unknown).isNotDone();
+    fixture.loop.advance(QUERY_TIMEOUT);
+    assertFailed(unknown, SqlError.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void theWatermarkStaysAtTheOldestUnfinishedWrite() {
+    fixture.execute(PRIMARY, UPDATE);
+    Execute oldest = primary.takeExecute();
+    fixture.execute(PRIMARY, UPDATE);
+    primary.respond(new QueryResponse.Written(primary.takeExecute().correlationId(), 1, 0));
+    fixture.execute(PRIMARY, UPDATE);
+    RequestId third = primary.takeExecute().requestId();
+    assertThat(third.lowWatermark()).isEqualTo(oldest.requestId().sequence());
+
+    primary.respond(new QueryResponse.Written(oldest.correlationId(), 1, 0));
+    fixture.execute(PRIMARY, UPDATE);
+    assertThat(primary.takeExecute().requestId().lowWatermark()).isEqualTo(third.sequence());
+  }
+
+  @Test
+  void aLongOutageFailsWritesAtOnceAndEndsWithANewPrimary() {
+    primary.silent = true;
+    var sent = fixture.execute(PRIMARY, UPDATE);
+    fixture.loop.advance(Duration.ofSeconds(1));
+    var held = fixture.execute(PRIMARY, UPDATE);
+    fixture.loop.advance(QUERY_TIMEOUT.minusSeconds(2));
+    assertThat(held).isNotDone();
+    fixture.loop.advance(Duration.ofSeconds(3));
+    assertThat(primary.requests).hasSize(1);
+    assertFailed(sent, SqlError.OUTCOME_UNKNOWN);
+    assertFailed(held, SqlError.NO_PRIMARY);
+    assertFailed(fixture.execute(PRIMARY, UPDATE), SqlError.NO_PRIMARY);
+
+    successor.promote(2);
+    fixture.execute(PRIMARY, UPDATE);
+    assertThat(successor.takeExecute().requestId().firstTerm()).isZero();
+  }
+
+  @Test
+  void aFullShardShedsWithoutAffectingAnother() {
+    for (int count = 0; count < ShardClient.MAX_CALL_COUNT; count++) {
+      assertThat(fixture.execute(PRIMARY, UPDATE)).isNotDone();
+    }
+    assertFailed(fixture.execute(PRIMARY, UPDATE), SqlError.OVERLOADED);
+    assertThat(fixture.execute(new Target(1, false), UPDATE)).isNotDone();
+    assertThat(fixture.getServer(1, 0).requests).hasSize(1);
+  }
+
+  @Test
+  void onlyTheFirstStatementOfATransactionFollowsAFailover() {
+    Transaction transaction = fixture.router.beginTransaction();
+    fixture.execute(PRIMARY, transaction, UPDATE);
+    long abandonedId = primary.takeExecute().transactionId();
+    successor.promote(2);
+    assertThat(primary.takeRequest(QueryRequest.Rollback.class).transactionId())
+        .isEqualTo(abandonedId);
+    Execute restarted = successor.takeExecute();
+    assertThat(restarted.beginsTransaction()).isTrue();
+    successor.respond(new QueryResponse.Written(restarted.correlationId(), 1, 0));
+
+    var second = fixture.execute(PRIMARY, transaction, UPDATE);
+    assertThat(successor.takeExecute().beginsTransaction()).isFalse();
+    successor.closeQueryConnection();
+    fixture.loop.advance(Duration.ZERO);
+    assertFailed(second, SqlError.NO_PRIMARY);
+    assertThat(transaction.isEnded()).isTrue();
+  }
+
+  @Test
+  void aCommitInFlightIsResolvedByTheNextPrimary() {
+    Transaction transaction = fixture.router.beginTransaction();
+    fixture.execute(PRIMARY, transaction, UPDATE);
+    primary.respond(new QueryResponse.Written(primary.takeExecute().correlationId(), 1, 0));
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    fixture.router.commit(transaction, outcome::complete);
+    QueryRequest.Commit first = primary.takeRequest(QueryRequest.Commit.class);
+
+    successor.promote(2);
+    QueryRequest.Commit resent = successor.takeRequest(QueryRequest.Commit.class);
+    assertThat(resent.requestId().sequence()).isEqualTo(first.requestId().sequence());
+    successor.respond(new QueryResponse.Written(resent.correlationId(), 0, 0));
+    assertThat(outcome).isCompletedWithValue(Outcome.Written.NOTHING);
+  }
+}

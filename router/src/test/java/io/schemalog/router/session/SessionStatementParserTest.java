@@ -1,0 +1,56 @@
+package io.schemalog.router.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+
+class SessionStatementParserTest {
+  @Provide
+  Arbitrary<String> tokenSequences() {
+    String tokens =
+        "SELECT SET SHOW USE BEGIN START TRANSACTION COMMIT READ ONLY ISOLATION LEVEL NAMES COLLATE SESSION GLOBAL"
+            + " FULL TABLES COLUMNS FROM VARIABLES WHERE LIKE LIMIT AS CONCAT DEFAULT @ @@ . , ( ) = ? + - 1 1.5 1e9 'a' x";
+    return Arbitraries.of(tokens.split(" ", -1))
+        .list()
+        .ofMaxSize(7)
+        .map(list -> String.join(" ", list));
+  }
+
+  @Property(tries = 5000)
+  void anyTextParsesOrGetsASqlError(@ForAll("tokenSequences") String tail) {
+    for (String head : List.of("", "SELECT ", "SET ", "SHOW ")) {
+      try {
+        assertThat(new SessionStatementParser(head + tail).parseStatement()).isNotNull();
+      } catch (SqlException e) {
+        assertThat(e.error())
+            .isIn(SqlError.SYNTAX_ERROR, SqlError.EMPTY_QUERY, SqlError.NOT_SUPPORTED);
+      }
+    }
+  }
+
+  @Test
+  void aLongExpressionIsRefusedBeforeItCanOverflowTheStack() {
+    assertThatThrownBy(
+            () -> new SessionStatementParser("SELECT 1" + "+1".repeat(100_000)).parseStatement())
+        .hasMessageContaining("operands");
+  }
+
+  @Property
+  void likeAgreesWithARegularExpression(
+      @ForAll @Chars({'a', 'b', '%', '_'}) @StringLength(max = 6) String pattern,
+      @ForAll @Chars({'a', 'b', '%'}) @StringLength(max = 6) String text) {
+    assertThat(new LikePattern(pattern, false).test(text))
+        .isEqualTo(text.matches(pattern.replace("%", ".*").replace('_', '.')));
+  }
+}
