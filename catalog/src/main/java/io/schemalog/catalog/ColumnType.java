@@ -100,7 +100,13 @@ public record ColumnType(
           case TIME, DATETIME -> scale == 0 ? "" : "(" + scale + ")";
           case ENUM, SET ->
               labels.stream()
-                  .map(label -> label.replace("\\", "\\\\").replace("'", "''"))
+                  .map(label ->
+                      label
+                          .replace("\\", "\\\\")
+                          .replace("'", "''")
+                          .replace("\n", "\\n")
+                          .replace("\r", "\\r")
+                          .replace("\0", "\\0"))
                   .collect(Collectors.joining("','", "('", "')"));
           case DATE, YEAR, JSON -> "";
         };

@@ -16,5 +16,7 @@ import picocli.CommandLine.Command;
       ReportCommand.class,
       StatementsCommand.class,
       FaultsCommand.class,
+      NotificationCommand.class,
+      HistoryCostCommand.class,
     })
 public final class BenchCommand {}

@@ -1,0 +1,285 @@
+package io.schemalog.workload.tracker;
+
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.ClusterLayout;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.workload.tracker.Worker.Step;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Measures cold start, heartbeats, rollouts, reconnection and a migration with real publishers and
+ * subscribers over loopback sockets. Nodes are packed into as few processes as the limit on open
+ * files allows, except router 0, whose start and heap are measured in a process of its own.
+ */
+public final class NotificationBenchmark {
+  private static final int MAX_CONNECTIONS_PER_PROCESS = 13_000;
+  private static final int MAX_SHARDS_PER_PROCESS = 64;
+  private static final int SHARDS_PER_ADDRESS = 64;
+  private static final long START_DELAY_MICROS = 500_000;
+  private static final Duration IDLE_DURATION = Duration.ofSeconds(3);
+
+  /**
+   * The size and schedule of a run.
+   *
+   * @param migratedTableCount the tables that the last step changes on every shard; 0 skips it
+   */
+  public record Options(
+      int shardCount,
+      int routerCount,
+      int tableCount,
+      int shapeCount,
+      NotificationDesign design,
+      int rolloutCount,
+      Duration rolloutDuration,
+      int migratedTableCount,
+      int basePort) {
+    public Options {
+      if (shardCount < 1
+          || routerCount < 1
+          || tableCount < 1
+          || shapeCount < 1
+          || migratedTableCount > tableCount) {
+        throw new IllegalArgumentException(
+            "counts must be positive, and at most " + tableCount + " tables can be migrated");
+      }
+    }
+  }
+
+  private final Options options;
+  private final PrintStream output;
+  private final SyntheticSchema schema;
+  private final List<WorkerProcess> servers = new ArrayList<>();
+  private final List<WorkerProcess> routers = new ArrayList<>();
+  private SchemaHistory expectedHistory;
+  private int rolloutNumber;
+
+  public NotificationBenchmark(Options options, PrintStream output) {
+    this.options = options;
+    this.output = output;
+    this.schema = new SyntheticSchema(options.tableCount(), options.shapeCount());
+    this.expectedHistory = schema.createHistory();
+  }
+
+  public void run() throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("schemalog-notification");
+    try {
+      // Several loopback addresses keep the range of ports small.
+      List<String> hosts =
+          IntStream.rangeClosed(1, Math.max(3, options.shardCount() / SHARDS_PER_ADDRESS))
+              .mapToObj(number -> "127.0.1." + number)
+              .toList();
+      ClusterInitializer.create(
+          directory,
+          new ClusterLayout(
+              options.shardCount(),
+              options.routerCount(),
+              hosts,
+              options.basePort(),
+              Settings.DEFAULTS));
+      measureColdStart(directory);
+      measureRollout("warm-up, half the shards", 1, options.rolloutDuration().dividedBy(2), false);
+      measureIdle();
+      for (int count = 0; count < options.rolloutCount(); count++) {
+        measureRollout("rollout", 1, options.rolloutDuration(), false);
+      }
+      if (options.design() != NotificationDesign.RESEND_EVERYTHING) {
+        measureRollout("reconnection", 1, Duration.ZERO, true);
+        if (options.migratedTableCount() > 0) {
+          measureRollout(
+              "migration of " + options.migratedTableCount() + " tables",
+              options.migratedTableCount(),
+              options.rolloutDuration(),
+              false);
+          printHeap();
+        }
+      }
+    } finally {
+      routers.forEach(WorkerProcess::close);
+      servers.forEach(WorkerProcess::close);
+      ClusterInitializer.delete(directory);
+    }
+  }
+
+  private void measureColdStart(Path directory) throws IOException {
+    int shardsPerProcess =
+        Math.clamp(
+            MAX_CONNECTIONS_PER_PROCESS / (NodeName.MEMBER_COUNT * options.routerCount()),
+            1,
+            MAX_SHARDS_PER_PROCESS);
+    startWorkers(servers, "servers", directory, 0, options.shardCount(), shardsPerProcess);
+    // Routers start in the middle of a rollout. Its remainder is the warm-up.
+    Rollout firstHalf =
+        new Rollout(
+            0, 1, 0, options.shardCount() / 2, 0, 0, false, expectedHistory.catalog().hash());
+    for (WorkerProcess server : servers) {
+      server.begin(Step.ROLL_OUT, firstHalf.toNumbers());
+    }
+    awaitResults(servers);
+    readCounters(servers);
+
+    ByteWriter catalog = new ByteWriter();
+    FullCatalog.PROTOCOL
+        .codec()
+        .encode(new FullCatalog(expectedHistory.catalog().toSortedMap()), catalog);
+    print(
+        "%d shards, %d routers, %d tables in %d shapes, %s; one catalog with every table's definition is %,d bytes",
+        options.shardCount(),
+        options.routerCount(),
+        options.tableCount(),
+        options.shapeCount(),
+        options.design(),
+        catalog.size());
+
+    long startMicros = ProcessGauges.getEpochMicros();
+    startWorkers(routers, "routers", directory, 0, 1, 1);
+    printTraffic("cold start of one router, JVM included", startMicros);
+    printHeap();
+    startMicros = ProcessGauges.getEpochMicros();
+    startWorkers(
+        routers,
+        "routers",
+        directory,
+        1,
+        options.routerCount(),
+        Math.max(1, MAX_CONNECTIONS_PER_PROCESS / (NodeName.MEMBER_COUNT * options.shardCount())));
+    printTraffic("cold start of the other routers at once", startMicros);
+    print("%d server processes, %d router processes", servers.size(), routers.size());
+  }
+
+  private void measureIdle() throws IOException, InterruptedException {
+    long startMicros = ProcessGauges.getEpochMicros();
+    Thread.sleep(IDLE_DURATION);
+    long[] routerCounters = readCounters(routers);
+    double micros = ProcessGauges.getEpochMicros() - startMicros;
+    print(
+        "idle: heartbeats %.1f KB/s a router; %.3f cores a router, %.4f cores a server",
+        Counter.HEARTBEAT_BYTES.get(routerCounters) * 1000 / micros / options.routerCount(),
+        Counter.CPU_MICROS.get(routerCounters) / micros / options.routerCount(),
+        Counter.CPU_MICROS.get(readCounters(servers))
+            / micros
+            / options.shardCount()
+            / NodeName.MEMBER_COUNT);
+  }
+
+  private void measureRollout(String label, int tableCount, Duration duration, boolean disconnects)
+      throws IOException {
+    expectedHistory =
+        SyntheticSchema.addColumns(
+            expectedHistory, 0, 0, tableCount, Rollout.getColumnName(rolloutNumber));
+    int firstShard = rolloutNumber == 0 ? options.shardCount() / 2 : 0;
+    int shardCount = options.shardCount() - firstShard;
+    Rollout rollout =
+        new Rollout(
+            rolloutNumber++,
+            tableCount,
+            firstShard,
+            options.shardCount(),
+            ProcessGauges.getEpochMicros() + START_DELAY_MICROS,
+            TimeUnit.MICROSECONDS.convert(duration) / shardCount,
+            disconnects,
+            expectedHistory.catalog().hash());
+    for (WorkerProcess worker : Stream.concat(routers.stream(), servers.stream()).toList()) {
+      worker.begin(Step.ROLL_OUT, rollout.toNumbers());
+    }
+    long[] delays = new long[shardCount];
+    LongStream.Builder probes = LongStream.builder();
+    for (long[] result : awaitResults(routers)) {
+      Arrays.setAll(delays, shard -> Math.max(delays[shard], result[shard]));
+      Arrays.stream(result, delays.length, result.length).forEach(probes);
+    }
+    awaitResults(servers);
+    printTraffic(label, rollout.startMicros());
+    printPercentiles("visible on all routers", delays);
+    printPercentiles("round-trip probe", probes.build().toArray());
+  }
+
+  private void startWorkers(
+      List<WorkerProcess> workers,
+      String role,
+      Path directory,
+      int firstNode,
+      int endNode,
+      int nodesPerProcess)
+      throws IOException {
+    int firstWorker = workers.size();
+    for (int node = firstNode; node < endNode; node += nodesPerProcess) {
+      workers.add(new WorkerProcess(role, directory, options.design(), schema));
+      workers.getLast().begin(Step.START, node, Math.min(nodesPerProcess, endNode - node));
+    }
+    awaitResults(workers.subList(firstWorker, workers.size()));
+  }
+
+  private void printTraffic(String label, long startMicros) throws IOException {
+    double seconds = (ProcessGauges.getEpochMicros() - startMicros) / 1e6;
+    long[] counters = readCounters(routers);
+    print(
+        "%s: %.2f s, %,d bytes in %,d messages, %,d definitions; CPU %.1f s in routers, %.1f s in servers",
+        label,
+        seconds,
+        Counter.NOTIFICATION_BYTES.get(counters),
+        Counter.NOTIFICATION_MESSAGES.get(counters),
+        Counter.DEFINITIONS.get(counters),
+        Counter.CPU_MICROS.get(counters) / 1e6,
+        Counter.CPU_MICROS.get(readCounters(servers)) / 1e6);
+  }
+
+  private void printHeap() throws IOException {
+    routers.getFirst().begin(Step.MEASURE_HEAP);
+    print(
+        "  live heap of one router, views and connections: %.1f MB",
+        routers.getFirst().awaitResult()[0] / 1e6);
+  }
+
+  private void printPercentiles(String label, long[] micros) {
+    if (micros.length > 0) {
+      Histogram histogram = new Histogram(3);
+      Arrays.stream(micros).forEach(value -> histogram.recordValue(Math.max(0, value)));
+      print(
+          "  %s: p50 %.1f ms, p99 %.1f ms, max %.1f ms",
+          label,
+          histogram.getValueAtPercentile(50) / 1e3,
+          histogram.getValueAtPercentile(99) / 1e3,
+          histogram.getMaxValue() / 1e3);
+    }
+  }
+
+  private static long[] readCounters(List<WorkerProcess> workers) throws IOException {
+    for (WorkerProcess worker : workers) {
+      worker.begin(Step.READ_COUNTERS);
+    }
+    long[] totals = new long[Counter.values().length];
+    for (long[] result : awaitResults(workers)) {
+      Arrays.setAll(totals, index -> totals[index] + result[index]);
+    }
+    return totals;
+  }
+
+  private static List<long[]> awaitResults(List<WorkerProcess> workers) throws IOException {
+    List<long[]> results = new ArrayList<>();
+    for (WorkerProcess worker : workers) {
+      results.add(worker.awaitResult());
+    }
+    return results;
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private void print(String format, Object... arguments) {
+    output.println(String.format(Locale.ROOT, format, arguments));
+  }
+}

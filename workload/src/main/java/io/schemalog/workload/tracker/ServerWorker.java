@@ -1,0 +1,174 @@
+package io.schemalog.workload.tracker;
+
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.tracker.Heartbeat;
+import io.schemalog.tracker.PublisherHost;
+import io.schemalog.tracker.SchemaPublisher;
+import io.schemalog.tracker.TrackerMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the publishers of several shards on one thread. They share their initial history. */
+final class ServerWorker implements Worker {
+  /** The changes that a shard applies in one loop iteration. */
+  private static final int BATCH_SIZE = 10;
+
+  private final NettyEventLoop loop;
+  private final SchemaHistory initialHistory;
+  private final List<Shard> shards = new ArrayList<>();
+  private long reportedCpuMicros;
+
+  ServerWorker(ClusterDirectory cluster, SyntheticSchema schema) {
+    loop = NettyEventLoop.start(cluster, Credential.NODE, "publishers");
+    initialHistory = schema.createHistory();
+  }
+
+  @Override
+  public long[] perform(Step step, long[] arguments) {
+    long[] counters = new long[Counter.values().length];
+    switch (step) {
+      case START ->
+          IntStream.range(0, (int) arguments[1])
+              .forEach(offset -> shards.add(new Shard((int) arguments[0] + offset)));
+      case ROLL_OUT -> rollOut(Rollout.fromNumbers(arguments));
+      case READ_COUNTERS -> {
+        counters[Counter.CPU_MICROS.ordinal()] = ProcessGauges.getCpuMicros() - reportedCpuMicros;
+        reportedCpuMicros += Counter.CPU_MICROS.get(counters);
+      }
+      case MEASURE_HEAP -> throw new IllegalArgumentException("servers do not perform " + step);
+    }
+    return counters;
+  }
+
+  private void rollOut(Rollout rollout) {
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (Shard shard : shards) {
+      if (shard.number >= rollout.firstShard() && shard.number < rollout.endShard()) {
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        results.add(saved);
+        loop.execute(() ->
+            loop.schedule(
+                Duration.ofNanos(
+                    1000
+                        * Math.max(
+                            0,
+                            rollout.getIntendedMicros(shard.number)
+                                - ProcessGauges.getEpochMicros())),
+                () -> {
+                  if (rollout.disconnects()) {
+                    shard.servers.forEach(Server::restart);
+                  }
+                  shard.save(rollout, 0, saved);
+                }));
+      }
+    }
+    results.forEach(CompletableFuture::join);
+  }
+
+  private final class Shard implements ConnectionHandler<FullCatalog> {
+    private final int number;
+    private final List<Server> servers;
+    private final Set<Connection<FullCatalog>> fullCatalogConnections = new HashSet<>();
+    private SchemaHistory history = initialHistory;
+
+    Shard(int number) {
+      this.number = number;
+      servers = NodeName.serversOf(number).stream().map(node -> new Server(this, node)).toList();
+    }
+
+    void save(Rollout rollout, int firstTable, CompletableFuture<Void> saved) {
+      int count = Math.min(BATCH_SIZE, rollout.tableCount() - firstTable);
+      history =
+          SyntheticSchema.addColumns(
+              history, number, firstTable, count, Rollout.getColumnName(rollout.number()));
+      servers.forEach(server -> server.publisher.onSchemaChanged());
+      if (!fullCatalogConnections.isEmpty()) {
+        FullCatalog message = new FullCatalog(history.catalog().toSortedMap());
+        fullCatalogConnections.forEach(connection -> connection.send(message));
+      }
+      if (firstTable + count == rollout.tableCount()) {
+        saved.complete(null);
+      } else {
+        loop.schedule(Duration.ofMillis(1), () -> save(rollout, firstTable + count, saved));
+      }
+    }
+
+    @Override
+    public void onOpen(Connection<FullCatalog> connection) {
+      fullCatalogConnections.add(connection);
+    }
+
+    @Override
+    public void onMessage(Connection<FullCatalog> connection, FullCatalog message) {
+      connection.close();
+    }
+
+    @Override
+    public void onClose(Connection<FullCatalog> connection, @Nullable Throwable cause) {
+      fullCatalogConnections.remove(connection);
+    }
+  }
+
+  /** A member without a log. Member 0 is the primary, and confirms that at once. */
+  private final class Server implements PublisherHost {
+    private final Shard shard;
+    private final ServerRole role;
+    private SchemaPublisher publisher = new SchemaPublisher(loop, this);
+
+    Server(Shard shard, NodeName node) {
+      this.shard = shard;
+      role = node.member() == 0 ? ServerRole.PRIMARY : ServerRole.REPLICA;
+      // Separate processes would not send their heartbeats in step.
+      loop.execute(() ->
+          loop.schedule(
+              Duration.ofMillis(Math.floorMod(node.toString().hashCode() * 7919, 1000)),
+              publisher::start));
+      loop.listen(
+          node,
+          new ServiceRegistry()
+              .add(TrackerMessage.PROTOCOL, () -> publisher.newConnectionHandler())
+              .add(FullCatalog.PROTOCOL, () -> shard));
+    }
+
+    void restart() {
+      publisher.close();
+      publisher = new SchemaPublisher(loop, this);
+      publisher.start();
+    }
+
+    @Override
+    public SchemaHistory getHistory() {
+      return shard.history;
+    }
+
+    @Override
+    public Heartbeat getHeartbeat() {
+      return new Heartbeat(
+          1,
+          role,
+          shard.history.knownIndex() + 10_000_000,
+          shard.history.schemaPosition().index(),
+          0);
+    }
+
+    @Override
+    public void confirmLeadership(Consumer<Boolean> callback) {
+      callback.accept(role == ServerRole.PRIMARY);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.schemalog.workload.tracker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+
+/** One process of the notification benchmark, which performs the steps that its parent names. */
+interface Worker {
+  /** A step. Its arguments and results are numbers. */
+  enum Step {
+    /** Arguments: the first node and the node count. Returns once they serve. */
+    START,
+
+    /** Arguments: a {@link Rollout}. Routers return each shard's highest delay in microseconds. */
+    ROLL_OUT,
+
+    /** Returns the values of {@link Counter}, and resets them. */
+    READ_COUNTERS,
+
+    /** Returns the bytes of live heap that the nodes have added. */
+    MEASURE_HEAP
+  }
+
+  long[] perform(Step step, long[] arguments);
+
+  /**
+   * Arguments: {@code servers} or {@code routers}, the cluster directory, the design, the table and
+   * shape counts.
+   */
+  static void main(String[] arguments) throws IOException {
+    ClusterDirectory cluster = ClusterDirectory.open(Path.of(arguments[1]));
+    NotificationDesign design = NotificationDesign.valueOf(arguments[2]);
+    SyntheticSchema schema =
+        new SyntheticSchema(Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
+    Worker worker =
+        arguments[0].equals("servers")
+            ? new ServerWorker(cluster, schema)
+            : new RouterWorker(cluster, design);
+    BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    // The input ends when the parent does, so no worker outlives a benchmark.
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      String[] fields = line.split(" ", 2);
+      System.out.println(
+          WorkerProcess.formatNumbers(
+              worker.perform(Step.valueOf(fields[0]), WorkerProcess.parseNumbers(fields[1]))));
+    }
+  }
+}
