@@ -8,6 +8,7 @@ import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.StreamRefusedException;
 import io.schemalog.workload.client.BlockingSession;
 import io.schemalog.workload.client.MysqlEndpoint;
@@ -19,6 +20,7 @@ import io.schemalog.workload.history.FinalState;
 import io.schemalog.workload.history.History;
 import io.schemalog.workload.history.HistoryChecker;
 import io.schemalog.workload.history.ReaderSession;
+import io.schemalog.workload.history.SeenEvent;
 import io.schemalog.workload.load.LoadGenerator;
 import io.schemalog.workload.load.LoadSettings;
 import io.schemalog.workload.load.Workload;
@@ -29,6 +31,7 @@ import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -143,25 +146,46 @@ public final class CheckedRun implements AutoCloseable {
     generator.stopArrivals();
     Measurements measurements = generator.awaitMeasurements();
     runActivity(() -> {
-      FinalState state = new FinalStateReader(this).readState(readFullStream());
+      FinalState state =
+          new FinalStateReader(this).readState(readToEnd("full-stream", startPositions));
+      resumeAroundPrunedPositions(state.fullStream(), measurements);
       HistoryChecker.check(history, state, dataset, settings, faultsRecorded, measurements);
     });
     measurements.addToCounter(Metric.EVENTS, rowEventCount.sum());
     return new Report(measurements);
   }
 
-  private ReaderSession readFullStream() {
+  /** A reader at the prune floor must work; one before it must be right or be refused as pruned. */
+  private void resumeAroundPrunedPositions(ReaderSession fullStream, Measurements measurements) {
+    List<LogPosition> floors = new ArrayList<>();
+    for (LogPosition start : startPositions) {
+      List<SeenEvent> events = fullStream.getEvents(start.shard());
+      floors.add(events.isEmpty() ? start : events.get(events.size() / 2).position());
+      control.callPrimary(start.shard(), new ControlRequest.Prune(floors.getLast()));
+    }
+    history.addReaderSession(readToEnd("at-prune-floor", floors));
+    try {
+      history.addReaderSession(readToEnd("before-prune-floor", startPositions));
+    } catch (IllegalStateException exception) {
+      if (!(exception.getCause() instanceof PositionPrunedException)) {
+        throw exception;
+      }
+      measurements.addToCounter("readers refused as pruned", 1);
+    }
+  }
+
+  private ReaderSession readToEnd(String name, List<LogPosition> start) {
     Deadline deadline = Deadline.after(FULL_STREAM_TIMEOUT);
     try (RecordingReader reader =
-        new RecordingReader(cluster, "full-stream", startPositions, true, getViolations())) {
+        new RecordingReader(cluster, name, start, true, getViolations())) {
       if (!reader.readUntil(deadline::hasPassed)) {
-        throw new IllegalStateException(
-            "the full stream did not end; it reached " + reader.getPositions());
+        throw new IllegalStateException(name + " did not end; it reached " + reader.getPositions());
       }
       rowEventCount.add(reader.getRowEventCount());
       return reader.getSession();
     } catch (StreamRefusedException | InterruptedException exception) {
-      throw new IllegalStateException("the full stream could not be read: " + exception, exception);
+      throw new IllegalStateException(
+          name + " could not read from " + start + ": " + exception, exception);
     }
   }
 

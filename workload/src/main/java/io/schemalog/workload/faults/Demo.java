@@ -19,13 +19,14 @@ import java.util.function.Consumer;
 
 /**
  * The main job in a fixed order: under load, a change that adds and reorders columns of one type
- * rolls out while a replica lags, a primary is killed and a consumer restarts from before it.
+ * rolls out while replicas lag, a primary is killed and a consumer restarts from before it.
  */
 public final class Demo {
   public static final int SHARD_COUNT = 4;
 
   private static final int REQUESTS_PER_SECOND = 500;
-  private static final int AFFECTED_SHARD = 2;
+  private static final int LAGGING_SHARD = 0;
+  private static final int FAILING_SHARD = 2;
   private static final Duration REPLICA_DELAY = Duration.ofSeconds(90);
 
   private final LocalCluster cluster;
@@ -54,10 +55,12 @@ public final class Demo {
 
   private void changeSchemaUnderFaults(CheckedRun run) {
     FaultInjector injector = new FaultInjector(cluster, run);
-    NodeName laggingReplica = injector.listServers(AFFECTED_SHARD).getLast();
-    injector.setApplyDelay(laggingReplica, REPLICA_DELAY);
-    progress.accept(
-        laggingReplica + " now applies its log " + Durations.format(REPLICA_DELAY) + " late");
+    // Routers prefer a current replica, so only with both delayed do reads meet the old structure.
+    for (NodeName replica : injector.listServers(LAGGING_SHARD).subList(1, NodeName.MEMBER_COUNT)) {
+      injector.setApplyDelay(replica, REPLICA_DELAY);
+      progress.accept(
+          replica + " now applies its log " + Durations.format(REPLICA_DELAY) + " late");
+    }
     List<LogPosition> checkpoint =
         run.readStream(
             "billing", run.getStartPositions(), Deadline.after(duration.dividedBy(6))::hasPassed);
@@ -78,11 +81,11 @@ public final class Demo {
               halfway.join();
               progress.accept(
                   "killing the primary of shard "
-                      + AFFECTED_SHARD
+                      + FAILING_SHARD
                       + ", which is next in the rollout");
               injector.inject(
                   FaultKind.KILL_PRIMARY,
-                  AFFECTED_SHARD,
+                  FAILING_SHARD,
                   duration.dividedBy(3),
                   new SplittableRandom());
               progress.accept("the killed server has restarted and caught up");
@@ -109,7 +112,7 @@ public final class Demo {
               if (reportedCount.getAndSet(savedCount) < savedCount) {
                 progress.accept("saved on " + savedCount + " of " + SHARD_COUNT + " shards");
               }
-              if (savedCount >= AFFECTED_SHARD) {
+              if (savedCount >= FAILING_SHARD) {
                 halfway.complete(null);
               }
             });

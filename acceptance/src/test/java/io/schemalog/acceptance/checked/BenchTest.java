@@ -1,0 +1,134 @@
+package io.schemalog.acceptance.checked;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.protocol.admin.RolloutStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The benchmark commands, used as on several machines. */
+final class BenchTest {
+  private static TestCluster cluster;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void loadDataset() {
+    cluster = TestCluster.start(2, 2);
+    assertThat(cluster.runCommand("bench", "run").errors()).contains("0 of 2 shards are loaded");
+    for (String share : List.of("0/2", "1/2", "0/1")) {
+      cluster
+          .runCommand("bench", "prepare", "--tables", "80", "--rows", "1000", "--generator", share)
+          .requireSuccess();
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void expandThenContractCausesNoClientError() throws IOException {
+    AtomicBoolean finished = new AtomicBoolean();
+    List<CompletableFuture<CommandResult>> results =
+        Stream.of("run", "consume", "monitor").map(this::startMeasurement).toList();
+    results.getFirst().whenComplete((_, _) -> finished.set(true));
+    for (int round = 1; !finished.get(); round++) {
+      String script =
+          cluster
+              .runCommand(
+                  "bench",
+                  "statements",
+                  "expand",
+                  "widen",
+                  "contract",
+                  "--tables",
+                  "2",
+                  "--round",
+                  "" + round)
+              .requireSuccess();
+      String id = cluster.getRollouts().startRollout(script, Duration.ofSeconds(1), true).id();
+      assertThat(cluster.getRollouts().waitForRollout(id, _ -> {}).status())
+          .isEqualTo(RolloutStatus.DONE);
+    }
+    results.forEach(result -> result.join().requireSuccess());
+
+    Path series = directory.resolve("series.csv");
+    List<String> command =
+        CommandResult.createSchemalogCommand(
+            "bench",
+            "report",
+            getResultFile("run"),
+            getResultFile("consume"),
+            getResultFile("monitor"),
+            "--series",
+            series.toString());
+    assertThat(CommandResult.run(command).requireSuccess())
+        .containsPattern("failed requests +0\n")
+        .containsPattern("tables audited for lost writes +80\n")
+        .contains(
+            "stream lag", "servers: busy millicores", "reads, unchanged tables, shard under DDL")
+        .doesNotContain("client errors");
+    assertThat(Files.readString(series)).contains("\nreads,", "\nwrites,");
+  }
+
+  @Test
+  void detectsWrongValueInTable() throws Exception {
+    cluster.execute("orders:0", "UPDATE orders_0000 SET buyer_id = buyer_id + 1");
+    try {
+      CommandResult result =
+          cluster.runCommand(
+              "bench",
+              "run",
+              "--rate",
+              "300",
+              "--warm-up",
+              "0s",
+              "--duration",
+              "2s",
+              "--connections",
+              "8");
+      assertThat(result.exitStatus()).isOne();
+      assertThat(result.output()).contains("returned a wrong buyer_id");
+    } finally {
+      cluster.execute("orders:0", "UPDATE orders_0000 SET buyer_id = buyer_id - 1");
+    }
+  }
+
+  private CompletableFuture<CommandResult> startMeasurement(String name) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "bench",
+                name,
+                "--warm-up",
+                "0s",
+                "--duration",
+                "8s",
+                "--output",
+                getResultFile(name)));
+    if (name.equals("run")) {
+      arguments.addAll(List.of("--rate", "300", "--connections", "16", "--changing-tables", "2"));
+    }
+    return CompletableFuture.supplyAsync(
+        () -> cluster.runCommand(arguments.toArray(String[]::new)), Thread.ofPlatform()::start);
+  }
+
+  private String getResultFile(String name) {
+    return directory.resolve(name + ".json").toString();
+  }
+}
