@@ -1,0 +1,170 @@
+package io.schemalog.acceptance.stream;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.replication.LogCursor;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.LogReadException;
+import io.schemalog.replication.LogReader;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.server.stream.StreamService;
+import io.schemalog.server.stream.StreamSource;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * The real {@link StreamService} over a {@link ScriptedShard}, of which it has applied a prefix.
+ */
+final class ScriptedServer implements StreamSource, LogReader {
+  final NodeName name;
+  final StreamService service;
+  Role role;
+  long lagMillis;
+  boolean damaged;
+
+  private final ScriptedShard shard;
+  private long appliedIndex;
+  private long floorIndex;
+
+  ScriptedServer(NodeName name, ScriptedShard shard, SimulatedLoop loop) {
+    this.name = name;
+    this.shard = shard;
+    this.role = name.member() == 0 ? Role.PRIMARY : Role.REPLICA;
+    // Streams use four of the log's methods; a call to any other fails the test.
+    InvocationHandler log =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "role" -> role;
+              case "lagMillis" -> lagMillis;
+              case "reader" -> this;
+              case "confirmLeadership" -> {
+                loop.execute(() -> {
+                  applyAll();
+                  ((ReplicatedLog.Completion) arguments[0]).complete(role == Role.PRIMARY);
+                });
+                yield null;
+              }
+              default -> throw new UnsupportedOperationException(method.getName());
+            };
+    service =
+        new StreamService(
+            loop,
+            loop,
+            (ReplicatedLog)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {ReplicatedLog.class}, log),
+            this,
+            Duration.ofMillis(200));
+    loop.listen(name, service);
+  }
+
+  void applyAll() {
+    while (appliedIndex < shard.getLastIndex()) {
+      service.onApplied(shard.getStep(++appliedIndex).entry());
+    }
+  }
+
+  void pruneThrough(long index) {
+    floorIndex = index;
+  }
+
+  @Override
+  public SchemaHistory getHistory() {
+    return shard.getStep(appliedIndex).history().pruneThrough(floorIndex);
+  }
+
+  @Override
+  public LogPosition getAppliedPosition() {
+    return shard.getPosition(appliedIndex);
+  }
+
+  @Override
+  public LogPosition getPruneFloor() {
+    return shard.getPosition(floorIndex);
+  }
+
+  @Override
+  public boolean hasApplyDelay() {
+    return false;
+  }
+
+  @Override
+  public RowSnapshot takeRowSnapshot() {
+    ScriptedShard.Step step = shard.getStep(appliedIndex);
+    return version ->
+        step.keysByTable().entrySet().stream()
+            .filter(
+                table -> step.history().findCurrent(table.getKey()).tableId() == version.tableId())
+            .flatMap(table -> table.getValue().stream())
+            .map(key -> ScriptedShard.encodeRow(version.definition(), key))
+            .iterator();
+  }
+
+  @Override
+  public long baseIndex() {
+    return floorIndex;
+  }
+
+  @Override
+  public long readableIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public long findTerm(long index) {
+    return index < floorIndex || index > appliedIndex
+        ? ReplicatedLog.NO_TERM
+        : shard.getPosition(index).term();
+  }
+
+  @Override
+  public long findLastIndexBefore(long timestampMillis) {
+    return LongStream.rangeClosed(floorIndex + 1, appliedIndex)
+        .filter(index -> shard.getStep(index).entry().timestampMillis() < timestampMillis)
+        .max()
+        .orElse(floorIndex);
+  }
+
+  @Override
+  public long findPruneIndexForSize(long maxBytes) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long sizeBytes() {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Returns a cursor that reads five entries at a time, so that short logs take several slices. */
+  @Override
+  public LogCursor openCursor(long firstIndex) {
+    return new LogCursor() {
+      private long nextIndex = firstIndex;
+
+      @Override
+      public long nextIndex() {
+        return nextIndex;
+      }
+
+      @Override
+      public List<LogEntry> read(long throughIndex, int maxBytes) {
+        if (damaged || nextIndex <= floorIndex) {
+          throw new LogReadException(
+              damaged ? LogReadException.Reason.DAMAGED : LogReadException.Reason.PRUNED,
+              nextIndex);
+        }
+        List<LogEntry> entries = new ArrayList<>();
+        while (nextIndex <= throughIndex && entries.size() < 5) {
+          entries.add(shard.getStep(nextIndex++).entry());
+        }
+        return entries;
+      }
+    };
+  }
+}

@@ -1,0 +1,247 @@
+package io.schemalog.acceptance.stream;
+
+import static io.schemalog.acceptance.stream.ScriptedCluster.describe;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.replication.Role;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.ForeignPositionException;
+import io.schemalog.stream.PositionPrunedException;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The reader and the stream service in single scripted situations. */
+class StreamProtocolTest {
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+  private final ScriptedShard shard = cluster.shards.getFirst();
+  private final ReaderOptions options = new ReaderOptions("test").from(StartPoint.EARLIEST);
+  private final List<StreamMessage> messages = new ArrayList<>();
+
+  @BeforeEach
+  void createTables() {
+    shard.createTable("sale");
+    shard.createTable("other");
+    cluster.applyAll();
+    cluster.loop.setInterceptor(message -> {
+      messages.add(message);
+      return message;
+    });
+  }
+
+  @Test
+  void spreadsReadersOverReplicasAndUsesThePrimaryOnlyWithoutThem() throws Exception {
+    for (int count = 0; count < 200; count++) {
+      cluster.open(options);
+    }
+    cluster.loop.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.servers.get(0).service.getStatus()).isEmpty();
+    assertThat(cluster.servers.get(1).service.getStatus()).hasSizeBetween(50, 150);
+
+    cluster.servers.get(1).lagMillis = 90_000;
+    cluster.servers.get(2).role = Role.RECOVERING;
+    cluster.loop.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.servers.get(0).service.getStatus()).hasSize(200);
+
+    cluster.servers.get(1).lagMillis = 0;
+    cluster.loop.runFor(Duration.ofSeconds(70));
+    assertThat(cluster.servers.get(1).service.getStatus()).hasSize(200);
+  }
+
+  @Test
+  void batchesLiveEventsAndEncodesThemOnce() throws Exception {
+    List<ChangeStreamReader> readers = new ArrayList<>();
+    cluster.servers.get(2).lagMillis = 90_000;
+    for (int count = 0; count < 10; count++) {
+      readers.add(cluster.open(options));
+    }
+    cluster.loop.runFor(Duration.ofSeconds(1));
+    messages.clear();
+    for (int count = 0; count < 100; count++) {
+      insertRows(1, "sale");
+      cluster.loop.runFor(Duration.ofMillis(10));
+    }
+    cluster.loop.runFor(Duration.ofMillis(10));
+
+    assertThat(getBatches()).hasSize(6 * 10);
+    assertThat(getBatches().stream().map(batch -> (Object) batch.records()).distinct()).hasSize(6);
+    for (ChangeStreamReader reader : readers) {
+      assertThat(describe(reader.poll(Duration.ZERO))).isEqualTo(shard.getEvents(0));
+    }
+  }
+
+  @Test
+  void stalledReaderReceivesABoundedAmountAndLaterAllTheRest() throws Exception {
+    ChangeStreamReader stalled = cluster.open(options.bufferBytes(4096));
+    cluster.loop.runFor(Duration.ofSeconds(1));
+    for (int count = 0; count < 100; count++) {
+      insertRows(20, "sale");
+      cluster.loop.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(getBatches().stream().mapToInt(Batch::cost).sum()).isLessThan(2 * 4096);
+    assertThat(cluster.findServingServer().service.getStatus().getFirst().lagMillis())
+        .isGreaterThan(10_000);
+    assertThat(describe(cluster.poll(stalled, 20_000))).isEqualTo(shard.getEvents(0));
+    assertThat(cluster.findServingServer().service.getStatus().getFirst().lagMillis()).isZero();
+  }
+
+  @Test
+  void pruningUnderAStalledReaderRefusesItAfterAGaplessPrefix() throws Exception {
+    insertRows(500, "sale");
+    ChangeStreamReader reader = cluster.open(options.bufferBytes(1024));
+    cluster.loop.runFor(Duration.ofSeconds(1));
+    cluster.servers.forEach(server -> server.pruneThrough(400));
+    cluster.loop.runFor(Duration.ofSeconds(1));
+
+    List<String> events = describe(reader.poll(Duration.ZERO));
+    assertThat(events).isNotEmpty().isEqualTo(shard.getEvents(0).subList(0, events.size()));
+    assertThatThrownBy(() -> reader.poll(Duration.ZERO))
+        .isInstanceOf(PositionPrunedException.class)
+        .hasMessageContaining("0:1:400");
+    assertThat(reader.getCheckpoint().findPosition(0).index()).isEqualTo(events.size());
+  }
+
+  @Test
+  void progressMarksAdvanceAFilteredReader() throws Exception {
+    ChangeStreamReader reader = cluster.open(options.tables(List.of("s*e")));
+    cluster.poll(reader, 1000);
+    shard.insertRows("other", "sale", "other");
+    insertRows(50, "other");
+
+    assertThat(cluster.poll(reader, 1000))
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ChangeEvent.RowChanged.class,
+            row -> {
+              assertThat(row.rowNumber()).isEqualTo(1);
+              assertThat(row.lastInTransaction()).isTrue();
+            });
+    assertThat(reader.getCheckpoint().findPosition(0)).isEqualTo(shard.getPosition(53));
+  }
+
+  @Test
+  void detectsALostBatchAndFetchesItAgain() throws Exception {
+    insertRows(50, "sale");
+    AtomicInteger batchCount = new AtomicInteger();
+    cluster.loop.setInterceptor(
+        message -> message instanceof Batch && batchCount.incrementAndGet() == 3 ? null : message);
+
+    assertThat(cluster.readAll(options)).isEqualTo(shard.getEvents(0));
+  }
+
+  @Test
+  void onlyThePrimaryRefusesAnIndexThatNoReplicaHas() throws Exception {
+    shard.insertRows("sale");
+    shard.insertRows("sale");
+    cluster.servers.getFirst().role = Role.REPLICA;
+    ChangeStreamReader valid = cluster.open(options.fromPositions(List.of(shard.getPosition(3))));
+    ChangeStreamReader invalid =
+        cluster.open(options.fromPositions(List.of(new LogPosition(0, 1, 5))));
+    assertThat(cluster.poll(valid, 5000)).isEmpty();
+    assertThat(cluster.poll(invalid, 5000)).isEmpty();
+
+    cluster.servers.getFirst().role = Role.PRIMARY;
+    assertThat(describe(cluster.poll(valid, 5000))).isEqualTo(shard.getEvents(3));
+    assertThatThrownBy(() -> cluster.poll(invalid, 5000))
+        .isInstanceOf(ForeignPositionException.class)
+        .hasMessageContaining("ends at 0:1:4");
+  }
+
+  @Test
+  void interruptedSnapshotRestartsAndSaysSo() throws Exception {
+    insertRows(3000, "sale");
+    ChangeStreamReader first = cluster.open(options.from(StartPoint.SNAPSHOT).bufferBytes(1));
+    cluster.loop.runFor(Duration.ofSeconds(1));
+    assertThat(first.poll(Duration.ZERO))
+        .hasSizeBetween(2, 3000)
+        .startsWith(new ChangeEvent.SnapshotStarted(shard.getPosition(3002), false));
+    first.close();
+    insertRows(1, "sale");
+
+    ChangeStreamReader second =
+        cluster.open(options.resume(Checkpoint.parse(first.getCheckpoint().toJson())));
+    cluster.loop.runFor(Duration.ofSeconds(1));
+    shard.alterTable("sale", new Random(1), null);
+    insertRows(1, "sale");
+    List<ChangeEvent> events = cluster.poll(second, 5000);
+
+    assertThat(events.getFirst())
+        .isEqualTo(new ChangeEvent.SnapshotStarted(shard.getPosition(3003), true));
+    TableDefinition definition = shard.getStep(3003).history().findCurrent("sale").definition();
+    for (int key = 1; key <= 3001; key++) {
+      ChangeEvent.RowChanged row = (ChangeEvent.RowChanged) events.get(key);
+      assertThat(row.after().toMap()).isEqualTo(ScriptedShard.computeValues(definition, key));
+      assertThat(row.rowNumber()).isEqualTo(key - 1);
+    }
+    assertThat(events.get(3002))
+        .isEqualTo(new ChangeEvent.SnapshotCompleted(shard.getPosition(3003)));
+    assertThat(describe(events.subList(3003, events.size()))).isEqualTo(shard.getEvents(3003));
+  }
+
+  @Test
+  void aShardThatIsDownDelaysNoOtherAndLosesNothingWrittenAfterTheStartTime() throws Exception {
+    ScriptedCluster pair = new ScriptedCluster(2);
+    pair.shards.forEach(each -> each.createTable("sale"));
+    NodeName.serversOf(1).forEach(server -> pair.loop.setSilent(server, true));
+    ChangeStreamReader reader =
+        pair.open(
+            options.from(
+                new StartPoint.Time(Instant.ofEpochMilli(ScriptedShard.START_MILLIS + 11))));
+    pair.shards.forEach(each -> each.insertRows("sale"));
+    pair.applyAll();
+    assertThat(describe(pair.poll(reader, 100))).isEqualTo(pair.shards.get(0).getEvents(1));
+
+    NodeName.serversOf(1).forEach(server -> pair.loop.setSilent(server, false));
+    assertThat(describe(pair.poll(reader, 2000))).isEqualTo(pair.shards.get(1).getEvents(1));
+  }
+
+  @Test
+  void signalsAChangeOnceItIsPassedOnAllShardsAcrossAMidRolloutStartAndARestart() throws Exception {
+    ScriptedCluster triple = new ScriptedCluster(3);
+    triple.shards.forEach(each -> each.createTable("sale"));
+    triple.shards.get(0).alterTable("sale", new Random(1), "r1");
+    triple.applyAll();
+    ChangeStreamReader reader = triple.open(options.from(StartPoint.now()));
+    assertThat(triple.poll(reader, 1000)).isEmpty();
+    triple.shards.get(1).alterTable("sale", new Random(1), "r1");
+    triple.applyAll();
+    assertThat(triple.poll(reader, 1000))
+        .singleElement()
+        .isInstanceOf(ChangeEvent.SchemaChanged.class);
+    reader.close();
+
+    reader = triple.open(options.resume(Checkpoint.parse(reader.getCheckpoint().toJson())));
+    triple.shards.get(2).alterTable("sale", new Random(1), "r1");
+    triple.applyAll();
+    assertThat(triple.poll(reader, 1000))
+        .hasSize(2)
+        .endsWith(new ChangeEvent.ChangePassed(new LogPosition(2, 1, 2), "r1.0", "r1"));
+    assertThat(reader.getCheckpoint().pendingChanges()).isEmpty();
+  }
+
+  private void insertRows(int count, String table) {
+    IntStream.range(0, count).forEach(_ -> shard.insertRows(table));
+    cluster.applyAll();
+  }
+
+  private List<Batch> getBatches() {
+    return messages.stream().filter(Batch.class::isInstance).map(Batch.class::cast).toList();
+  }
+}
