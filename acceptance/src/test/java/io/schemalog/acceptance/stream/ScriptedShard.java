@@ -81,7 +81,7 @@ final class ScriptedShard {
   }
 
   long getLastIndex() {
-    return steps.size() - 1;
+    return steps.size() - 1L;
   }
 
   Step getStep(long index) {
