@@ -33,5 +33,10 @@
       <groupId>org.pcollections</groupId>
       <artifactId>pcollections</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-sql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

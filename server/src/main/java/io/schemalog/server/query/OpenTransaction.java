@@ -135,11 +135,14 @@ final class OpenTransaction {
     waitingStatement = statement;
   }
 
-  /** Returns whether {@code changes} would overwrite an update that a plain SELECT has missed. */
-  boolean wouldLoseUpdate(TableLayout layout, List<RowChange> changes, SortedView latest) {
+  /**
+   * Returns whether writing the rows would overwrite an update that a plain SELECT has missed. That
+   * includes a write that changes nothing: two increments of one read value compute the same row.
+   */
+  boolean wouldLoseUpdate(TableLayout layout, List<byte[]> primaryKeys, SortedView latest) {
     if (snapshot != null) {
-      for (RowChange change : changes) {
-        byte[] storageKey = layout.getStorageKey(change.key());
+      for (byte[] key : primaryKeys) {
+        byte[] storageKey = layout.getStorageKey(key);
         if (!writes.containsKey(storageKey) && snapshot.isStale(layout, storageKey, latest)) {
           return true;
         }

@@ -227,7 +227,7 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
       return;
     }
     if (transaction != null
-        && transaction.wouldLoseUpdate(table.layout(), changes, path.getLatestView())) {
+        && transaction.wouldLoseUpdate(table.layout(), result.lockedKeys(), path.getLatestView())) {
       rollBack(
           new SqlException(
               SqlError.CONFLICT,

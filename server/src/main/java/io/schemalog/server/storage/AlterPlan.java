@@ -2,7 +2,6 @@ package io.schemalog.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.Column;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.RowConverter;
@@ -38,17 +37,6 @@ record AlterPlan(TableLayout source, TableDefinition target, RowConverter conver
       }
     }
     return reusable;
-  }
-
-  /** Returns whether the target's AUTO_INCREMENT column may hold values above the counter. */
-  boolean changesAutoIncrement() {
-    int ordinal = TableLayout.findAutoIncrementOrdinal(target);
-    if (ordinal < 0) {
-      return false;
-    }
-    Column before =
-        source.version().definition().findColumnById(target.columns().get(ordinal).id());
-    return before == null || !before.autoIncrement();
   }
 
   private boolean hasSameKeys(IndexDefinition before, IndexDefinition after) {

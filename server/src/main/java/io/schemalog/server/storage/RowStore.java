@@ -149,8 +149,7 @@ public final class RowStore {
     if (validation != null) {
       existing.putAll(validation.takeIndexes(alter));
     }
-    boolean needsBuild =
-        table.isBuilding() || plan.changesAutoIncrement() || plan.changesPrimaryKey();
+    boolean needsBuild = table.isBuilding() || plan.changesPrimaryKey();
     stopTasks(table);
 
     List<SecondaryIndex> indexes = new ArrayList<>();

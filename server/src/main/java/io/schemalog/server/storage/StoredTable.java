@@ -75,7 +75,7 @@ public final class StoredTable {
     }
   }
 
-  void observeAutoIncrement(byte[] row) {
+  private void observeAutoIncrement(byte[] row) {
     if (layout.autoIncrementOrdinal() >= 0) {
       RowCursor field = new RowCursor().reset(row).seek(layout.autoIncrementOrdinal());
       // A value that does not fit a long is a large BIGINT UNSIGNED, not a negative number.

@@ -7,8 +7,8 @@ import java.util.concurrent.Executor;
 
 /**
  * Brings a table's existing rows in line with a change that is already applied: it fills new
- * indexes, finds the highest value of a new AUTO_INCREMENT column, or moves the rows to a new
- * primary key. Writes applied meanwhile maintain the new layout themselves.
+ * indexes or moves the rows to a new primary key. Writes applied meanwhile maintain the new layout
+ * themselves.
  */
 final class TableBuild implements SliceScheduler.Task {
   private final OrderedMap map;
@@ -73,6 +73,5 @@ final class TableBuild implements SliceScheduler.Task {
         index.update(key, null, row, map);
       }
     }
-    table.observeAutoIncrement(row);
   }
 }

@@ -47,7 +47,7 @@ public final class TableLayout {
     this.autoIncrementOrdinal = findAutoIncrementOrdinal(definition);
   }
 
-  static int findAutoIncrementOrdinal(TableDefinition definition) {
+  private static int findAutoIncrementOrdinal(TableDefinition definition) {
     for (int ordinal = 0; ordinal < definition.columns().size(); ordinal++) {
       if (definition.columns().get(ordinal).autoIncrement()) {
         return ordinal;

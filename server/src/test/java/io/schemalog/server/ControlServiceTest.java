@@ -1,0 +1,105 @@
+package io.schemalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest.DescribeTables;
+import io.schemalog.protocol.control.ControlRequest.GetDefinition;
+import io.schemalog.protocol.control.ControlRequest.GetHistory;
+import io.schemalog.protocol.control.ControlRequest.GetStatus;
+import io.schemalog.protocol.control.ControlRequest.ListTables;
+import io.schemalog.protocol.control.ControlRequest.Prune;
+import io.schemalog.protocol.control.ControlRequest.ReadRecords;
+import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import io.schemalog.protocol.control.ControlResponse.Done;
+import io.schemalog.protocol.control.ControlResponse.ForeignPosition;
+import io.schemalog.protocol.control.ControlResponse.History;
+import io.schemalog.protocol.control.ControlResponse.NotPrimary;
+import io.schemalog.protocol.control.ControlResponse.PositionPruned;
+import io.schemalog.protocol.control.ControlResponse.RecordConflict;
+import io.schemalog.protocol.control.ControlResponse.RecordWritten;
+import io.schemalog.protocol.control.ControlResponse.Records;
+import io.schemalog.protocol.control.ControlResponse.Status;
+import io.schemalog.protocol.control.ControlResponse.Tables;
+import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.control.SystemRecord;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ControlServiceTest {
+  private final ServerFixture server =
+      ServerFixture.startPrimary("CREATE TABLE item (id INT PRIMARY KEY)");
+
+  @Test
+  void onlyOneOfTwoCompareAndSetsSucceeds() {
+    var first = server.send(new WriteRecord("rollout/1", SystemRecord.ABSENT, new byte[] {1}));
+    var second = server.send(new WriteRecord("rollout/1", SystemRecord.ABSENT, new byte[] {2}));
+    long version = ((RecordWritten) server.await(first)).version();
+    assertThat(((RecordConflict) server.await(second)).current().value()).containsExactly(1);
+    server.call(new WriteRecord("sequence", SystemRecord.ABSENT, new byte[0]));
+    assertThat(((Records) server.call(new ReadRecords("rollout/"))).records())
+        .extracting(SystemRecord::version)
+        .containsExactly(version);
+    assertThat(server.call(new WriteRecord("rollout/1", version, null)))
+        .isInstanceOf(RecordWritten.class);
+    assertThat(((Records) server.call(new ReadRecords("rollout/"))).records()).isEmpty();
+  }
+
+  @Test
+  void definitionLookupDistinguishesFoundPrunedAndForeign() {
+    LogPosition created = server.state.appliedPosition();
+    LogPosition altered =
+        ((ChangeOutcome.Saved) server.applyDdl("ALTER TABLE item ADD a INT")).position();
+    server.applyDdl("ALTER TABLE item ADD b INT");
+    assertThat(countColumnsAt(created)).isEqualTo(1);
+    assertThat(server.call(new Prune(altered))).isEqualTo(new Done());
+
+    assertThat(server.log.prunedThroughIndex).isEqualTo(altered.index());
+    assertThat(countColumnsAt(altered)).isEqualTo(2);
+    assertThat(server.call(new GetDefinition("item", created)))
+        .isEqualTo(new PositionPruned(altered));
+    assertThat(server.call(new GetDefinition("item", new LogPosition(0, 9, altered.index()))))
+        .isInstanceOf(ForeignPosition.class);
+    assertThat(server.call(new Prune(new LogPosition(0, 1, 999))))
+        .isInstanceOf(ForeignPosition.class);
+    assertThat(((History) server.call(new GetHistory("item", 0))).items())
+        .extracting(HistoryItem::ddl)
+        .containsExactly("ALTER TABLE item ADD b INT");
+  }
+
+  @Test
+  void prunesByAgeAndKeepsOldRowsReadable() {
+    RouterFixture router = new RouterFixture(server);
+    router.write("INSERT INTO item VALUES (1)");
+    server.applyDdl("ALTER TABLE item ADD a INT DEFAULT 4");
+    LogPosition last = server.state.appliedPosition();
+    for (int check = 0; check < 3; check++) {
+      server.loop.advanceClock(Duration.ofSeconds(10));
+      server.runUntilIdle();
+    }
+    assertThat(server.state.pruneFloor()).isEqualTo(last);
+    assertThat(server.state.getHistory().getVersions("item")).hasSize(1);
+    assertThat(router.queryRows("SELECT * FROM item")).containsExactly("1|4");
+  }
+
+  @Test
+  void replicaRedirectsLinearizableRequests() {
+    server.log.becomeReplica();
+    assertThat(server.call(new DescribeTables(List.of("item"))))
+        .isEqualTo(new NotPrimary(server.log.term(), 1));
+    assertThat(((Tables) server.call(new ListTables())).tables()).containsOnlyKeys("item");
+    assertThat(((Status) server.call(new GetStatus())).role()).isEqualTo(ServerRole.REPLICA);
+  }
+
+  private int countColumnsAt(LogPosition position) {
+    return ((Tables) server.call(new GetDefinition("item", position)))
+        .tables()
+        .get("item")
+        .definition()
+        .columns()
+        .size();
+  }
+}

@@ -1,0 +1,219 @@
+package io.schemalog.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryRequest.Execute;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.query.RequestId;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.replication.Role;
+import io.schemalog.sql.query.PlanCache;
+import io.schemalog.sql.query.Query;
+import io.schemalog.sql.query.QueryParser;
+import io.schemalog.sql.query.QueryPlan;
+import io.schemalog.sql.query.ResultColumn;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** One query connection to a {@link ServerFixture}, which plans SQL as a router does. */
+final class RouterFixture implements Connection<QueryMessage> {
+  private static final PlanCache PLANS = new PlanCache();
+  private static final AtomicLong LAST_ID = new AtomicLong();
+
+  private final ServerFixture server;
+  private final ConnectionHandler<QueryMessage> handler;
+  private final QueryParser parser = new QueryParser(PLANS, InstantSource.system());
+  private final Map<Long, CompletableFuture<QueryResponse>> responses = new HashMap<>();
+  private final long sessionId = LAST_ID.incrementAndGet();
+  private long transactionId = QueryRequest.AUTOCOMMIT;
+  private boolean beginsTransaction;
+  private boolean closed;
+  private QueryPlan lastPlan;
+
+  RouterFixture(ServerFixture server) {
+    this.server = server;
+    this.handler = server.machine.queries().newConnectionHandler();
+    handler.onOpen(this);
+  }
+
+  /** Plans against the schema that the server has now. */
+  Execute plan(String sql) {
+    return plan(sql, server.log.role() == Role.PRIMARY ? ReadMode.TERM_WITNESS : ReadMode.REPLICA);
+  }
+
+  Execute plan(String sql, ReadMode mode) {
+    byte[] text = sql.getBytes(UTF_8);
+    Query query = parser.parse(text, 0, text.length);
+    SchemaHistory view = server.state.getHistory();
+    lastPlan = PLANS.getPlan(query, view.catalog().find(query.tableName()));
+    boolean needsId = query.kind().isWrite() && transactionId == QueryRequest.AUTOCOMMIT;
+    Execute request =
+        new Execute(
+            LAST_ID.incrementAndGet(),
+            query.tableName(),
+            lastPlan.definition().fingerprint(),
+            view.schemaPosition().index(),
+            view.lastReplacedIndex(),
+            mode,
+            needsId ? createRequestId() : null,
+            transactionId,
+            beginsTransaction,
+            lastPlan.encoded(),
+            query.encodeParameters(false));
+    beginsTransaction = false;
+    return request;
+  }
+
+  /** Returns {@code write} as it is sent again after an unknown outcome. */
+  static Execute createRetry(Execute write, long term) {
+    return new Execute(
+        LAST_ID.incrementAndGet(),
+        write.table(),
+        write.fingerprint(),
+        write.viewSchemaIndex(),
+        write.minimumSchemaIndex(),
+        write.readMode(),
+        write.requestId().retryInTerm(term),
+        write.transactionId(),
+        false,
+        write.plan(),
+        write.parameters());
+  }
+
+  CompletableFuture<QueryResponse> submit(Execute request) {
+    return submit(request.correlationId(), request);
+  }
+
+  CompletableFuture<QueryResponse> submit(String sql) {
+    return submit(plan(sql));
+  }
+
+  CompletableFuture<QueryResponse> submit(long correlationId, QueryRequest request) {
+    CompletableFuture<QueryResponse> response = new CompletableFuture<>();
+    responses.put(correlationId, response);
+    handler.onMessage(this, QueryMessage.CODEC.fromBytes(QueryMessage.CODEC.toBytes(request)));
+    return response;
+  }
+
+  QueryResponse call(String sql) {
+    return server.await(submit(sql));
+  }
+
+  void write(String... statements) {
+    for (String sql : statements) {
+      assertThat(call(sql)).as(sql).isInstanceOf(QueryResponse.Written.class);
+    }
+  }
+
+  /**
+   * Inserts one row for each id from 1 to {@code rowCount}; {@code %1$d} in the values is the id.
+   */
+  void insertRows(String table, int rowCount, String valuesFormat) {
+    write(
+        IntStream.rangeClosed(1, rowCount)
+            .mapToObj(id -> "(" + String.format(Locale.ROOT, valuesFormat, id) + ")")
+            .collect(Collectors.joining(",", "INSERT INTO " + table + " VALUES ", "")));
+  }
+
+  /** Runs a SELECT to its end, and returns each row as its values joined by '|'. */
+  List<String> queryRows(String sql) {
+    return decodeRows(call(sql));
+  }
+
+  /** Decodes the response to the statement that was planned last. */
+  List<String> decodeRows(QueryResponse response) {
+    assertThat(response).isInstanceOf(QueryResponse.Rows.class);
+    List<ColumnType> types = lastPlan.columns().stream().map(ResultColumn::type).toList();
+    List<String> rows = new ArrayList<>();
+    for (ByteReader reader = new ByteReader(((QueryResponse.Rows) response).rows());
+        reader.remaining() > 0; ) {
+      rows.add(
+          Arrays.stream(RowCodec.decode(types, reader.readBytes()))
+              .map(String::valueOf)
+              .collect(Collectors.joining("|")));
+    }
+    return rows;
+  }
+
+  RouterFixture begin() {
+    transactionId = LAST_ID.incrementAndGet();
+    beginsTransaction = true;
+    return this;
+  }
+
+  QueryRequest.Commit planCommit() {
+    QueryRequest.Commit commit =
+        new QueryRequest.Commit(LAST_ID.incrementAndGet(), transactionId, createRequestId());
+    transactionId = QueryRequest.AUTOCOMMIT;
+    return commit;
+  }
+
+  CompletableFuture<QueryResponse> submitCommit() {
+    QueryRequest.Commit commit = planCommit();
+    return submit(commit.correlationId(), commit);
+  }
+
+  QueryResponse commit() {
+    return server.await(submitCommit());
+  }
+
+  void rollBack() {
+    handler.onMessage(this, new QueryRequest.Rollback(transactionId));
+    transactionId = QueryRequest.AUTOCOMMIT;
+  }
+
+  void disconnect() {
+    handler.onClose(this, null);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  private RequestId createRequestId() {
+    return RequestId.create(sessionId, LAST_ID.incrementAndGet(), 0, server.log.term());
+  }
+
+  @Override
+  public void send(QueryMessage message) {
+    QueryResponse response =
+        (QueryResponse) QueryMessage.CODEC.fromBytes(QueryMessage.CODEC.toBytes(message));
+    responses.remove(response.correlationId()).complete(response);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void setReading(boolean reading) {}
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  @Override
+  public String getPeerName() {
+    return "router0";
+  }
+}

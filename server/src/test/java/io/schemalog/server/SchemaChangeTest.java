@@ -1,0 +1,208 @@
+package io.schemalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ChangeOutcome.Absent;
+import io.schemalog.protocol.control.ChangeOutcome.Fenced;
+import io.schemalog.protocol.control.ChangeOutcome.NoEffect;
+import io.schemalog.protocol.control.ChangeOutcome.Pending;
+import io.schemalog.protocol.control.ChangeOutcome.Rejected;
+import io.schemalog.protocol.control.ChangeOutcome.Saved;
+import io.schemalog.protocol.control.ChangeOutcome.Stale;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.query.QueryResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SchemaChangeTest {
+  private static final int ROW_COUNT = 5_000;
+
+  private final ServerFixture server =
+      ServerFixture.startPrimary(
+          "CREATE TABLE item (id INT PRIMARY KEY, code INT)",
+          "CREATE TABLE other (id INT PRIMARY KEY)");
+  private final RouterFixture router = new RouterFixture(server);
+
+  @BeforeEach
+  void insertItems() {
+    router.insertRows("item", ROW_COUNT, "%1$d, %1$d");
+  }
+
+  @Test
+  void repeatedChangeIdHasOneEffect() {
+    SchemaChange change = server.resolveDdl("ALTER TABLE item ADD note INT");
+    var original = server.submitChange(change, 0);
+    var concurrent = server.submitChange(change, 0);
+    Saved saved = (Saved) server.await(original);
+    assertThat(server.await(concurrent)).isEqualTo(saved);
+    assertThat(server.await(server.submitChange(change, 0))).isEqualTo(saved);
+    assertThat(server.log.lastIndex()).isEqualTo(saved.position().index());
+  }
+
+  @Test
+  void refusesChangeResolvedBeforeAnother() {
+    var first = server.submitDdl("ALTER TABLE item ADD a INT");
+    var second = server.submitDdl("ALTER TABLE item ADD b INT");
+    assertThat(server.await(first)).isInstanceOf(Saved.class);
+    assertThat(server.await(second)).isEqualTo(new Stale("item"));
+  }
+
+  @Test
+  void noOpAndValidationOnlyRequestsLogNothing() {
+    long lastIndex = server.log.lastIndex();
+    long sizeBytes = server.state.rows().sizeBytes();
+    assertThat(server.applyDdl("ALTER TABLE item MODIFY code INT")).isEqualTo(new NoEffect());
+    var request =
+        ControlRequest.ApplySchemaChanges.of(
+            0,
+            List.of(
+                server.resolveDdl("ALTER TABLE item ADD UNIQUE (code)"),
+                server.resolveDdl("ALTER TABLE item MODIFY code TINYINT")));
+    List<ChangeOutcome> outcomes =
+        ((ControlResponse.ChangeOutcomes) server.call(request.toValidation())).outcomes();
+    assertThat(outcomes).hasExactlyElementsOfTypes(NoEffect.class, Rejected.class);
+    assertThat(server.log.lastIndex()).isEqualTo(lastIndex);
+    assertThat(server.state.rows().sizeBytes()).isEqualTo(sizeBytes);
+  }
+
+  @Test
+  void statusIsPendingUntilCommitAndAbsentOnceDiscarded() {
+    SchemaChange change = server.resolveDdl("ALTER TABLE item ADD note INT");
+    var response = server.send(ControlRequest.ApplySchemaChanges.of(0, List.of(change)));
+    assertThat(server.getChangeStatus(change)).isEqualTo(new Pending());
+    server.runWithoutCommitting();
+    assertThat(server.getChangeStatus(change)).isEqualTo(new Pending());
+    server.log.discardUncommitted();
+    server.log.becomePrimary();
+    assertThat(server.await(response)).isInstanceOf(ControlResponse.NotPrimary.class);
+    assertThat(server.getChangeStatus(change)).isEqualTo(new Absent());
+  }
+
+  @Test
+  void writeBehindValidationScanFailsChangeAndLeavesNothing() {
+    long sizeBytes = server.state.rows().sizeBytes();
+    var change = submitAndScanPartly("ALTER TABLE item ADD UNIQUE (code)");
+    router.submit("UPDATE item SET code = 2 WHERE id = 1");
+    assertRejected(server.await(change), SqlError.DUPLICATE_ENTRY);
+    assertThat(server.state.rows().sizeBytes()).isEqualTo(sizeBytes);
+    assertThat(router.queryRows("SELECT id FROM item WHERE code = 2")).containsExactly("1", "2");
+  }
+
+  @Test
+  void uncommittedWriteAtEndOfValidationScanFailsChange() {
+    var change = submitAndScanPartly("ALTER TABLE item MODIFY code INT NOT NULL");
+    router.submit("UPDATE item SET code = NULL WHERE id = 1");
+    server.runWithoutCommitting();
+    assertRejected(server.await(change), SqlError.INVALID_USE_OF_NULL);
+  }
+
+  @Test
+  void violatingRowRepairedAheadOfScanDoesNotFailChange() {
+    router.write("UPDATE item SET code = 99999 WHERE id = " + ROW_COUNT);
+    var change = submitAndScanPartly("ALTER TABLE item MODIFY code SMALLINT");
+    router.submit("UPDATE item SET code = 7 WHERE id = " + ROW_COUNT);
+    assertThat(server.await(change)).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void validationDelaysNoWriteAndCountsOnlyInItsTerm() {
+    var response =
+        server.send(
+            ControlRequest.ApplySchemaChanges.of(
+                0, List.of(server.resolveDdl("ALTER TABLE item ADD UNIQUE (code)"))));
+    server.loop.runIteration();
+    var writes =
+        List.of(
+            router.submit("INSERT INTO other VALUES (1)"),
+            router.submit("DELETE FROM item WHERE id = 1"));
+    server.log.commitAndConfirm();
+    assertThat(writes).allMatch(write -> write.getNow(null) instanceof QueryResponse.Written);
+    long schemaIndex = server.state.schemaIndex();
+    server.log.becomePrimary();
+    assertThat(server.await(response)).isInstanceOf(ControlResponse.NotPrimary.class);
+    assertThat(server.state.schemaIndex()).isEqualTo(schemaIndex);
+  }
+
+  @Test
+  void newPrimaryHoldsWritesUntilItsUniqueIndexIsBuilt() {
+    server.applyDdl("ALTER TABLE item ADD UNIQUE (code)");
+    ServerFixture successor = ServerFixture.startReplica();
+    successor.log.entries.addAll(server.log.entries);
+    successor.log.becomePrimary();
+    RouterFixture connection = new RouterFixture(successor);
+    var duplicate = connection.submit("INSERT INTO item VALUES (0, " + ROW_COUNT + ")");
+    var unrelated = connection.submit("INSERT INTO other VALUES (1)");
+    successor.log.commitAndConfirm();
+    assertThat(unrelated).isDone();
+    assertThat(duplicate).isNotDone();
+    assertThat(((QueryResponse.Failed) successor.await(duplicate)).error().error())
+        .isEqualTo(SqlError.DUPLICATE_ENTRY);
+  }
+
+  @Test
+  void fenceStopsChangeOfOlderEpochDuringValidation() {
+    SchemaChange change = server.resolveDdl("ALTER TABLE item ADD UNIQUE (code)", "r1");
+    var outcome = server.submitChange(change, 1);
+    server.loop.runIteration();
+    assertThat(server.call(new ControlRequest.FenceRollout("r1", 2)))
+        .isEqualTo(new ControlResponse.Done());
+    assertThat(server.await(outcome)).isEqualTo(new Fenced(2));
+    server.log.becomePrimary();
+    assertThat(server.await(server.submitChange(change, 1))).isEqualTo(new Fenced(2));
+    assertThat(server.await(server.submitChange(change, 2))).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void batchStopsExactlyAtTableLimitWithFewChangesInLog() {
+    List<SchemaChange> changes =
+        IntStream.range(0, ServerFixture.MAX_TABLES)
+            .mapToObj(
+                number -> server.resolveDdl("CREATE TABLE t" + number + " (id INT PRIMARY KEY)"))
+            .toList();
+    var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
+    server.runWithoutCommitting();
+    assertThat(server.log.lastIndex() - server.log.commitIndex()).isBetween(1L, 16L);
+    assertRejected(
+        ((ControlResponse.ChangeOutcomes) server.await(response)).outcomes().getLast(),
+        SqlError.LIMIT_EXCEEDED);
+    assertThat(server.state.rows().tableCount()).isEqualTo(ServerFixture.MAX_TABLES);
+    assertThat(server.applyDdl("RENAME TABLE other TO renamed")).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void swapExchangesRowsAndOldRowsKeepTheirFillValue() {
+    server.applyDdl("ALTER TABLE item ADD tax INT DEFAULT 7");
+    server.applyDdl("ALTER TABLE item ALTER tax SET DEFAULT 9");
+    server.applyDdl("RENAME TABLE item TO hold, other TO item, hold TO other");
+    assertThat(router.queryRows("SELECT * FROM other WHERE id = 1")).containsExactly("1|1|7");
+    assertThat(router.queryRows("SELECT * FROM item")).isEmpty();
+  }
+
+  @Test
+  void malformedChangeIsRejected() {
+    var response =
+        (ControlResponse.ChangeOutcomes)
+            server.call(new ControlRequest.ApplySchemaChanges(0, false, List.of(new byte[] {9})));
+    assertRejected(response.outcomes().getFirst(), SqlError.MALFORMED_PACKET);
+  }
+
+  private CompletableFuture<ChangeOutcome> submitAndScanPartly(String ddl) {
+    var outcome = server.submitDdl(ddl);
+    server.loop.runIteration();
+    assertThat(server.log.lastIndex()).isEqualTo(server.log.commitIndex());
+    return outcome;
+  }
+
+  private static void assertRejected(ChangeOutcome outcome, SqlError expected) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Rejected.class, rejected -> assertThat(rejected.error().error()).isEqualTo(expected));
+  }
+}

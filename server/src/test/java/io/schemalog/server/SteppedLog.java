@@ -1,0 +1,197 @@
+package io.schemalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.replication.LogCursor;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.LogReader;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.replication.StateMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A log in memory whose commits, confirmations and role changes a test decides. */
+final class SteppedLog implements ReplicatedLog, LogReader {
+  final List<LogEntry> entries = new ArrayList<>();
+  boolean overloaded;
+  boolean transferring;
+  long prunedThroughIndex;
+  private final List<Completion> confirmations = new ArrayList<>();
+  private StateMachine machine;
+  private Role role = Role.RECOVERING;
+  private long term;
+  private int appliedCount;
+
+  void attach(StateMachine stateMachine) {
+    machine = stateMachine;
+  }
+
+  /** Starts a term as the primary. The entries that are still in the log commit. */
+  void becomePrimary() {
+    becomeReplica();
+    entries.add(new LogEntry(term, lastIndex() + 1, 0, new byte[0]));
+    commitAndConfirm();
+    role = Role.PRIMARY;
+    machine.onRoleChanged(role, term, leader());
+  }
+
+  void becomeReplica() {
+    role = Role.REPLICA;
+    transferring = false;
+    term++;
+    machine.onRoleChanged(role, term, leader());
+    completeConfirmations();
+  }
+
+  void discardUncommitted() {
+    entries.subList(appliedCount, entries.size()).clear();
+  }
+
+  /** Does what a round trip to the followers does, and returns whether anything waited for one. */
+  boolean commitAndConfirm() {
+    boolean hasWork = appliedCount < entries.size() || !confirmations.isEmpty();
+    for (int count = entries.size(); appliedCount < count; appliedCount++) {
+      machine.apply(entries.get(appliedCount));
+    }
+    completeConfirmations();
+    return hasWork;
+  }
+
+  void completeConfirmations() {
+    List<Completion> waiting = List.copyOf(confirmations);
+    confirmations.clear();
+    waiting.forEach(completion -> completion.complete(role == Role.PRIMARY));
+  }
+
+  @Override
+  public Role role() {
+    return role;
+  }
+
+  @Override
+  public long term() {
+    return term;
+  }
+
+  @Override
+  public int leader() {
+    return role == Role.PRIMARY ? 0 : 1;
+  }
+
+  @Override
+  public long lastIndex() {
+    return entries.size();
+  }
+
+  @Override
+  public long commitIndex() {
+    return appliedCount;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return appliedCount;
+  }
+
+  @Override
+  public boolean canPropose() {
+    return role == Role.PRIMARY && !transferring;
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return overloaded;
+  }
+
+  @Override
+  public long propose(byte[] payload) {
+    assertThat(canPropose()).isTrue();
+    entries.add(new LogEntry(term, lastIndex() + 1, 0, payload));
+    return lastIndex();
+  }
+
+  @Override
+  public void announceCommit() {}
+
+  @Override
+  public void confirmLeadership(Completion completion) {
+    confirmations.add(completion);
+  }
+
+  @Override
+  public long witnessTerm() {
+    return role == Role.RECOVERING ? NO_TERM : term;
+  }
+
+  @Override
+  public void resumeApply() {}
+
+  @Override
+  public void setApplyDelay(Duration delay) {}
+
+  @Override
+  public long lagMillis() {
+    return 0;
+  }
+
+  @Override
+  public void pruneThrough(long index) {
+    prunedThroughIndex = index;
+  }
+
+  @Override
+  public void requestCheckpoint() {}
+
+  @Override
+  public void transferLeadership(int target, Completion completion) {
+    transferring = true;
+  }
+
+  @Override
+  public LogEntry findRecentEntry(long index) {
+    return entries.get((int) index - 1);
+  }
+
+  @Override
+  public LogReader reader() {
+    return this;
+  }
+
+  @Override
+  public long baseIndex() {
+    return 0;
+  }
+
+  @Override
+  public long readableIndex() {
+    return appliedCount;
+  }
+
+  @Override
+  public long findTerm(long index) {
+    return index == 0 ? 0 : findRecentEntry(index).term();
+  }
+
+  /** Every entry has timestamp 0, so all are older than any retention. */
+  @Override
+  public long findLastIndexBefore(long timestampMillis) {
+    return appliedCount;
+  }
+
+  @Override
+  public long findPruneIndexForSize(long maxBytes) {
+    return 0;
+  }
+
+  @Override
+  public long sizeBytes() {
+    return 0;
+  }
+
+  @Override
+  public LogCursor openCursor(long firstIndex) {
+    throw new UnsupportedOperationException("no test streams from this log");
+  }
+}

@@ -1,0 +1,61 @@
+package io.schemalog.server;
+
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.Protocol;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** An event loop that runs only when a test steps it, on a clock that only the test advances. */
+final class SteppedLoop implements EventLoop {
+  private record Task(long deadlineNanos, long order, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::deadlineNanos).thenComparingLong(Task::order));
+  private long nowNanos;
+  private long taskCount;
+
+  /** Runs the tasks that are due now, but not those that they add. Returns whether any was. */
+  boolean runIteration() {
+    long lastOrder = taskCount;
+    boolean ran = false;
+    while (!tasks.isEmpty()
+        && tasks.peek().deadlineNanos() <= nowNanos
+        && tasks.peek().order() <= lastOrder) {
+      tasks.remove().action().run();
+      ran = true;
+    }
+    return ran;
+  }
+
+  void advanceClock(Duration duration) {
+    nowNanos += duration.toNanos();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(Duration.ZERO, task);
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable action) {
+    Task task = new Task(nowNanos + delay.toNanos(), ++taskCount, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public <M> Connection<M> connect(
+      NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
+    throw new UnsupportedOperationException("the server under test has no peers");
+  }
+}

@@ -1,0 +1,209 @@
+package io.schemalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.QueryResponse.Failed;
+import io.schemalog.protocol.query.QueryResponse.NotPrimary;
+import io.schemalog.protocol.query.QueryResponse.RolledBack;
+import io.schemalog.protocol.query.QueryResponse.Written;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest {
+  private final ServerFixture server =
+      ServerFixture.startPrimary(
+          "CREATE TABLE account (id INT PRIMARY KEY, balance INT, owner INT, UNIQUE (owner), KEY (balance))");
+  private final RouterFixture first = new RouterFixture(server);
+  private final RouterFixture second = new RouterFixture(server);
+
+  @BeforeEach
+  void insertAccounts() {
+    first.insertRows("account", 2, "%1$d, 0, %1$d");
+  }
+
+  @Test
+  void commitsAtomicallyAndReadsOwnWrites() {
+    long lastIndex = server.log.lastIndex();
+    first
+        .begin()
+        .write(
+            createIncrement(1),
+            "DELETE FROM account WHERE id = 2",
+            "INSERT INTO account VALUES (3, 5, 2)");
+    assertThat(first.queryRows("SELECT * FROM account ORDER BY id DESC"))
+        .containsExactly("3|5|2", "1|1|1");
+    assertThat(first.queryRows("SELECT id FROM account WHERE owner = 2")).containsExactly("3");
+    assertThat(second.queryRows("SELECT * FROM account")).containsExactly("1|0|1", "2|0|2");
+    assertThat(first.commit()).isInstanceOf(Written.class);
+    assertThat(server.log.lastIndex()).isEqualTo(lastIndex + 1);
+    assertThat(second.queryRows("SELECT * FROM account")).containsExactly("1|1|1", "3|5|2");
+  }
+
+  @Test
+  void failedStatementLeavesTransactionOpenAndUnchanged() {
+    first.begin().write(createIncrement(1));
+    assertThat(first.call("INSERT INTO account VALUES (3, 0, 3), (2, 0, 4)"))
+        .isInstanceOf(Failed.class);
+    assertThat(first.commit()).isInstanceOf(Written.class);
+    assertThat(second.queryRows("SELECT id, balance FROM account")).containsExactly("1|1", "2|0");
+  }
+
+  @Test
+  void hotRowServesWaitersInOrderWithoutWaitingForCommits() {
+    List<RouterFixture> clients =
+        Stream.generate(() -> new RouterFixture(server).begin()).limit(200).toList();
+    var updates = clients.stream().map(client -> client.submit(createIncrement(1))).toList();
+    for (int index = 0; index < clients.size(); index++) {
+      assertThat(updates.get(index).getNow(null)).isInstanceOf(Written.class);
+      assertThat(updates.subList(index + 1, updates.size())).noneMatch(CompletableFuture::isDone);
+      clients.get(index).submitCommit();
+    }
+    server.runUntilIdle();
+    assertThat(first.queryRows("SELECT balance FROM account WHERE id = 1")).containsExactly("200");
+  }
+
+  @Test
+  void autocommitWriteWaitsForLockOfLockingRead() {
+    first.begin().queryRows("SELECT * FROM account WHERE id = 1 FOR UPDATE");
+    var increment = second.submit(createIncrement(1));
+    first.write("UPDATE account SET balance = 10 WHERE id = 1");
+    assertThat(increment).isNotDone();
+    first.commit();
+    assertThat(first.queryRows("SELECT balance FROM account WHERE id = 1")).containsExactly("11");
+  }
+
+  @Test
+  void refusesToOverwriteUpdateThatPlainReadMissed() {
+    first.begin().queryRows("SELECT balance FROM account WHERE id = 1");
+    second.write(createIncrement(1), createIncrement(2));
+    assertThat(first.queryRows("SELECT balance FROM account WHERE id = 1")).containsExactly("0");
+    first.write(createIncrement(2));
+    assertRolledBack(first.call("UPDATE account SET balance = 1 WHERE id = 1"), "changed after");
+  }
+
+  @Test
+  void indexScanOfSnapshotReturnsRewrittenRowOnce() {
+    first.begin().queryRows("SELECT * FROM account WHERE id = 2");
+    second.write(createIncrement(1));
+    first.write(createIncrement(1));
+    assertThat(first.queryRows("SELECT id, balance FROM account WHERE balance BETWEEN 0 AND 9"))
+        .containsExactlyInAnyOrder("1|2", "2|0");
+  }
+
+  @Test
+  void deadlockRollsBackOneTransaction() {
+    first.begin().write(createIncrement(1));
+    second.begin().write(createIncrement(2));
+    var blocked = first.submit(createIncrement(2));
+    assertRolledBack(second.call(createIncrement(1)), "Deadlock");
+    assertThat(server.await(blocked)).isInstanceOf(Written.class);
+    assertRolledBack(second.commit(), "rolled back");
+    first.commit();
+    assertThat(first.queryRows("SELECT balance FROM account")).containsExactly("1", "1");
+  }
+
+  @Test
+  void lockWaitAndIdleTransactionTimeOut() {
+    first.begin().write(createIncrement(1));
+    var blocked = second.submit(createIncrement(1));
+    server.loop.advanceClock(Duration.ofSeconds(5));
+    assertRolledBack(server.await(blocked), "timeout");
+    server.loop.advanceClock(Duration.ofSeconds(55));
+    server.runUntilIdle();
+    second.write(createIncrement(1));
+    assertRolledBack(first.call(createIncrement(2)), "timeout");
+  }
+
+  @Test
+  void rollbackAndDisconnectReleaseLocksAndCancelWaits() {
+    first.begin().write(createIncrement(1));
+    RouterFixture abandoned = new RouterFixture(server);
+    abandoned.submit(createIncrement(1));
+    var blocked = second.begin().submit(createIncrement(1));
+    abandoned.disconnect();
+    first.rollBack();
+    assertThat(server.await(blocked)).isInstanceOf(Written.class);
+    second.disconnect();
+    first.write(createIncrement(1));
+    assertThat(first.queryRows("SELECT balance FROM account")).containsExactly("1", "0");
+    assertThat(server.machine.queries().counters().pendingCount()).isZero();
+  }
+
+  @Test
+  void secondCommitOfOneUniqueValueIsRolledBack() {
+    first.begin().write("INSERT INTO account VALUES (3, 0, 9)");
+    second.begin().write("INSERT INTO account VALUES (4, 0, 9)");
+    first.submitCommit();
+    assertRolledBack(second.commit(), "Duplicate entry");
+    assertThat(first.queryRows("SELECT id FROM account WHERE owner = 9")).containsExactly("3");
+  }
+
+  @Test
+  void schemaChangeRollsBackTransactionWhoseCommitFollowsIt() {
+    first.begin().write(createIncrement(1));
+    var change = server.submitDdl("ALTER TABLE account ADD note INT FIRST");
+    server.runWithoutCommitting();
+    assertRolledBack(first.commit(), "'account' changed");
+    assertThat(server.await(change)).isInstanceOf(ChangeOutcome.Saved.class);
+    assertThat(second.queryRows("SELECT balance FROM account")).containsExactly("0", "0");
+  }
+
+  @Test
+  void commitResentAfterFailoverReportsWhatHappened() {
+    first.begin().write(createIncrement(1));
+    second.begin().write(createIncrement(2));
+    QueryRequest.Commit logged = first.planCommit();
+    QueryRequest.Commit lost = second.planCommit();
+    first.submit(logged.correlationId(), logged);
+    server.log.becomePrimary();
+    assertThat(resendCommit(logged)).isInstanceOf(Written.class);
+    assertThat(resendCommit(lost)).isInstanceOf(RolledBack.class);
+    assertThat(first.queryRows("SELECT balance FROM account")).containsExactly("1", "0");
+  }
+
+  @Test
+  void handoverLetsOpenTransactionCommitAndRedirectsNewOnes() {
+    first.begin().write(createIncrement(1));
+    server.send(new ControlRequest.TransferLeadership(-1));
+    var held = second.begin().submit(createIncrement(2));
+    assertThat(first.commit()).isInstanceOf(Written.class);
+    server.loop.advanceClock(Duration.ofMillis(10));
+    server.runUntilIdle();
+    assertThat(server.log.transferring).isTrue();
+    var heldWrite = first.submit(createIncrement(1));
+
+    server.log.becomeReplica();
+    server.loop.advanceClock(Duration.ofMillis(10));
+    assertThat(((NotPrimary) server.await(held)).outcomeUnknown()).isFalse();
+    assertThat(((NotPrimary) server.await(heldWrite)).outcomeUnknown()).isFalse();
+  }
+
+  private QueryResponse resendCommit(QueryRequest.Commit commit) {
+    return server.await(
+        new RouterFixture(server)
+            .submit(
+                1,
+                new QueryRequest.Commit(
+                    1, commit.transactionId(), commit.requestId().retryInTerm(server.log.term()))));
+  }
+
+  private static String createIncrement(int id) {
+    return "UPDATE account SET balance = balance + 1 WHERE id = " + id;
+  }
+
+  private static void assertRolledBack(QueryResponse response, String reason) {
+    assertThat(response).isInstanceOf(RolledBack.class);
+    SqlException error = ((RolledBack) response).error();
+    assertThat(error).hasMessageContaining(reason);
+    assertThat(error.error().sqlState()).isEqualTo("40001");
+  }
+}

@@ -1,0 +1,169 @@
+package io.schemalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.protocol.query.QueryRequest.Execute;
+import io.schemalog.protocol.query.QueryResponse.Failed;
+import io.schemalog.protocol.query.QueryResponse.NotPrimary;
+import io.schemalog.protocol.query.QueryResponse.Overloaded;
+import io.schemalog.protocol.query.QueryResponse.RequestTooOld;
+import io.schemalog.protocol.query.QueryResponse.Written;
+import io.schemalog.protocol.query.ReadMode;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WritePathTest {
+  private static final String INCREMENT = "UPDATE account SET balance = balance + 1 WHERE id = 1";
+  private static final String GET_BALANCE = "SELECT balance FROM account WHERE id = 1";
+
+  private final ServerFixture server =
+      ServerFixture.startPrimary(
+          "CREATE TABLE account (id INT AUTO_INCREMENT PRIMARY KEY, balance INT, owner INT, UNIQUE (owner))");
+  private final RouterFixture router = new RouterFixture(server);
+
+  @BeforeEach
+  void insertAccount() {
+    router.write("INSERT INTO account VALUES (1, 0, 1)");
+  }
+
+  @Test
+  void pipelinesWritesToOneRowAndHidesThemUntilCommitted() {
+    long lastIndex = server.log.lastIndex();
+    var writes = Stream.generate(() -> router.submit(INCREMENT)).limit(100).toList();
+    assertThat(server.log.lastIndex()).isEqualTo(lastIndex + 100);
+    assertThat(writes).noneMatch(CompletableFuture::isDone);
+    assertThat(router.decodeRows(router.submit(GET_BALANCE).getNow(null))).containsExactly("0");
+
+    server.runUntilIdle();
+    assertThat(writes).allMatch(write -> write.getNow(null) instanceof Written);
+    assertThat(router.queryRows(GET_BALANCE)).containsExactly("100");
+  }
+
+  @Test
+  void withholdsErrorThatDependsOnUncommittedWrite() {
+    var first = router.submit("INSERT INTO account VALUES (2, 0, 7)");
+    var duplicate = router.submit("INSERT INTO account VALUES (3, 0, 7)");
+    server.log.completeConfirmations();
+    assertThat(duplicate).isNotDone();
+
+    server.log.becomeReplica();
+    assertThat(((NotPrimary) first.getNow(null)).outcomeUnknown()).isTrue();
+    assertThat(((NotPrimary) duplicate.getNow(null)).outcomeUnknown()).isFalse();
+  }
+
+  @Test
+  void retryAfterFailoverAndSchemaChangeReturnsOriginalResult() {
+    Execute insert = router.plan("INSERT INTO account (balance) VALUES (5)");
+    router.submit(insert);
+    server.log.becomePrimary();
+    server.applyDdl("ALTER TABLE account ADD note INT");
+
+    Execute retry = RouterFixture.createRetry(insert, server.log.term());
+    assertThat(server.await(router.submit(retry)))
+        .isEqualTo(new Written(retry.correlationId(), 1, 2));
+    assertThat(router.queryRows("SELECT id FROM account")).containsExactly("1", "2");
+  }
+
+  @Test
+  void retryOfDiscardedWriteIsExecutedOnce() {
+    Execute increment = router.plan(INCREMENT);
+    router.submit(increment);
+    server.log.discardUncommitted();
+    server.log.becomePrimary();
+    var retry = router.submit(RouterFixture.createRetry(increment, server.log.term()));
+    var secondRetry =
+        new RouterFixture(server).submit(RouterFixture.createRetry(increment, server.log.term()));
+    assertThat(retry).isNotDone();
+    assertThat(server.await(secondRetry)).isInstanceOf(Written.class);
+    assertThat(new RouterFixture(server).queryRows(GET_BALANCE)).containsExactly("1");
+  }
+
+  @Test
+  void delayedAttemptFromEarlierTermIsNotExecuted() {
+    Execute delayed = router.plan(INCREMENT);
+    server.log.becomePrimary();
+    assertThat(server.await(router.submit(delayed)))
+        .isEqualTo(new NotPrimary(delayed.correlationId(), server.log.term(), 0, false));
+    assertThat(router.queryRows(GET_BALANCE)).containsExactly("0");
+  }
+
+  @Test
+  void delayedAttemptIsNotExecutedAfterItsRetryWasToldNoEffect() {
+    Execute delayed = router.plan("INSERT INTO account VALUES (1, 9, 9)");
+    RouterFixture reconnected = new RouterFixture(server);
+    assertThat(
+            server.await(reconnected.submit(RouterFixture.createRetry(delayed, server.log.term()))))
+        .isInstanceOf(Failed.class);
+    reconnected.write("DELETE FROM account");
+
+    router.submit(delayed);
+    assertThat(router.isClosed()).isTrue();
+    assertThat(reconnected.queryRows("SELECT * FROM account")).isEmpty();
+  }
+
+  @Test
+  void retryOfForgottenSessionIsNotExecuted() {
+    Execute increment = router.plan(INCREMENT);
+    server.await(router.submit(increment));
+    for (int session = 0; session < 4096; session++) {
+      new RouterFixture(server).write(INCREMENT);
+    }
+    assertThat(server.await(router.submit(RouterFixture.createRetry(increment, server.log.term()))))
+        .isInstanceOf(RequestTooOld.class);
+    assertThat(router.queryRows(GET_BALANCE)).containsExactly("4097");
+  }
+
+  @Test
+  void writeInSlicesLosesNoConcurrentUpdate() {
+    router.insertRows("account", 3_000, "%1$d + 1, 0, NULL");
+    var bulk = router.submit("UPDATE account SET balance = balance + 10");
+    long lastIndex = server.log.lastIndex();
+    var single = router.submit(INCREMENT);
+    assertThat(server.log.lastIndex()).isEqualTo(lastIndex);
+    assertThat(((Written) server.await(bulk)).affectedRows()).isEqualTo(3_001);
+    assertThat(server.await(single)).isInstanceOf(Written.class);
+    assertThat(router.queryRows(GET_BALANCE)).containsExactly("11");
+  }
+
+  @Test
+  void shedsWritesWhileLogIsOverloaded() {
+    server.log.overloaded = true;
+    assertThat(router.call(INCREMENT)).isInstanceOf(Overloaded.class);
+    assertThat(router.queryRows(GET_BALANCE)).containsExactly("0");
+  }
+
+  @Test
+  void shedsRequestsBeyondPendingLimitAndRecovers() {
+    var reads =
+        Stream.generate(() -> router.submit(router.plan(GET_BALANCE, ReadMode.READ_INDEX)))
+            .limit(8_200)
+            .toList();
+    server.runUntilIdle();
+    assertThat(reads.stream().filter(read -> read.getNow(null) instanceof Overloaded)).hasSize(8);
+    assertThat(server.machine.queries().counters().pendingCount()).isZero();
+  }
+
+  @Test
+  void refusesInsertsBeyondMemoryLimitUntilRowsAreDeleted() {
+    server.applyDdl("CREATE TABLE document (id INT PRIMARY KEY, body MEDIUMTEXT)");
+    router.insertRows("document", 17, "%1$d, '" + "x".repeat(1 << 20) + "'");
+    assertThat(((Failed) router.call("INSERT INTO document VALUES (0, '')")).error().error())
+        .isEqualTo(SqlError.TABLE_FULL);
+    assertThat(((Failed) router.call("UPDATE document SET id = id + 100")).error().error())
+        .isEqualTo(SqlError.TRANSACTION_TOO_LARGE);
+    router.write("DELETE FROM document WHERE id < 5", "INSERT INTO document VALUES (0, '')");
+  }
+
+  @Test
+  void autoIncrementDoesNotReuseDeletedValueAfterRestore() throws IOException {
+    router.write("INSERT INTO account VALUES (50, 0, NULL)", "DELETE FROM account WHERE id = 50");
+    ServerFixture restored =
+        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
+    assertThat(restored.state.rows().captureTables().getFirst().getValue().highestAutoIncrement())
+        .isEqualTo(50);
+  }
+}
