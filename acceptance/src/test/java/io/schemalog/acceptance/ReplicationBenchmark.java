@@ -1,0 +1,175 @@
+package io.schemalog.acceptance;
+
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.replication.StateMachine;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.server.replica.ReplicaHost;
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
+
+/**
+ * Measures the CPU time of a replicated, synced write in three processes, with a state machine that
+ * does nothing. Arguments: the number of writes, and either a Poisson rate per second or, if
+ * negative, the number of writes to keep in flight.
+ */
+public final class ReplicationBenchmark implements StateMachine {
+  private static final int WARM_UP_WRITE_COUNT = 30_000;
+  private static final int WARM_UP_CONCURRENCY = 2;
+  private static final byte[] PAYLOAD = new byte[200];
+
+  private final EventLoop loop;
+  private final ReplicatedLog log;
+  private final long[] latenciesNanos;
+  private final int rate;
+  private final ArrayDeque<Long> proposalNanos = new ArrayDeque<>();
+  private final SplittableRandom random = new SplittableRandom();
+  private final CountDownLatch finished = new CountDownLatch(1);
+  private int proposedCount;
+  private int measuredCount = -WARM_UP_WRITE_COUNT;
+  private long startCpuNanos;
+  private long startNanos;
+
+  private ReplicationBenchmark(EventLoop loop, ReplicatedLog log, int writeCount, int rate) {
+    this.loop = loop;
+    this.log = log;
+    this.latenciesNanos = new long[writeCount];
+    this.rate = rate;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    if (arguments.length == 2) {
+      runShard(arguments[0], arguments[1]);
+      return;
+    }
+    ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[2]));
+    NodeName name = NodeName.parse(arguments[3]);
+    NettyEventLoop loop = NettyEventLoop.start(directory, Credential.NODE, name.toString());
+    ReplicaHost host = new ReplicaHost(loop, directory.config(), name, directory.getDataDirectory(name), Executors.newSingleThreadExecutor(), Executors.newSingleThreadExecutor());
+    ReplicationBenchmark benchmark = new ReplicationBenchmark(loop, host.log(), Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
+    loop.execute(() -> host.start(benchmark));
+    loop.listen(name, new ServiceRegistry().add(ReplicaHost.PROTOCOL, host::newConnectionHandler));
+    benchmark.finished.await();
+    // Lets the followers learn the last commit index.
+    Thread.sleep(Duration.ofSeconds(1));
+    System.exit(0);
+  }
+
+  private static void runShard(String writeCount, String rate) throws Exception {
+    Path path = Files.createTempDirectory("schemalog-benchmark");
+    ClusterInitializer.create(path, FreePorts.createLayout(1, 1, Settings.DEFAULTS));
+    List<Process> processes = new ArrayList<>();
+    try {
+      for (NodeName name : NodeName.serversOf(0)) {
+        processes.add(new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:+UseSerialGC", "-Xmn8m", "--enable-native-access=ALL-UNNAMED", "-Dio.netty.leakDetection.level=disabled", "-cp", System.getProperty("java.class.path"),
+            ReplicationBenchmark.class.getName(), writeCount, rate, path.toString(), name.toString()).inheritIO().start());
+      }
+      for (Process process : processes) {
+        process.waitFor(Duration.ofMinutes(10));
+      }
+    } finally {
+      processes.forEach(Process::destroyForcibly);
+      ClusterInitializer.delete(path);
+    }
+  }
+
+  @Override
+  public boolean apply(LogEntry entry) {
+    if (entry.isNoOp()) {
+      return true;
+    }
+    Long proposedNanos = proposalNanos.poll();
+    if (proposedNanos != null && measuredCount >= 0) {
+      latenciesNanos[measuredCount] = System.nanoTime() - proposedNanos;
+    }
+    if (++measuredCount == 0) {
+      startCpuNanos = getCpuNanos();
+      startNanos = System.nanoTime();
+      if (rate > 0 && log.canPropose()) {
+        proposePaced(startNanos);
+      }
+    } else if (measuredCount == latenciesNanos.length) {
+      printResult();
+    }
+    return true;
+  }
+
+  @Override
+  public void onBatchApplied() {
+    int concurrency = measuredCount < 0 ? WARM_UP_CONCURRENCY : -rate;
+    int limit = WARM_UP_WRITE_COUNT + (measuredCount < 0 ? 0 : latenciesNanos.length);
+    while (log.canPropose() && proposalNanos.size() < concurrency && proposedCount < limit) {
+      propose();
+    }
+  }
+
+  @Override
+  public void onRoleChanged(Role role, long term, int leader) {
+    onBatchApplied();
+  }
+
+  @Override
+  public Snapshot takeSnapshot() {
+    return _ -> {};
+  }
+
+  @Override
+  public Runnable readCheckpoint(long index, long term, InputStream input) {
+    throw new IllegalStateException("the benchmark neither restarts nor prunes");
+  }
+
+  @Override
+  public void onFailure(Exception cause) {
+    System.err.println("failed: " + cause);
+    finished.countDown();
+  }
+
+  private void proposePaced(long dueNanos) {
+    if (proposedCount < WARM_UP_WRITE_COUNT + latenciesNanos.length) {
+      propose();
+      long nextNanos = dueNanos + (long) (random.nextExponential() * 1e9 / rate);
+      loop.schedule(Duration.ofNanos(Math.max(0, nextNanos - System.nanoTime())), () -> proposePaced(nextNanos));
+    }
+  }
+
+  private void propose() {
+    proposedCount++;
+    proposalNanos.add(System.nanoTime());
+    log.propose(PAYLOAD);
+  }
+
+  private void printResult() {
+    int count = latenciesNanos.length;
+    double cpuMicros = (getCpuNanos() - startCpuNanos) / 1e3 / count;
+    double achievedRate = count * 1e9 / (System.nanoTime() - startNanos);
+    Arrays.sort(latenciesNanos);
+    System.out.printf(Locale.ROOT, "%s: %.1f us CPU per write, %.0f writes/s%s%n", log.role(), cpuMicros, achievedRate,
+        log.role() == Role.PRIMARY ? ", commit p50 " + latenciesNanos[count / 2] / 1000 + " us, p99 " + latenciesNanos[count - count / 100 - 1] / 1000 + " us" : "");
+    finished.countDown();
+  }
+
+  private static long getCpuNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  }
+}
