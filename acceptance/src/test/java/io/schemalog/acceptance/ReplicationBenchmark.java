@@ -31,12 +31,12 @@ import com.sun.management.OperatingSystemMXBean;
 
 /**
  * Measures the CPU time of a replicated, synced write in three processes, with a state machine that
- * does nothing. Arguments: the number of writes, and either a Poisson rate per second or, if
- * negative, the number of writes to keep in flight.
+ * does nothing. Arguments: the number of writes; either a Poisson rate per second or, if
+ * negative, the number of writes to keep in flight; and the hedge delay.
  */
 public final class ReplicationBenchmark implements StateMachine {
-  private static final int WARM_UP_WRITE_COUNT = 30_000;
-  private static final int WARM_UP_CONCURRENCY = 2;
+  private static final int WARM_UP_WRITE_COUNT = 20_000;
+  private static final int WARM_UP_RATE = 800;
   private static final byte[] PAYLOAD = new byte[200];
 
   private final EventLoop loop;
@@ -50,6 +50,7 @@ public final class ReplicationBenchmark implements StateMachine {
   private int measuredCount = -WARM_UP_WRITE_COUNT;
   private long startCpuNanos;
   private long startNanos;
+private long startCompilationMillis;
 
   private ReplicationBenchmark(EventLoop loop, ReplicatedLog log, int writeCount, int rate) {
     this.loop = loop;
@@ -59,8 +60,8 @@ public final class ReplicationBenchmark implements StateMachine {
   }
 
   public static void main(String[] arguments) throws Exception {
-    if (arguments.length == 2) {
-      runShard(arguments[0], arguments[1]);
+    if (arguments.length == 3) {
+      runShard(arguments[0], arguments[1], arguments[2]);
       return;
     }
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[2]));
@@ -76,9 +77,9 @@ public final class ReplicationBenchmark implements StateMachine {
     System.exit(0);
   }
 
-  private static void runShard(String writeCount, String rate) throws Exception {
+  private static void runShard(String writeCount, String rate, String hedgeDelay) throws Exception {
     Path path = Files.createTempDirectory("schemalog-benchmark");
-    ClusterInitializer.create(path, FreePorts.createLayout(1, 1, Settings.DEFAULTS));
+    ClusterInitializer.create(path, FreePorts.createLayout(1, 1, Settings.DEFAULTS.with("replication_hedge_delay", hedgeDelay)));
     List<Process> processes = new ArrayList<>();
     try {
       for (NodeName name : NodeName.serversOf(0)) {
@@ -106,9 +107,7 @@ public final class ReplicationBenchmark implements StateMachine {
     if (++measuredCount == 0) {
       startCpuNanos = getCpuNanos();
       startNanos = System.nanoTime();
-      if (rate > 0 && log.canPropose()) {
-        proposePaced(startNanos);
-      }
+      startCompilationMillis = getCompilationMillis();
     } else if (measuredCount == latenciesNanos.length) {
       printResult();
     }
@@ -117,15 +116,14 @@ public final class ReplicationBenchmark implements StateMachine {
 
   @Override
   public void onBatchApplied() {
-    int concurrency = measuredCount < 0 ? WARM_UP_CONCURRENCY : -rate;
-    int limit = WARM_UP_WRITE_COUNT + (measuredCount < 0 ? 0 : latenciesNanos.length);
-    while (log.canPropose() && proposalNanos.size() < concurrency && proposedCount < limit) {
+    while (log.canPropose() && proposalNanos.size() < -rate && hasWritesLeft()) {
       propose();
     }
   }
 
   @Override
   public void onRoleChanged(Role role, long term, int leader) {
+if (role == Role.PRIMARY && rate > 0) { proposePaced(System.nanoTime()); }
     onBatchApplied();
   }
 
@@ -146,14 +144,18 @@ public final class ReplicationBenchmark implements StateMachine {
   }
 
   private void proposePaced(long dueNanos) {
-    if (proposedCount < WARM_UP_WRITE_COUNT + latenciesNanos.length) {
+    if (hasWritesLeft()) {
       propose();
-      long nextNanos = dueNanos + (long) (random.nextExponential() * 1e9 / rate);
+      long nextNanos = dueNanos + (long) (random.nextExponential() * 1e9 / (measuredCount < 0 ? WARM_UP_RATE : rate));
       loop.schedule(Duration.ofNanos(Math.max(0, nextNanos - System.nanoTime())), () -> proposePaced(nextNanos));
     }
   }
 
-  private void propose() {
+  private boolean hasWritesLeft() {
+return proposedCount < WARM_UP_WRITE_COUNT + latenciesNanos.length;
+}
+
+private void propose() {
     proposedCount++;
     proposalNanos.add(System.nanoTime());
     log.propose(PAYLOAD);
@@ -164,12 +166,16 @@ public final class ReplicationBenchmark implements StateMachine {
     double cpuMicros = (getCpuNanos() - startCpuNanos) / 1e3 / count;
     double achievedRate = count * 1e9 / (System.nanoTime() - startNanos);
     Arrays.sort(latenciesNanos);
-    System.out.printf(Locale.ROOT, "%s: %.1f us CPU per write, %.0f writes/s%s%n", log.role(), cpuMicros, achievedRate,
-        log.role() == Role.PRIMARY ? ", commit p50 " + latenciesNanos[count / 2] / 1000 + " us, p99 " + latenciesNanos[count - count / 100 - 1] / 1000 + " us" : "");
+    System.out.print(String.format(Locale.ROOT, "%s: %.1f us CPU per write (JIT %.1f), %.0f writes/s%s%n", log.role(), cpuMicros, (getCompilationMillis() - startCompilationMillis) * 1e3 / count, achievedRate,
+        log.role() == Role.PRIMARY ? ", commit p50 " + latenciesNanos[count / 2] / 1000 + " us, p90 " + latenciesNanos[count - count / 10 - 1] / 1000 + " us, p99 " + latenciesNanos[count - count / 100 - 1] / 1000 + " us" : ""));
     finished.countDown();
   }
 
-  private static long getCpuNanos() {
+  private static long getCompilationMillis() {
+return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+}
+
+private static long getCpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 }

@@ -43,8 +43,8 @@ public interface ReplicatedLog {
   long propose(byte[] payload);
 
   /**
-   * Sends the commit index to the followers now. Otherwise it travels with the next entry, or after
-   * some tens of milliseconds. Has no effect on a follower.
+   * Sends all entries and the commit index to both followers now, instead of within some tens of
+   * milliseconds. Has no effect on a follower.
    */
   void announceCommit();
 

@@ -7,6 +7,8 @@ import java.time.Duration;
  *
  * @param electionTimeoutMillis a follower starts an election after 1 to 1.5 times this long without
  *     a message from its leader; the other timeouts are fractions of it
+ * @param hedgeDelayMillis how long a leader waits for one follower before it also asks the other; 0
+ *     asks both at once
  * @param segmentBytes the size at which a log segment is sealed
  * @param indexIntervalBytes the distance between the points of a segment's sparse index
  * @param cacheBytes the memory for the most recent entries
@@ -17,6 +19,7 @@ import java.time.Duration;
  */
 public record ReplicationSettings(
     int electionTimeoutMillis,
+    int hedgeDelayMillis,
     int segmentBytes,
     int indexIntervalBytes,
     int cacheBytes,
@@ -35,10 +38,11 @@ public record ReplicationSettings(
     }
   }
 
-  /** Returns the production sizes with the given election timeout. */
-  public static ReplicationSettings withElectionTimeout(Duration timeout) {
+  /** Returns the production sizes with the given timeouts. */
+  public static ReplicationSettings withTimeouts(Duration electionTimeout, Duration hedgeDelay) {
     return new ReplicationSettings(
-        Math.toIntExact(timeout.toMillis()),
+        Math.toIntExact(electionTimeout.toMillis()),
+        Math.toIntExact(hedgeDelay.toMillis()),
         16 << 20,
         16 << 10,
         1 << 20,
@@ -52,9 +56,9 @@ public record ReplicationSettings(
     return electionTimeoutMillis / 4;
   }
 
-  /** Returns how long a leader waits for an entry to carry a new commit index. */
-  public int commitDelayMillis() {
-    return Math.min(40, heartbeatMillis());
+  /** Returns how long a leader may defer what no commit waits for. */
+  public int flushDelayMillis() {
+    return Math.min(60, heartbeatMillis());
   }
 
   /** Returns how many unacknowledged bytes a leader sends to one follower. */

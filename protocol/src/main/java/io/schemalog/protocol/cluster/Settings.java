@@ -57,6 +57,16 @@ public final class Settings {
               "election_timeout",
               "1500ms",
               "Silence after which a replica starts to replace its primary."));
+
+  /** 0ms costs more CPU per write and shortens its tail: journal/replication-cost.md. */
+  public static final Setting<Duration> REPLICATION_HEDGE_DELAY =
+      declare(
+          new Setting<>(
+              "replication_hedge_delay",
+              "4ms",
+              "How long a primary waits for one replica before it also asks the other.",
+              Durations::parse));
+
   public static final Setting<PrimaryReadMode> PRIMARY_READ_MODE =
       declare(
           Setting.ofChoice(

@@ -48,6 +48,7 @@ final class Consensus implements RaftHost, Peers {
 
   /** Lets Raft send, then writes what it has appended and publishes what it has committed. */
   void advance() {
+    log.collectSync();
     raft.advance();
     log.write();
     log.publishCommitIndex(raft.commitIndex());

@@ -260,7 +260,7 @@ public final class Member implements ReplicatedLog {
     }
     RaftNode raft = consensus.raft();
     consensus.advance();
-    startSync();
+    startSync(raft.asLeader());
     updateRole(stateMachine);
     long deadlineMillis = MemberRuntime.NO_DEADLINE;
     if (!checkpointer.isRestorePending()) {
@@ -279,15 +279,16 @@ public final class Member implements ReplicatedLog {
     return Math.min(deadlineMillis, raft.nextDeadlineMillis());
   }
 
-  private void startSync() {
+  /**
+   * A leader's sync usually ends before a follower answers, and then needs no wake-up of its own.
+   */
+  private void startSync(@Nullable Leader raftLeader) {
     SegmentLog.Sync sync = log.beginSync();
     if (sync != null) {
-      runtime.submit(
-          runtime.environment.syncExecutor(),
-          () -> {
-            sync.perform();
-            return sync::complete;
-          });
+      runtime.submit(runtime.environment.syncExecutor(), () -> sync.perform() ? () -> {} : null);
+    }
+    if (!log.requestWakeUp(raftLeader == null || raftLeader.isAwaitingOwnSync())) {
+      runtime.requestStep();
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules a member's work and makes it fail-stop. Inputs only change state and request a step;
@@ -12,6 +13,8 @@ import java.util.function.LongSupplier;
  */
 final class MemberRuntime {
   static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private static final int NEAR_TIMER_MILLIS = 100;
 
   final MemberEnvironment environment;
 
@@ -63,15 +66,17 @@ final class MemberRuntime {
     environment.execute(() -> runGuarded(task));
   }
 
-  /** Runs {@code task} on {@code executor}, and the action that it returns as an input. */
-  void submit(Executor executor, Callable<Runnable> task) {
+  /** Runs {@code task} on {@code executor}, and the action that it returns, if any, as an input. */
+  void submit(Executor executor, Callable<@Nullable Runnable> task) {
     executor.execute(() -> {
       if (stopped) {
         return;
       }
       try {
         Runnable action = task.call();
-        environment.execute(() -> handleInput(action));
+        if (action != null) {
+          environment.execute(() -> handleInput(action));
+        }
       } catch (Exception e) {
         environment.execute(() -> fail(e));
       } catch (OutOfMemoryError e) {
@@ -80,7 +85,7 @@ final class MemberRuntime {
     });
   }
 
-  void submitToBackground(Callable<Runnable> task) {
+  void submitToBackground(Callable<@Nullable Runnable> task) {
     submit(environment.backgroundExecutor(), task);
   }
 
@@ -101,11 +106,13 @@ final class MemberRuntime {
     }
   }
 
-  /** A deadline that moves later keeps its timer, so a busy member rarely sets one. */
+  /** A distant timer is kept when its deadline moves later, so a follower rarely sets one. */
   private void runStep() {
     stepRequested = false;
     long deadlineMillis = step.getAsLong();
-    if (deadlineMillis < timerDeadlineMillis) {
+    if (deadlineMillis < timerDeadlineMillis
+        || (deadlineMillis > timerDeadlineMillis
+            && timerDeadlineMillis - nowMillis() < NEAR_TIMER_MILLIS)) {
       timerDeadlineMillis = deadlineMillis;
       environment.setTimer(Math.max(0, deadlineMillis - nowMillis()), this::onTimer);
     }

@@ -23,6 +23,15 @@ final class FollowerProgress {
   /** The highest index that counts toward a majority: synced, and reported after recovery. */
   long acknowledgedIndex;
 
+  /** The highest read round that the follower has confirmed after its recovery. */
+  long acknowledgedRound;
+
+  /** When the deferred entries and commit index must be sent. */
+  long flushDeadlineMillis = Leader.NO_DEADLINE;
+
+  /** Whether entries were left unsent last time, and so are not deferred. True for a new term. */
+  boolean backlogged = true;
+
   long sentCommitIndex;
   long sentReadRound;
   int silentHeartbeatCount;
@@ -34,6 +43,12 @@ final class FollowerProgress {
 
   long inFlightBytes() {
     return inFlightBytes;
+  }
+
+  boolean isAheadOf(FollowerProgress other) {
+    return acknowledgedIndex != other.acknowledgedIndex
+        ? acknowledgedIndex > other.acknowledgedIndex
+        : acknowledgedRound > other.acknowledgedRound;
   }
 
   void recordSent(List<LogEntry> entries) {
@@ -50,6 +65,7 @@ final class FollowerProgress {
     matchIndex = Math.max(matchIndex, reply.matchIndex());
     if (!reply.recovering()) {
       acknowledgedIndex = Math.max(acknowledgedIndex, reply.durableIndex());
+      acknowledgedRound = Math.max(acknowledgedRound, reply.readRound());
     }
     nextIndex = pipelining ? Math.max(nextIndex, matchIndex + 1) : matchIndex + 1;
     pipelining = true;

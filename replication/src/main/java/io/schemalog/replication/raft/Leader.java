@@ -11,23 +11,34 @@ import io.schemalog.replication.message.PeerMessage.TimeoutNow;
 import java.util.Arrays;
 import java.util.List;
 
-/** Replicates and commits entries, and confirms reads, for one term. */
+/**
+ * Replicates and commits entries, and confirms reads, for one term.
+ *
+ * <p>A majority needs only one follower, and at low rates a message and a sync cost far more than
+ * the entries in them. So the <em>active</em> follower gets everything at once, and the
+ * <em>standby</em> gets batches, or everything as soon as the hedge delay passes without a
+ * majority. The follower that is further ahead becomes the active one.
+ */
 public final class Leader {
+  static final long NO_DEADLINE = Long.MAX_VALUE;
+
   /**
    * Check-quorum counts unanswered heartbeats rather than time, so a leader that was itself paused
    * or starved of CPU does not blame its followers.
    */
   private static final int MAX_SILENT_HEARTBEAT_COUNT = 5;
 
-  private static final long NO_DEADLINE = Long.MAX_VALUE;
+  private static final int MAX_DEFERRED_ENTRY_COUNT = 256;
   private static final byte[] NO_OP_PAYLOAD = {};
 
   private final RaftContext context;
   private final RaftLog log;
   private final FollowerProgress[] followers = new FollowerProgress[MEMBER_COUNT];
   private final long firstIndex;
+  private final HedgeTimer hedgeTimer;
   private long heartbeatDeadlineMillis;
-  private long commitDeadlineMillis = NO_DEADLINE;
+  private int activePeer;
+  private int standbyPeer;
   private long requestedReadRound;
   private long startedReadRound;
   private long confirmedReadRound;
@@ -38,6 +49,9 @@ public final class Leader {
   Leader(RaftContext context) {
     this.context = context;
     this.log = context.log;
+    activePeer = context.peers[0];
+    standbyPeer = context.peers[1];
+    hedgeTimer = new HedgeTimer(context.settings.hedgeDelayMillis());
     firstIndex = propose(NO_OP_PAYLOAD);
     Arrays.setAll(followers, _ -> new FollowerProgress(firstIndex, true));
     heartbeatDeadlineMillis = context.nowMillis() + context.settings.heartbeatMillis();
@@ -66,9 +80,16 @@ public final class Leader {
     return confirmedReadRound;
   }
 
-  /** Makes the next {@link RaftNode#advance} send the commit index. */
+  /** Returns whether a follower has acknowledged entries that this member has yet to sync. */
+  public boolean isAwaitingOwnSync() {
+    return followers[activePeer].acknowledgedIndex > log.durableIndex();
+  }
+
+  /** Makes the next {@link RaftNode#advance} send all entries and the commit index. */
   public void announceCommit() {
-    commitDeadlineMillis = context.nowMillis();
+    for (int peer : context.peers) {
+      followers[peer].flushDeadlineMillis = context.nowMillis();
+    }
   }
 
   /**
@@ -96,30 +117,31 @@ public final class Leader {
     if (heartbeatDue) {
       heartbeatDeadlineMillis = nowMillis + context.settings.heartbeatMillis();
     }
+    hedgeTimer.update(
+        nowMillis, context.commitIndex, log.lastIndex(), confirmedReadRound, startedReadRound);
+    if (followers[standbyPeer].isAheadOf(followers[activePeer])) {
+      int formerActivePeer = activePeer;
+      activePeer = standbyPeer;
+      standbyPeer = formerActivePeer;
+    }
     boolean hasQuorum = false;
-    boolean commitUnsent = false;
     for (int peer : context.peers) {
       FollowerProgress follower = followers[peer];
-      sendEntries(peer);
       if (heartbeatDue) {
         follower.silentHeartbeatCount++;
       }
-      if (heartbeatDue || (follower.pipelining && hasUnsentState(follower, nowMillis))) {
-        sendHeartbeat(peer);
-      }
+      updateFollower(peer, nowMillis, heartbeatDue);
       hasQuorum |= follower.silentHeartbeatCount <= MAX_SILENT_HEARTBEAT_COUNT;
-      commitUnsent |= follower.pipelining && follower.sentCommitIndex < context.commitIndex;
     }
-    commitDeadlineMillis =
-        commitUnsent
-            ? Math.min(commitDeadlineMillis, nowMillis + context.settings.commitDelayMillis())
-            : NO_DEADLINE;
     continueTransfer();
     return hasQuorum;
   }
 
   long nextDeadlineMillis() {
-    return Math.min(heartbeatDeadlineMillis, commitDeadlineMillis);
+    return Math.min(
+        Math.min(heartbeatDeadlineMillis, hedgeTimer.nextDeadlineMillis()),
+        Math.min(
+            followers[activePeer].flushDeadlineMillis, followers[standbyPeer].flushDeadlineMillis));
   }
 
   /** Discards what another incarnation of {@code peer} acknowledged. */
@@ -130,9 +152,7 @@ public final class Leader {
   void onAccepted(int peer, AppendAccepted reply) {
     followers[peer].silentHeartbeatCount = 0;
     followers[peer].recordAccepted(reply);
-    if (!reply.recovering()) {
-      confirmedReadRound = Math.max(confirmedReadRound, reply.readRound());
-    }
+    confirmedReadRound = Math.max(confirmedReadRound, followers[peer].acknowledgedRound);
   }
 
   void onRejected(int peer, AppendRejected reply) {
@@ -158,9 +178,35 @@ public final class Leader {
     sendAppend(peer, List.of());
   }
 
-  private boolean hasUnsentState(FollowerProgress follower, long nowMillis) {
-    return follower.sentReadRound < startedReadRound
-        || (nowMillis >= commitDeadlineMillis && follower.sentCommitIndex < context.commitIndex);
+  /** Sends {@code peer} what cannot wait, and sets the deadline for the rest. */
+  private void updateFollower(int peer, long nowMillis, boolean heartbeatDue) {
+    FollowerProgress follower = followers[peer];
+    int delayMillis = context.settings.flushDelayMillis();
+    // A standby is flushed a little early by a step that runs anyway, which saves a wake-up.
+    boolean flushDue =
+        heartbeatDue
+            || nowMillis + (peer == standbyPeer ? delayMillis / 3 : 0)
+                >= follower.flushDeadlineMillis;
+    boolean urgent = flushDue || peer == activePeer || hedgeTimer.hasExpired() || transferring;
+    if (urgent
+        || follower.backlogged
+        || log.lastIndex() - follower.nextIndex >= MAX_DEFERRED_ENTRY_COUNT) {
+      sendEntries(peer);
+      follower.backlogged = follower.nextIndex <= log.lastIndex();
+    }
+    boolean commitUnsent = follower.sentCommitIndex < context.commitIndex;
+    boolean roundUnsent =
+        follower.sentReadRound < startedReadRound && confirmedReadRound < startedReadRound;
+    if (heartbeatDue
+        || (follower.pipelining && ((flushDue && commitUnsent) || (urgent && roundUnsent)))) {
+      sendHeartbeat(peer);
+    }
+    if (follower.pipelining && follower.sentCommitIndex < context.commitIndex) {
+      follower.flushDeadlineMillis =
+          Math.min(follower.flushDeadlineMillis, nowMillis + delayMillis);
+    } else {
+      follower.flushDeadlineMillis = NO_DEADLINE;
+    }
   }
 
   /** The leader's own sync runs in parallel with its followers', and is just one of three. */

@@ -9,6 +9,7 @@ import io.schemalog.replication.raft.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -157,6 +158,25 @@ public final class SegmentLog implements RaftLog {
     return runningSync;
   }
 
+  /** Advances the durable index if the running sync has been performed. */
+  public void collectSync() {
+    if (runningSync != null && runningSync.state.get() == SyncState.PERFORMED) {
+      durableIndex = Math.max(durableIndex, runningSync.lastIndex);
+      runningSync = null;
+    }
+  }
+
+  /**
+   * Asks the running sync to wake the event loop if {@code urgent} or if more entries await a sync.
+   * Returns false if it is too late for that, because the sync can already be collected.
+   */
+  public boolean requestWakeUp(boolean urgent) {
+    return runningSync == null
+        || (!urgent && runningSync.lastIndex == writer.lastIndex())
+        || runningSync.state.compareAndExchange(SyncState.RUNNING, SyncState.AWAITED)
+            != SyncState.PERFORMED;
+  }
+
   @Override
   public boolean truncateAfter(long index) {
     SegmentWriter shortened = scanThrough(index);
@@ -295,6 +315,7 @@ public final class SegmentLog implements RaftLog {
 
   /** One {@code fdatasync}, shared by all entries written before it began. */
   public final class Sync {
+    private final AtomicReference<SyncState> state = new AtomicReference<>(SyncState.RUNNING);
     private final DiskFile file;
     private long lastIndex;
 
@@ -303,15 +324,16 @@ public final class SegmentLog implements RaftLog {
       this.lastIndex = lastIndex;
     }
 
-    /** Called on the sync thread. */
-    public void perform() {
+    /** Syncs, on the sync thread, and returns whether the event loop has asked to be woken. */
+    public boolean perform() {
       file.sync();
+      return state.getAndSet(SyncState.PERFORMED) == SyncState.AWAITED;
     }
+  }
 
-    /** Called on the event loop, after {@link #perform} has returned normally. */
-    public void complete() {
-      durableIndex = Math.max(durableIndex, lastIndex);
-      runningSync = null;
-    }
+  private enum SyncState {
+    RUNNING,
+    AWAITED,
+    PERFORMED
   }
 }

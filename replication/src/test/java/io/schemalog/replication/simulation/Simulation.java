@@ -55,6 +55,7 @@ public final class Simulation {
     settings =
         new ReplicationSettings(
             ELECTION_TIMEOUT_MILLIS,
+            Conditions.drawOne(random, 0, 4, 20),
             Conditions.drawOne(random, 200, 1000),
             100,
             Conditions.drawOne(random, 100, 5000),

@@ -99,7 +99,7 @@ public final class ReplicaHost {
         logId,
         name.member(),
         new Generations(generations[0], generations[1], generations[2]),
-        ReplicationSettings.withElectionTimeout(cluster.settings().get(Settings.ELECTION_TIMEOUT)));
+        ReplicationSettings.withTimeouts(cluster.settings().get(Settings.ELECTION_TIMEOUT), cluster.settings().get(Settings.REPLICATION_HEDGE_DELAY)));
   }
 
   private final class Environment implements MemberEnvironment {
