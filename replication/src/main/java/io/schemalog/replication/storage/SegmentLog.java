@@ -314,7 +314,7 @@ public final class SegmentLog implements RaftLog {
   }
 
   /** One {@code fdatasync}, shared by all entries written before it began. */
-  public final class Sync {
+  public static final class Sync {
     private final AtomicReference<SyncState> state = new AtomicReference<>(SyncState.RUNNING);
     private final DiskFile file;
     private long lastIndex;

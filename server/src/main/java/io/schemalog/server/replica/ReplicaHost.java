@@ -67,6 +67,11 @@ public final class ReplicaHost {
     connections = new PeerConnections(loop, name, config, member);
   }
 
+  /** Returns a log's id. The cluster id is random, and each shard's log is created only once. */
+  public static long computeLogId(ClusterConfig cluster, int shard) {
+    return (long) cluster.clusterId().hashCode() << Integer.SIZE | shard;
+  }
+
   public ReplicatedLog log() {
     return member;
   }
@@ -93,13 +98,14 @@ public final class ReplicaHost {
     int[] generations = new int[MEMBER_COUNT];
     Arrays.setAll(
         generations, peer -> cluster.getNode(NodeName.server(name.shard(), peer)).generation());
-    // The cluster id is random, and a shard's log is created only once per cluster.
-    long logId = (long) cluster.clusterId().hashCode() << Integer.SIZE | name.shard();
+
     return new MemberConfig(
-        logId,
+        computeLogId(cluster, name.shard()),
         name.member(),
         new Generations(generations[0], generations[1], generations[2]),
-        ReplicationSettings.withTimeouts(cluster.settings().get(Settings.ELECTION_TIMEOUT), cluster.settings().get(Settings.REPLICATION_HEDGE_DELAY)));
+        ReplicationSettings.withTimeouts(
+            cluster.settings().get(Settings.ELECTION_TIMEOUT),
+            cluster.settings().get(Settings.REPLICATION_HEDGE_DELAY)));
   }
 
   private final class Environment implements MemberEnvironment {
