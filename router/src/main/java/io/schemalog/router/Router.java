@@ -23,6 +23,7 @@ import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.session.SessionContext;
+import io.schemalog.router.web.StatusPage;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.QueryParser;
 import io.schemalog.tracker.SchemaSubscriber;
@@ -82,6 +83,7 @@ final class Router {
     ViewHealth health = new ViewHealth(tracker.view());
     health.register(registry);
     MonitoringServer monitoring = new MonitoringServer(registry, health::findProblem);
+    new StatusPage(controlLoop, rollouts).register(monitoring);
     monitoring.listen(controlLoop, name);
 
     ServiceRegistry services = new ServiceRegistry();

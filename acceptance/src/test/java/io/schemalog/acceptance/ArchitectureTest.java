@@ -1,0 +1,65 @@
+package io.schemalog.acceptance;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The dependency rules of docs/architecture.md. */
+final class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.schemalog");
+
+  @Test
+  void modulesDependOnlyOnTheirAllowedModules() {
+    Map<String, String> allowed =
+        Map.ofEntries(
+            Map.entry("codec", ""),
+            Map.entry("catalog", "codec"),
+            Map.entry("plan", "codec catalog"),
+            Map.entry("replication", "codec"),
+            Map.entry("protocol", "codec catalog"),
+            Map.entry("monitoring", "protocol"),
+            Map.entry("tracker", "codec catalog protocol"),
+            Map.entry("sql", "codec catalog plan"),
+            Map.entry("server", "codec catalog plan replication protocol monitoring tracker"),
+            Map.entry("stream", "codec catalog protocol"),
+            Map.entry("mysql", "codec catalog"),
+            Map.entry("router", "codec catalog plan protocol monitoring tracker sql mysql"),
+            Map.entry("launcher", "protocol"),
+            Map.entry("examples", "catalog protocol stream"));
+    allowed.forEach((module, dependencies) -> {
+      String names = (module + " " + dependencies).strip().replace(' ', '|');
+      noClasses()
+          .that()
+          .resideInAPackage("io.schemalog." + module + "..")
+          .should()
+          .dependOnClassesThat()
+          .haveNameMatching("io\\.schemalog\\.(?!(" + names + ")\\.).*")
+          .check(CLASSES);
+    });
+    slices().matching("io.schemalog.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void modelAndTrackerDoNoIoOfTheirOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.schemalog.catalog..", "io.schemalog.plan..", "io.schemalog.tracker..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,374 @@
+package io.schemalog.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.row.ShardHash;
+import io.schemalog.protocol.admin.HistoryPages;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.admin.ShardProgress.State;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlRules;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The life cycle of rollouts, on three shards and two routers. */
+final class RolloutTest {
+  private static final int SHARD_COUNT = 3;
+  private static final Duration NEVER_FINISHES = Duration.ofHours(3);
+
+  private static TestCluster cluster;
+  private static RolloutClient rollouts;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start(SHARD_COUNT, 2);
+    rollouts = cluster.getRollouts();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void canaryPausesAndResumeFinishes() throws Exception {
+    cluster.execute("orders", "CREATE TABLE canary (id INT PRIMARY KEY)");
+    String id =
+        cluster
+            .runCommand(
+                "rollout",
+                "start",
+                "--sql",
+                "ALTER TABLE canary ADD note TEXT",
+                "--duration",
+                "0s",
+                "--pause-after",
+                "1",
+                "--wait")
+            .requireSuccess()
+            .strip();
+
+    JsonNode shown =
+        new ObjectMapper()
+            .readTree(cluster.runCommand("rollout", "show", id, "--json").requireSuccess());
+    assertThat(shown.get("status").asText()).isEqualTo("paused");
+    assertThat(shown.findValuesAsText("state")).containsExactly("saved", "queued", "queued");
+    assertThat(listColumns("canary")).containsExactly("id,note", "id", "id");
+    assertThat(cluster.runCommand("schema", "diff").requireSuccess())
+        .contains("canary", "shards 0:", "shards 1-2:", "note");
+    assertThat(
+            cluster
+                .runCommand(
+                    "schema",
+                    "show",
+                    "--table",
+                    "canary",
+                    "--at",
+                    shown.get("shards").get(0).get("position").asText())
+                .requireSuccess())
+        .contains("`note` text");
+
+    cluster.runCommand("rollout", "resume", id, "--wait").requireSuccess();
+    assertThat(listColumns("canary")).containsOnly("id,note");
+  }
+
+  @Test
+  void c3FailedShardStopsTheRolloutAndResumeAppliesNothingTwice() throws Exception {
+    cluster.execute("orders", "CREATE TABLE c3 (id INT PRIMARY KEY, code INT)");
+    insertOnShard(1, "INSERT INTO c3 VALUES (%d, NULL)");
+    String id =
+        rollouts
+            .startRollout(
+                "ALTER TABLE c3 ADD extra INT; ALTER TABLE c3 MODIFY code INT NOT NULL",
+                Duration.ofMillis(30),
+                true)
+            .id();
+
+    Rollout failed = waitFor(id);
+    assertThat(failed.status()).isEqualTo(RolloutStatus.FAILED);
+    assertThat(failed.error()).hasMessageContaining("shard 1");
+    assertThat(failed.shards())
+        .extracting(ShardProgress::state)
+        .containsExactly(State.SAVED, State.FAILED, State.QUEUED);
+    assertThatThrownBy(() -> cluster.execute("orders", "ALTER TABLE c3 ADD other INT"))
+        .hasMessageContaining(id);
+
+    cluster.execute("orders:1", "UPDATE c3 SET code = 0");
+    rollouts.sendCommand(new RouterRequest.ResumeRollout(id));
+    assertThat(waitFor(id).status()).isEqualTo(RolloutStatus.DONE);
+    assertThat(countVersions("c3")).containsOnly(3);
+  }
+
+  @Test
+  void c5SecondRolloutOnATableWaitsWhileOthersRun() throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE c5 (id INT PRIMARY KEY, promo INT)",
+        "CREATE TABLE c5_other (id INT PRIMARY KEY)");
+    String drop = startCanary("ALTER TABLE c5 DROP promo");
+    String add = rollouts.startRollout("ALTER TABLE c5 ADD promo TEXT", Duration.ZERO, false).id();
+
+    assertThat(
+            waitFor(
+                    rollouts
+                        .startRollout("ALTER TABLE c5_other ADD a INT", Duration.ZERO, false)
+                        .id())
+                .status())
+        .isEqualTo(RolloutStatus.DONE);
+    assertThat(rollouts.getRollout(add).status()).isEqualTo(RolloutStatus.QUEUED);
+    assertThat(listColumns("c5")).containsExactly("id", "id,promo", "id,promo");
+
+    rollouts.sendCommand(new RouterRequest.ResumeRollout(drop));
+    assertThat(waitFor(add).status()).isEqualTo(RolloutStatus.DONE);
+    assertThat(countVersions("c5")).containsOnly(3);
+  }
+
+  @Test
+  void checkRefusesBreakingAndUnresolvableChangesBeforeAnyShardChanges() throws Exception {
+    cluster.execute("orders", "CREATE TABLE checked (id INT PRIMARY KEY, a INT)");
+    cluster.execute("orders:2", "ALTER TABLE checked ADD b INT");
+
+    assertThatThrownBy(
+            () -> rollouts.startRollout("ALTER TABLE checked DROP a", Duration.ZERO, false))
+        .hasMessageContaining("--allow-breaking")
+        .hasMessageContaining("checked");
+    assertThatThrownBy(
+            () -> rollouts.startRollout("ALTER TABLE checked ADD b INT", Duration.ZERO, false))
+        .hasMessageContaining("shard 2")
+        .hasMessageContaining("Duplicate column");
+    assertThat(
+            cluster
+                .runCommand(
+                    "rollout", "start", "--sql", "ALTER TABLE checked ADD c INT", "--dry-run")
+                .requireSuccess())
+        .contains("nothing was changed");
+    assertThat(listColumns("checked")).containsExactly("id,a", "id,a", "id,a,b");
+    cluster.execute("orders", "DROP TABLE checked");
+  }
+
+  @Test
+  void statementThatOneShardsRowViolatesChangesNoShard() throws Exception {
+    cluster.execute("orders", "CREATE TABLE narrow (id INT PRIMARY KEY, amount INT)");
+    insertOnShard(2, "INSERT INTO narrow VALUES (%d, 1000)");
+
+    assertThatThrownBy(() -> cluster.execute("orders", "ALTER TABLE narrow MODIFY amount TINYINT"))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(1264));
+    assertThat(countVersions("narrow")).containsOnly(1);
+    cluster.execute("orders", "ALTER TABLE narrow MODIFY amount BIGINT");
+  }
+
+  @Test
+  void statementsAfterAFailingOneAreNotApplied() throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE stops (id INT PRIMARY KEY, a INT)",
+        "CREATE TABLE survives (id INT PRIMARY KEY)");
+    insertOnShard(0, "INSERT INTO stops VALUES (%d, NULL)");
+    String id =
+        rollouts
+            .startRollout(
+                "ALTER TABLE stops MODIFY a INT NOT NULL;\nDROP TABLE survives",
+                Duration.ofMillis(30),
+                true)
+            .id();
+
+    assertThat(waitFor(id).error()).hasMessageContaining("line 1");
+    assertThat(listColumns("survives")).containsOnly("id");
+    assertThat(
+            rollouts
+                .sendCommand(new RouterRequest.CancelRollout(id))
+                .rollouts()
+                .getFirst()
+                .status())
+        .isEqualTo(RolloutStatus.CANCELLED);
+  }
+
+  @Test
+  void revertUndoesOnlySavedShardsAndNamesLostData() throws Exception {
+    cluster.execute("orders", "CREATE TABLE undone (id INT PRIMARY KEY, old INT, last INT)");
+    String id = startCanary("ALTER TABLE undone DROP old, ADD fresh INT");
+
+    RouterResponse.Rollouts revert =
+        rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO));
+    assertThat(revert.notes()).anyMatch(note -> note.contains("old"));
+    assertThat(waitFor(revert.rollouts().getFirst().id()).status()).isEqualTo(RolloutStatus.DONE);
+    assertThat(rollouts.getRollout(id).status()).isEqualTo(RolloutStatus.CANCELLED);
+    assertThat(listColumns("undone")).containsOnly("id,old,last");
+    assertThat(countVersions("undone")).containsExactly(3, 1, 1);
+    assertThatThrownBy(
+            () -> rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO)))
+        .hasMessageContaining("already reverted");
+  }
+
+  @Test
+  void cancelFencesTheShardsAgainstAnEarlierDriver() throws Exception {
+    cluster.execute("orders", "CREATE TABLE fenced (id INT PRIMARY KEY)");
+    Rollout started = rollouts.startRollout("ALTER TABLE fenced ADD a INT", NEVER_FINISHES, false);
+    waitUntilFirstShardSaved(started.id());
+
+    assertThat(
+            rollouts
+                .sendCommand(new RouterRequest.PauseRollout(started.id()))
+                .rollouts()
+                .getFirst()
+                .status())
+        .isEqualTo(RolloutStatus.PAUSED);
+    rollouts.sendCommand(new RouterRequest.CancelRollout(started.id()));
+
+    String sql = "ALTER TABLE fenced ADD a INT";
+    Map<String, TableVersion> tables =
+        cluster
+            .getControl()
+            .callPrimary(
+                1,
+                new ControlRequest.DescribeTables(List.of("fenced")),
+                ControlResponse.Tables.class)
+            .tables();
+    SchemaChange late =
+        new SchemaChange(
+            started.id() + ".0",
+            sql,
+            started.id(),
+            DdlResolver.parse(sql, DdlRules.forCluster(SHARD_COUNT))
+                .resolve(tables, Instant.EPOCH));
+    assertThat(
+            cluster
+                .getControl()
+                .callPrimary(
+                    1,
+                    ControlRequest.ApplySchemaChanges.of(started.epoch(), List.of(late)),
+                    ControlResponse.ChangeOutcomes.class)
+                .outcomes())
+        .singleElement()
+        .isInstanceOf(ChangeOutcome.Fenced.class);
+    assertThat(listColumns("fenced")).containsExactly("id,a", "id", "id");
+  }
+
+  @Test
+  void survivesTheLossOfItsRouterAndOfTheRecordShardsPrimary() throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE blue (id INT PRIMARY KEY, b INT)",
+        "CREATE TABLE green (id INT PRIMARY KEY, g INT)");
+    Rollout started =
+        rollouts.startRollout(
+            "RENAME TABLE blue TO hold, green TO blue, hold TO green", Duration.ofSeconds(9), true);
+    waitUntilFirstShardSaved(started.id());
+    NodeName driver = NodeName.parse(started.driver());
+    NodeName primary = cluster.findPrimary(0);
+    cluster.getNodes().kill(driver);
+    cluster.getNodes().kill(primary);
+
+    Rollout finished = waitFor(started.id());
+    cluster.getNodes().startAll();
+    cluster.waitUntilServing();
+    assertThat(finished.status()).isEqualTo(RolloutStatus.DONE);
+    assertThat(finished.driver()).isNotEqualTo(started.driver());
+    assertThat(listColumns("blue")).containsOnly("id,g");
+    assertThat(countVersions("blue")).containsOnly(2);
+  }
+
+  @Test
+  void oneRolloutChangesManyTables(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("many.sql");
+    Files.writeString(
+        file,
+        "\uFEFF-- many tables\r\nSET NAMES utf8mb4;\r\n"
+            + IntStream.range(0, 600)
+                .mapToObj("CREATE TABLE many%d (id INT PRIMARY KEY);\r\n"::formatted)
+                .collect(Collectors.joining()));
+
+    CommandResult result =
+        cluster.runCommand(
+            "rollout", "start", "--file", file.toString(), "--duration", "0s", "--wait");
+    result.requireSuccess();
+    assertThat(result.errors()).contains("not run: 1 SET");
+    assertThat(cluster.queryRows("orders:2", "SHOW TABLES LIKE 'many%'")).hasSize(600);
+  }
+
+  private static String startCanary(String sql) {
+    String id =
+        rollouts
+            .sendCommand(new RouterRequest.StartRollout(sql, Duration.ZERO, 1, true, false))
+            .rollouts()
+            .getFirst()
+            .id();
+    assertThat(waitFor(id).status()).isEqualTo(RolloutStatus.PAUSED);
+    return id;
+  }
+
+  private static Rollout waitFor(String id) {
+    return rollouts.waitForRollout(id, _ -> {});
+  }
+
+  private static void waitUntilFirstShardSaved(String id) {
+    TestCluster.waitUntil(
+        "shard 0 has saved " + id,
+        () -> rollouts.getRollout(id).shards().getFirst().state() == State.SAVED);
+  }
+
+  private static void insertOnShard(int shard, String template) throws SQLException {
+    ColumnType keyType = ColumnType.of(TypeKind.INT);
+    long key =
+        LongStream.iterate(1, id -> id + 1)
+            .filter(id -> ShardHash.computeShard(id, keyType, SHARD_COUNT) == shard)
+            .findFirst()
+            .orElseThrow();
+    cluster.execute("orders", template.replace("%d", Long.toString(key)));
+  }
+
+  /** Returns the column names of {@code table} on each shard. */
+  private static List<String> listColumns(String table) throws SQLException {
+    List<String> columns = new ArrayList<>();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      columns.add(
+          cluster.queryRows("orders:" + shard, "SHOW COLUMNS FROM " + table).stream()
+              .map(row -> row.substring(0, row.indexOf('|')))
+              .collect(Collectors.joining(",")));
+    }
+    return columns;
+  }
+
+  /** Returns the number of saved changes of {@code table} on each shard. */
+  private static List<Integer> countVersions(String table) {
+    return IntStream.range(0, SHARD_COUNT)
+        .mapToObj(shard -> {
+          List<HistoryItem> items = new ArrayList<>();
+          HistoryPages.forEachItem(cluster.getControl(), shard, null, table, items::add);
+          return items.size();
+        })
+        .toList();
+  }
+}

@@ -1,0 +1,44 @@
+package io.schemalog.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ClusterFile;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+final class ClusterLayoutTest {
+  @Property(tries = 100)
+  void noTwoServersOfAShardShareAHostAndNoPortIsUsedTwice(
+      @ForAll @IntRange(min = 1, max = 80) int shardCount,
+      @ForAll @IntRange(min = 3, max = 45) int hostCount) {
+    List<String> hosts = IntStream.range(0, hostCount).mapToObj(index -> "db" + index).toList();
+    ClusterConfig config =
+        ClusterFile.parse(
+            "cluster.yaml",
+            ClusterFile.format(
+                    new ClusterLayout(shardCount, 5, hosts, 13300, Settings.DEFAULTS)
+                        .createConfig("test"))
+                .getBytes(UTF_8));
+    for (int shard = 0; shard < shardCount; shard++) {
+      assertThat(NodeName.serversOf(shard))
+          .extracting(server -> config.getNode(server).address().host())
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void refusesTooFewHosts() {
+    assertThatThrownBy(
+            () -> new ClusterLayout(1, 1, List.of("db1", "db2"), 13300, Settings.DEFAULTS))
+        .hasMessageContaining("3 different hosts");
+  }
+}

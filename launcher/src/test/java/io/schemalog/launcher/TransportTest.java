@@ -1,0 +1,137 @@
+package io.schemalog.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.Codec;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.protocol.rpc.RpcClient;
+import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.protocol.transport.HandshakeException;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.Protocol;
+import io.schemalog.protocol.transport.Service;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The transport between two real loops, on cluster directories as the launcher writes them. */
+final class TransportTest {
+  private static final NodeName SERVER = NodeName.server(0, 0);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Codec<byte[]> BYTES =
+      new Codec<>() {
+        @Override
+        public void encode(byte[] value, ByteWriter writer) {
+          writer.writeBytes(value);
+        }
+
+        @Override
+        public byte[] decode(ByteReader reader) {
+          return reader.readBytes();
+        }
+      };
+  private static final RpcProtocol<byte[], byte[]> ECHO =
+      new RpcProtocol<>(Service.CONTROL, BYTES, BYTES);
+
+  @TempDir private Path temporary;
+  private ClusterDirectory directory;
+  private NettyEventLoop server;
+
+  @BeforeEach
+  void startServer() {
+    directory =
+        ClusterInitializer.create(
+            temporary.resolve("cluster"), FreePorts.createLayout(1, 1, Settings.DEFAULTS));
+    server = NettyEventLoop.start(directory, Credential.NODE, SERVER.toString());
+    ServiceRegistry services = new ServiceRegistry();
+    ECHO.register(services, (request, responder) -> responder.accept(request));
+    server.listen(SERVER, services);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void deliversSmallAndLargeMessages() {
+    for (int size : new int[] {0, 1, 70_000, 20 << 20}) {
+      byte[] message = new byte[size];
+      new Random(size).nextBytes(message);
+      assertThat(Arrays.equals(echo(directory, message), message)).isTrue();
+    }
+  }
+
+  @Test
+  void refusesAMessageOverTheLimit() {
+    assertThatThrownBy(() -> echo(directory, new byte[Protocol.MAX_MESSAGE_BYTES]))
+        .hasMessageContaining("exceeds the limit");
+  }
+
+  @Test
+  void refusesAnotherSecretAndAnotherCluster() throws IOException {
+    ClusterLayout sameAddresses =
+        new ClusterLayout(
+            1,
+            1,
+            ClusterLayout.LOOPBACK,
+            directory.config().routers().getFirst().address().port(),
+            Settings.DEFAULTS);
+    ClusterDirectory other = ClusterInitializer.create(temporary.resolve("other"), sameAddresses);
+    assertThatThrownBy(() -> echo(other, new byte[1]))
+        .isInstanceOf(HandshakeException.class)
+        .hasMessageContaining("another cluster");
+
+    Files.copy(
+        ClusterDirectory.getClusterFile(directory.path()),
+        ClusterDirectory.getClusterFile(other.path()),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThatThrownBy(() -> echo(ClusterDirectory.open(other.path()), new byte[1]))
+        .isInstanceOf(HandshakeException.class)
+        .hasMessageContaining("different ADMIN secret");
+  }
+
+  @Test
+  void closesConnectionsThatSendGarbageAndKeepsServing() throws IOException {
+    Random random = new Random(1);
+    for (int attempt = 0; attempt < 200; attempt++) {
+      byte[] garbage = new byte[random.nextInt(64)];
+      random.nextBytes(garbage);
+      ByteWriter frame = new ByteWriter();
+      frame.writeInt(attempt % 4 == 0 ? Integer.MAX_VALUE : garbage.length + 5);
+      frame.writeRaw((attempt % 4 == 1 ? "GET /" : "SLOG\1").getBytes(UTF_8));
+      frame.writeRaw(garbage);
+      try (Socket socket = new Socket()) {
+        socket.connect(directory.config().getNode(SERVER).address().resolve());
+        socket.setSoTimeout((int) TIMEOUT.toMillis());
+        socket.getOutputStream().write(frame.toByteArray());
+        assertThat(socket.getInputStream().readAllBytes().length).isLessThan(200);
+      }
+    }
+    assertThat(echo(directory, new byte[] {7})).containsExactly(7);
+  }
+
+  private static byte[] echo(ClusterDirectory clientDirectory, byte[] message) {
+    try (NettyEventLoop client = NettyEventLoop.start(clientDirectory, Credential.ADMIN, "test")) {
+      return Futures.await(new RpcClient<>(client, ECHO).call(SERVER, message, TIMEOUT));
+    }
+  }
+}
