@@ -49,17 +49,17 @@ final class BenchTest {
     results.getFirst().whenComplete((_, _) -> finished.set(true));
     for (int round = 1; !finished.get(); round++) {
       String script =
-          cluster
-              .runCommand(
-                  "bench",
-                  "statements",
-                  "expand",
-                  "widen",
-                  "contract",
-                  "--tables",
-                  "2",
-                  "--round",
-                  "" + round)
+          CommandResult.run(
+                  CommandResult.createSchemalogCommand(
+                      "bench",
+                      "statements",
+                      "expand",
+                      "widen",
+                      "contract",
+                      "--tables",
+                      "2",
+                      "--round",
+                      "" + round))
               .requireSuccess();
       String id = cluster.getRollouts().startRollout(script, Duration.ofSeconds(1), true).id();
       assertThat(cluster.getRollouts().waitForRollout(id, _ -> {}).status())

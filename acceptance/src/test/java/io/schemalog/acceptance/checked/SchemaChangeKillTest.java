@@ -7,6 +7,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.workload.dataset.SchemaChangeKind;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.faults.CheckedRun;
+import io.schemalog.workload.faults.FaultInjector;
 import io.schemalog.workload.faults.SchemaDriver;
 import io.schemalog.workload.load.Workload;
 import io.schemalog.workload.result.Report;
@@ -39,18 +40,17 @@ final class SchemaChangeKillTest {
       for (KillPoint.Step step : KillPoint.Step.values()) {
         int round = step.ordinal() + 1;
         NodeName primary = cluster.findPrimary(0);
+        ProcessHandle process = cluster.getNodes().findProcess(primary).orElseThrow();
         Files.createFile(directory.resolve(step.name()));
         boolean acknowledged =
             new SchemaDriver(run)
                 .applyToShard(round, 0, SchemaChangeKind.EXPAND.buildStatement(table, round));
-        TestCluster.waitUntil(
-            primary + " halts after " + step,
-            () -> cluster.getNodes().findProcess(primary).isEmpty());
+        TestCluster.waitUntil(primary + " halts after " + step, () -> !process.isAlive());
         assertThat(acknowledged)
             .as("the router completes a change whose primary halts after %s", step)
             .isTrue();
         cluster.getNodes().start(primary);
-        cluster.waitUntilServing();
+        new FaultInjector(cluster.getNodes(), run).waitUntilServing(primary);
       }
       finished.set(true);
       reader.join();

@@ -29,9 +29,9 @@ public final class DemoCommand implements Callable<Integer> {
       description = "How long the load runs (default: 30s).")
   private Duration duration = Duration.ofSeconds(30);
 
-  /** A run whose history is checked. */
+  /** A run that prints its report and returns the exit status. */
   interface Scenario {
-    Report run(LocalCluster cluster) throws InterruptedException;
+    int run(LocalCluster cluster) throws InterruptedException;
   }
 
   @Override
@@ -45,10 +45,12 @@ public final class DemoCommand implements Callable<Integer> {
         Demo.SHARD_COUNT,
         Settings.DEFAULTS,
         progress,
-        cluster -> new Demo(cluster, duration, progress).run());
+        cluster ->
+            ReportCommand.printReport(
+                new Demo(cluster, duration, progress).run(), Report::printSummary));
   }
 
-  /** Prints the scenario's report and returns the exit status. A failure keeps the nodes' logs. */
+  /** Returns the scenario's exit status. A failure keeps the nodes' logs. */
   static int runOnTemporaryCluster(
       int shardCount, Settings settings, Consumer<String> progress, Scenario scenario)
       throws IOException, InterruptedException {
@@ -57,7 +59,7 @@ public final class DemoCommand implements Callable<Integer> {
     try (TemporaryCluster cluster = TemporaryCluster.start(shardCount, ROUTER_COUNT, settings)) {
       int status = ExitStatus.FAILURE;
       try {
-        status = ReportCommand.printReport(scenario.run(cluster.getProcesses()));
+        status = scenario.run(cluster.getProcesses());
         return status;
       } finally {
         if (status != ExitStatus.SUCCESS) {

@@ -79,6 +79,8 @@ final class FaultsCommand implements Callable<Integer> {
         shardCount,
         settings,
         progress,
-        cluster -> new FaultHarness(cluster.getDirectory(), options, progress).run());
+        cluster ->
+            ReportCommand.printReport(
+                new FaultHarness(cluster.getDirectory(), options, progress).run()));
   }
 }

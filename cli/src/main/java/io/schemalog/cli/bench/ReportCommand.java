@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,7 +60,11 @@ final class ReportCommand implements Callable<Integer> {
 
   /** Prints {@code report} to standard output and returns the exit status. */
   static int printReport(Report report) {
-    report.print(new PrintWriter(System.out, false, UTF_8));
+    return printReport(report, Report::print);
+  }
+
+  static int printReport(Report report, BiConsumer<Report, PrintWriter> printer) {
+    printer.accept(report, new PrintWriter(System.out, false, UTF_8));
     return report.hasViolations() ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
   }
 }

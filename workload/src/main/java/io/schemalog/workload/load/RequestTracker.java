@@ -143,7 +143,7 @@ final class RequestTracker {
     measurements.addToCounter(Metric.CLIENT_ERROR_PREFIX + error.number(), 1);
     if (reportedErrorNumbers.add(error.number())) {
       measurements.addWarning(
-          "first client " + error + ", in " + operation + " at " + Instant.now());
+          "first client " + error + " (" + operation + " at " + Instant.now() + ")");
     }
     if (error.isRetryable()) {
       scheduleRetry(operation);

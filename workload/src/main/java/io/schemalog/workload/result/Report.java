@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -25,9 +26,20 @@ public final class Report {
   }
 
   public void print(PrintWriter out) {
+    print(out, _ -> true);
+  }
+
+  /** Omits the breakdown of latencies and the generator's own figures. */
+  public void printSummary(PrintWriter out) {
+    print(
+        out,
+        name -> !name.matches("(reads|writes|schema change), .*") && !name.startsWith("generator"));
+  }
+
+  private void print(PrintWriter out, Predicate<String> isShown) {
     out.printf(ROW_FORMAT, "Latency in ms", "count", "p50", "p99", "p99.9", "max");
     measurements.histograms.forEach((name, histogram) -> {
-      if (histogram.getTotalCount() > 0) {
+      if (histogram.getTotalCount() > 0 && isShown.test(name)) {
         out.printf(
             ROW_FORMAT,
             name,
@@ -39,8 +51,12 @@ public final class Report {
       }
     });
     out.println();
-    measurements.counters.forEach((name, value) -> printCounter(out, name, value));
-    measurements.warnings.forEach(warning -> out.println("WARNING: " + warning));
+    measurements.counters.keySet().stream()
+        .filter(isShown)
+        .forEach(name -> printCounter(out, name, measurements.getCounter(name)));
+    measurements.warnings.stream()
+        .filter(isShown)
+        .forEach(warning -> out.println("WARNING: " + warning));
     out.printf("%-58s %11d%n", "violations", measurements.violations.getCount());
     measurements
         .violations
