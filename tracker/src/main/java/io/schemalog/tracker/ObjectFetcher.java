@@ -15,22 +15,26 @@ import java.util.stream.Stream;
 
 /**
  * Fills the {@link ObjectStore}, requesting each object once for all shards. A job that needs an
- * object which another shard is fetching waits for that request, and takes over if it fails.
+ * object which another shard is fetching waits for that request. If it fails, one waiter takes
+ * over.
+ *
+ * <p>Only small jobs then stop waiting altogether, so that stalled shards cannot delay a change one
+ * after another. Were large ones to do so, an overloaded server would make a cold router request
+ * the whole catalog from every shard.
  */
 final class ObjectFetcher {
   static final int TIMEOUT_TICKS = 4;
-
-  /** After this many failed requests of others, a job stops waiting for anyone's. */
-  private static final int MAX_FAILED_WAIT_COUNT = 2;
 
   private static final class Job {
     final ServerLink link;
     final Predicate<MissingObjects> attempt;
     final Runnable onFailure;
-    int failedWaitCount;
+    final boolean small;
+    boolean waitsForOthers = true;
 
-    Job(ServerLink link, Predicate<MissingObjects> attempt, Runnable onFailure) {
+    Job(ServerLink link, boolean small, Predicate<MissingObjects> attempt, Runnable onFailure) {
       this.link = link;
+      this.small = small;
       this.attempt = attempt;
       this.onFailure = onFailure;
     }
@@ -53,10 +57,12 @@ final class ObjectFetcher {
   /**
    * Runs {@code attempt} until it returns true, fetching what it reports missing from {@code link}
    * in between, or runs {@code onFailure} once a fetch fails.
+   *
+   * @param small whether the job needs a few definitions at most
    */
-  void run(ServerLink link, Predicate<MissingObjects> attempt, Runnable onFailure) {
+  void run(ServerLink link, boolean small, Predicate<MissingObjects> attempt, Runnable onFailure) {
     jobCount++;
-    advance(new Job(link, attempt, onFailure));
+    advance(new Job(link, small, attempt, onFailure));
   }
 
   boolean isFetching() {
@@ -82,8 +88,7 @@ final class ObjectFetcher {
 
   private void advance(Job job) {
     MissingObjects missing =
-        new MissingObjects(hash ->
-            job.failedWaitCount < MAX_FAILED_WAIT_COUNT && requestsByHash.containsKey(hash));
+        new MissingObjects(hash -> job.waitsForOthers && requestsByHash.containsKey(hash));
     if (job.attempt.test(missing)) {
       jobCount--;
       return;
@@ -127,7 +132,7 @@ final class ObjectFetcher {
       fail(request.owner());
     }
     for (Job waiter : request.waiters()) {
-      waiter.failedWaitCount += progressed ? 0 : 1;
+      waiter.waitsForOthers = progressed || !waiter.small;
       advance(waiter);
     }
   }

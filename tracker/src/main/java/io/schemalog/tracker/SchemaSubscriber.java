@@ -95,6 +95,7 @@ public final class SchemaSubscriber {
     loop.execute(() ->
         fetcher.run(
             link,
+            /* small= */ true,
             missing -> {
               TableDefinition definition = store.resolveDefinition(fingerprint, missing);
               if (definition != null) {

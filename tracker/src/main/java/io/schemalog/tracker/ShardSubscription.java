@@ -33,6 +33,7 @@ final class ShardSubscription implements ServerLink.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSubscription.class);
   private static final long UNCONFIRMED = Long.MAX_VALUE;
   private static final long MAX_SOURCE_LAG_MILLIS = 1000;
+  private static final int MAX_SMALL_DELTA_SIZE = 4;
 
   private final int shard;
   private final SubscriptionMode mode;
@@ -216,7 +217,9 @@ final class ShardSubscription implements ServerLink.Listener {
       return;
     }
     loading = true;
-    fetcher.run(link, missing -> tryInstall(link, update, missing), () -> abandonUpdate(link));
+    boolean small = update instanceof Delta delta && delta.tables().size() <= MAX_SMALL_DELTA_SIZE;
+    fetcher.run(
+        link, small, missing -> tryInstall(link, update, missing), () -> abandonUpdate(link));
   }
 
   /** Returns false if objects are missing, and true once the update is dealt with. */

@@ -1,7 +1,6 @@
 package io.schemalog.tracker;
 
 import io.schemalog.catalog.Column;
-import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -13,8 +12,10 @@ import java.util.Locale;
 /**
  * What one table name has been on one shard, as far as its history is retained. When another shard
  * has a table or column that this one lacks, it tells "dropped here" from "yet to arrive here".
+ *
+ * @param removalCount how often the name was dropped or renamed away
  */
-public record TablePast(List<Fingerprint> fingerprints, List<ColumnName> columns) {
+public record TablePast(int removalCount, List<ColumnName> columns) {
   /** Only the newest versions count: an older one is not part of a rollout that is under way. */
   private static final int MAX_VERSION_COUNT = 64;
 
@@ -33,17 +34,12 @@ public record TablePast(List<Fingerprint> fingerprints, List<ColumnName> columns
             .distinct()
             .toList();
     return new TablePast(
-        definitions.stream().map(TableDefinition::fingerprint).toList(),
+        history.countRemovals(table),
         definitions.stream()
             .flatMap(definition -> definition.columns().stream())
             .map(ColumnName::of)
             .distinct()
             .toList());
-  }
-
-  /** Returns whether the name has or had {@code definition} on this shard. */
-  public boolean hadDefinition(TableDefinition definition) {
-    return fingerprints.contains(definition.fingerprint());
   }
 
   /** Returns whether the table has or had a column with this id and name on this shard. */
@@ -52,7 +48,7 @@ public record TablePast(List<Fingerprint> fingerprints, List<ColumnName> columns
   }
 
   void encode(ByteWriter writer) {
-    writer.writeList(fingerprints, Fingerprint::encode);
+    writer.writeVarInt(removalCount);
     writer.writeList(
         columns,
         (column, output) -> {
@@ -63,7 +59,7 @@ public record TablePast(List<Fingerprint> fingerprints, List<ColumnName> columns
 
   static TablePast decode(ByteReader reader) {
     return new TablePast(
-        reader.readList(Fingerprint::decode),
+        reader.readVarInt(),
         reader.readList(input -> new ColumnName(input.readVarInt(), input.readString())));
   }
 }

@@ -45,6 +45,18 @@ class NotificationCostTest {
   }
 
   @Test
+  void repeatsOneRequestAtATimeWhileServersAreTooSlowToAnswer() {
+    ScriptedCluster cluster = new ScriptedCluster(32, 200);
+    cluster.setInterceptor(
+        (_, _, message) -> message instanceof Fetched ? List.of() : List.of(message));
+    SchemaSubscriber router = cluster.startRouter();
+    cluster.runFor(20_000);
+    assertThat(cluster.getSent(Fetch.class)).hasSizeBetween(5, 10);
+    cluster.setInterceptor(SimulatedTransport.RELIABLE);
+    cluster.runUntilCurrent(router);
+  }
+
+  @Test
   void fetchesNothingAfterReconnecting() {
     ScriptedCluster cluster = new ScriptedCluster(1, 200);
     SchemaSubscriber router = cluster.startLoadedRouter();

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,16 @@ class NotificationFaultTest {
     cluster.alter(1, "table1", secondShape);
     cluster.runUntil(() -> cluster.isCurrent(router, 1));
     assertThat(lost).isTrue();
+  }
+
+  @Test
+  void doesNotWaitForEachOfManyStalledShardsInTurn() {
+    ScriptedCluster large = new ScriptedCluster(12, 5);
+    SchemaSubscriber router = large.startLoadedRouter();
+    large.setInterceptor((sender, _, message) ->
+        message instanceof Fetched && !sender.startsWith("shard11") ? List.of() : List.of(message));
+    IntStream.range(0, 12).forEach(shard -> large.alter(shard, "table1", 500));
+    large.runUntil(() -> large.isCurrent(router, 11));
   }
 
   /** Scenario Q7. */
@@ -180,11 +191,7 @@ class NotificationFaultTest {
             new TrackerMessage.Fetch(1, List.of(catalog.hash()), List.of()),
             new Fetched(1, List.of(catalog.toManifest()), List.of(definition)),
             new TrackerMessage.Confirmed(
-                1,
-                2,
-                new TablePast(
-                    List.of(definition.fingerprint()),
-                    List.of(new TablePast.ColumnName(1, "id")))));
+                1, 2, new TablePast(1, List.of(new TablePast.ColumnName(1, "id")))));
     TrackerMessage message = messages.get(random.nextInt(messages.size()));
     Codec<TrackerMessage> codec = TrackerMessage.PROTOCOL.codec();
     byte[] bytes = codec.toBytes(message);

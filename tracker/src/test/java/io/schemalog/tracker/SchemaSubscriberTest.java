@@ -58,16 +58,8 @@ class SchemaSubscriberTest {
     cluster.save(0, history -> TestChanges.drop(history, "table1"));
     cluster.alter(0, "table2", 500);
     SchemaSubscriber router = cluster.startLoadedRouter();
-    assertThat(
-            await(router.confirmTable(0, "table1"))
-                .past()
-                .hadDefinition(TestChanges.createShape(1)))
-        .isTrue();
-    assertThat(
-            await(router.confirmTable(0, "table9"))
-                .past()
-                .hadDefinition(TestChanges.createShape(1)))
-        .isFalse();
+    assertThat(await(router.confirmTable(0, "table1")).past().removalCount()).isEqualTo(1);
+    assertThat(await(router.confirmTable(0, "table9")).past().removalCount()).isZero();
     TablePast past = await(router.confirmTable(0, "table2")).past();
     assertThat(past.hadColumn(Column.of(2, "COLUMN2", ColumnType.INT, true))).isTrue();
     assertThat(past.hadColumn(Column.of(3, "column2", ColumnType.INT, true))).isFalse();

@@ -132,6 +132,17 @@ public final class SchemaHistory {
     return versions;
   }
 
+  /** Returns how often, in the retained history, the name was dropped or renamed away. */
+  public int countRemovals(String table) {
+    int count = 0;
+    for (Revision revision = state.revisions().get(table);
+        revision != null;
+        revision = revision.previous) {
+      count += revision.version == null ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Returns all tables at {@code index}, from {@link #oldestIndex} to {@link #knownIndex}. */
   public NavigableMap<String, TableVersion> getVersionsAt(long index) {
     if (index < oldestIndex || index > knownIndex) {

@@ -1,11 +1,17 @@
 package io.schemalog.cli.bench;
 
 import io.schemalog.cli.ExitStatus;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.workload.tracker.MachineShare;
 import io.schemalog.workload.tracker.NotificationBenchmark;
 import io.schemalog.workload.tracker.NotificationDesign;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -13,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "notification",
     description =
-        "Measures cold start, change visibility and notification bytes, with real publishers and subscribers on loopback and no rows. Needs no cluster.",
+        "Measures cold start, change visibility and notification bytes, with real publishers and subscribers and no rows. Needs no running cluster.",
     footer = "%nExample:%n  schemalog bench notification --shards 256 --routers 40 --tables 5000",
     showDefaultValues = true)
 final class NotificationCommand implements Callable<Integer> {
@@ -47,21 +53,63 @@ final class NotificationCommand implements Callable<Integer> {
   @Option(names = "--base-port", paramLabel = "P", description = "The first port, on 127.0.1.x.")
   private int basePort = 20_000;
 
+  @ArgGroup(
+      exclusive = false,
+      heading = "On several machines, in place of --shards, --routers and --base-port:%n")
+  private @Nullable Machines machines;
+
+  static final class Machines {
+    @Option(
+        names = "--cluster",
+        paramLabel = "DIR",
+        required = true,
+        description = "A copy of a directory from 'cluster init --hosts', with no node running.")
+    Path directory = Path.of("");
+
+    @Option(names = "--host", required = true, description = "This machine's name in it.")
+    String host = "";
+
+    @Option(
+        names = "--start",
+        paramLabel = "SECONDS",
+        required = true,
+        description =
+            "The Unix time of the first step, the same on all machines, and late enough for the publishers to start.")
+    long startSeconds;
+
+    @Option(names = "--step", defaultValue = "30s", description = "The time allowed for each step.")
+    Duration stepInterval = Duration.ZERO;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    new NotificationBenchmark(
-            new NotificationBenchmark.Options(
-                shardCount,
-                routerCount,
-                tableCount,
-                shapeCount,
-                design,
-                rolloutCount,
-                rolloutDuration,
-                migratedTableCount,
-                basePort),
-            System.out)
-        .run();
+    if (machines == null) {
+      createBenchmark(shardCount, routerCount).runLocally();
+    } else {
+      ClusterDirectory cluster = ClusterDirectory.open(machines.directory);
+      createBenchmark(cluster.config().shardCount(), cluster.config().routerCount())
+          .runShare(
+              new MachineShare(
+                  cluster,
+                  machines.host,
+                  Instant.ofEpochSecond(machines.startSeconds),
+                  machines.stepInterval));
+    }
     return ExitStatus.SUCCESS;
+  }
+
+  private NotificationBenchmark createBenchmark(int shards, int routers) {
+    return new NotificationBenchmark(
+        new NotificationBenchmark.Options(
+            shards,
+            routers,
+            tableCount,
+            shapeCount,
+            design,
+            rolloutCount,
+            rolloutDuration,
+            migratedTableCount,
+            basePort),
+        System.out);
   }
 }

@@ -36,7 +36,7 @@ final class PendingChanges {
     String table = failure.query().tableName();
     TableDefinition here = failure.table().view().findTable(table);
     if (here == null) {
-      return failure.table().past().hadDefinition(elsewhere) ? null : "table '" + table + "'";
+      return failure.table().past().removalCount() > 0 ? null : "table '" + table + "'";
     }
     String unknownColumn = failure.query().findUnknownColumn(here);
     for (Column column : elsewhere.columns()) {

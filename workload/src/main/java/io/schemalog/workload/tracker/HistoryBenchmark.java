@@ -34,6 +34,9 @@ public final class HistoryBenchmark {
    * however often they change.
    */
   private static String measure(SyntheticSchema schema, int changeCount, boolean distinct) {
+    // Creating a definition purges the previous run's entries from the weak interning tables.
+    ProcessGauges.measureLiveHeapBytes();
+    new SyntheticSchema(1, 1).createHistory();
     long emptyHeapBytes = ProcessGauges.measureLiveHeapBytes();
     SchemaHistory initial = schema.createHistory();
 

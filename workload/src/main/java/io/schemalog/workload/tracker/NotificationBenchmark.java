@@ -4,6 +4,8 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.tracker.Worker.Step;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures cold start, heartbeats, rollouts, reconnection and a migration with real publishers and
@@ -67,6 +70,8 @@ public final class NotificationBenchmark {
   private final List<WorkerProcess> servers = new ArrayList<>();
   private final List<WorkerProcess> routers = new ArrayList<>();
   private SchemaHistory expectedHistory;
+  private @Nullable MachineShare share;
+  private int stepNumber;
   private int rolloutNumber;
 
   public NotificationBenchmark(Options options, PrintStream output) {
@@ -76,7 +81,8 @@ public final class NotificationBenchmark {
     this.expectedHistory = schema.createHistory();
   }
 
-  public void run() throws IOException, InterruptedException {
+  /** Runs all nodes on this machine, in a temporary cluster directory. */
+  public void runLocally() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("schemalog-notification");
     try {
       // Several loopback addresses keep the range of ports small.
@@ -84,17 +90,42 @@ public final class NotificationBenchmark {
           IntStream.rangeClosed(1, Math.max(3, options.shardCount() / SHARDS_PER_ADDRESS))
               .mapToObj(number -> "127.0.1." + number)
               .toList();
-      ClusterInitializer.create(
-          directory,
-          new ClusterLayout(
-              options.shardCount(),
-              options.routerCount(),
-              hosts,
-              options.basePort(),
-              Settings.DEFAULTS));
-      measureColdStart(directory);
+      run(
+          ClusterInitializer.create(
+              directory,
+              new ClusterLayout(
+                  options.shardCount(),
+                  options.routerCount(),
+                  hosts,
+                  options.basePort(),
+                  Settings.DEFAULTS)));
+    } finally {
+      ClusterInitializer.delete(directory);
+    }
+  }
+
+  /** Runs one machine's nodes. The figures cover that machine's routers. */
+  public void runShare(MachineShare machine) throws IOException, InterruptedException {
+    share = machine;
+    run(machine.cluster());
+  }
+
+  /** Returns the nodes on {@code host}, or all if it is empty. */
+  static List<NodeName> selectNodes(List<NodeConfig> nodes, String host) {
+    return nodes.stream()
+        .filter(node -> host.isEmpty() || node.address().host().equals(host))
+        .map(NodeConfig::name)
+        .toList();
+  }
+
+  private void run(ClusterDirectory cluster) throws IOException, InterruptedException {
+    try {
+      List<NodeName> localServers = selectNodes(cluster.config().servers(), getHost());
+      List<NodeName> localRouters = selectNodes(cluster.config().routers(), getHost());
+      startServers(cluster, localServers);
+      measureColdStart(cluster, localRouters);
       measureRollout("warm-up, half the shards", 1, options.rolloutDuration().dividedBy(2), false);
-      measureIdle();
+      measureIdle(localRouters.size(), localServers.size());
       for (int count = 0; count < options.rolloutCount(); count++) {
         measureRollout("rollout", 1, options.rolloutDuration(), false);
       }
@@ -109,20 +140,34 @@ public final class NotificationBenchmark {
           printHeap();
         }
       }
+      // Other machines' routers still need these servers.
+      awaitStep();
     } finally {
       routers.forEach(WorkerProcess::close);
       servers.forEach(WorkerProcess::close);
-      ClusterInitializer.delete(directory);
     }
   }
 
-  private void measureColdStart(Path directory) throws IOException {
-    int shardsPerProcess =
+  private String getHost() {
+    return share == null ? "" : share.host();
+  }
+
+  /** Returns the start of the next step in epoch microseconds, once it is due. */
+  private long awaitStep() throws InterruptedException {
+    return share == null ? ProcessGauges.getEpochMicros() : share.awaitStep(stepNumber++);
+  }
+
+  private void startServers(ClusterDirectory cluster, List<NodeName> nodes) throws IOException {
+    int membersPerShard = share == null ? NodeName.MEMBER_COUNT : 1;
+    startWorkers(
+        servers,
+        "servers",
+        cluster,
+        nodes,
         Math.clamp(
-            MAX_CONNECTIONS_PER_PROCESS / (NodeName.MEMBER_COUNT * options.routerCount()),
+            MAX_CONNECTIONS_PER_PROCESS / (membersPerShard * options.routerCount()),
             1,
-            MAX_SHARDS_PER_PROCESS);
-    startWorkers(servers, "servers", directory, 0, options.shardCount(), shardsPerProcess);
+            MAX_SHARDS_PER_PROCESS));
     // Routers start in the middle of a rollout. Its remainder is the warm-up.
     Rollout firstHalf =
         new Rollout(
@@ -145,40 +190,40 @@ public final class NotificationBenchmark {
         options.shapeCount(),
         options.design(),
         catalog.size());
+  }
 
-    long startMicros = ProcessGauges.getEpochMicros();
-    startWorkers(routers, "routers", directory, 0, 1, 1);
+  private void measureColdStart(ClusterDirectory cluster, List<NodeName> nodes)
+      throws IOException, InterruptedException {
+    long startMicros = awaitStep();
+    startWorkers(routers, "routers", cluster, nodes.subList(0, 1), 1);
     printTraffic("cold start of one router, JVM included", startMicros);
     printHeap();
-    startMicros = ProcessGauges.getEpochMicros();
+    startMicros = awaitStep();
     startWorkers(
         routers,
         "routers",
-        directory,
-        1,
-        options.routerCount(),
+        cluster,
+        nodes.subList(1, nodes.size()),
         Math.max(1, MAX_CONNECTIONS_PER_PROCESS / (NodeName.MEMBER_COUNT * options.shardCount())));
-    printTraffic("cold start of the other routers at once", startMicros);
+    printTraffic("cold start of " + (nodes.size() - 1) + " more routers at once", startMicros);
     print("%d server processes, %d router processes", servers.size(), routers.size());
   }
 
-  private void measureIdle() throws IOException, InterruptedException {
+  private void measureIdle(int routerCount, int serverCount)
+      throws IOException, InterruptedException {
     long startMicros = ProcessGauges.getEpochMicros();
     Thread.sleep(IDLE_DURATION);
     long[] routerCounters = readCounters(routers);
     double micros = ProcessGauges.getEpochMicros() - startMicros;
     print(
         "idle: heartbeats %.1f KB/s a router; %.3f cores a router, %.4f cores a server",
-        Counter.HEARTBEAT_BYTES.get(routerCounters) * 1000 / micros / options.routerCount(),
-        Counter.CPU_MICROS.get(routerCounters) / micros / options.routerCount(),
-        Counter.CPU_MICROS.get(readCounters(servers))
-            / micros
-            / options.shardCount()
-            / NodeName.MEMBER_COUNT);
+        Counter.HEARTBEAT_BYTES.get(routerCounters) * 1000 / micros / routerCount,
+        Counter.CPU_MICROS.get(routerCounters) / micros / routerCount,
+        Counter.CPU_MICROS.get(readCounters(servers)) / micros / serverCount);
   }
 
   private void measureRollout(String label, int tableCount, Duration duration, boolean disconnects)
-      throws IOException {
+      throws IOException, InterruptedException {
     expectedHistory =
         SyntheticSchema.addColumns(
             expectedHistory, 0, 0, tableCount, Rollout.getColumnName(rolloutNumber));
@@ -190,7 +235,7 @@ public final class NotificationBenchmark {
             tableCount,
             firstShard,
             options.shardCount(),
-            ProcessGauges.getEpochMicros() + START_DELAY_MICROS,
+            awaitStep() + START_DELAY_MICROS,
             TimeUnit.MICROSECONDS.convert(duration) / shardCount,
             disconnects,
             expectedHistory.catalog().hash());
@@ -212,15 +257,20 @@ public final class NotificationBenchmark {
   private void startWorkers(
       List<WorkerProcess> workers,
       String role,
-      Path directory,
-      int firstNode,
-      int endNode,
-      int nodesPerProcess)
+      ClusterDirectory cluster,
+      List<NodeName> nodes,
+      int numbersPerProcess)
       throws IOException {
     int firstWorker = workers.size();
-    for (int node = firstNode; node < endNode; node += nodesPerProcess) {
-      workers.add(new WorkerProcess(role, directory, options.design(), schema));
-      workers.getLast().begin(Step.START, node, Math.min(nodesPerProcess, endNode - node));
+    long[] numbers = nodes.stream().mapToLong(NodeName::number).distinct().toArray();
+    for (int offset = 0; offset < numbers.length; offset += numbersPerProcess) {
+      workers.add(new WorkerProcess(role, cluster.path(), options.design(), schema, getHost()));
+      workers
+          .getLast()
+          .begin(
+              Step.START,
+              Arrays.copyOfRange(
+                  numbers, offset, Math.min(offset + numbersPerProcess, numbers.length)));
     }
     awaitResults(workers.subList(firstWorker, workers.size()));
   }
@@ -241,9 +291,7 @@ public final class NotificationBenchmark {
 
   private void printHeap() throws IOException {
     routers.getFirst().begin(Step.MEASURE_HEAP);
-    print(
-        "  live heap of one router, views and connections: %.1f MB",
-        routers.getFirst().awaitResult()[0] / 1e6);
+    print("  whole live heap of one router: %.1f MB", routers.getFirst().awaitResult()[0] / 1e6);
   }
 
   private void printPercentiles(String label, long[] micros) {

@@ -10,7 +10,11 @@ final class ProcessGauges {
   private ProcessGauges() {}
 
   static long getEpochMicros() {
-    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    return toEpochMicros(Instant.now());
+  }
+
+  static long toEpochMicros(Instant time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, time);
   }
 
   static long getCpuMicros() {

@@ -16,6 +16,7 @@ import io.schemalog.tracker.ShardView;
 import io.schemalog.tracker.SubscriptionMode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,7 +38,7 @@ final class RouterWorker implements Worker {
   private final int shardCount;
   private final AtomicLongArray counters = new AtomicLongArray(Counter.values().length);
   private final List<Router> routers = new ArrayList<>();
-  private long initialHeapBytes;
+
   private long reportedCpuMicros;
 
   RouterWorker(ClusterDirectory cluster, NotificationDesign design) {
@@ -49,7 +50,7 @@ final class RouterWorker implements Worker {
   @Override
   public long[] perform(Step step, long[] arguments) {
     return switch (step) {
-      case START -> start((int) arguments[0], (int) arguments[1]);
+      case START -> start(arguments);
       case ROLL_OUT -> observe(Rollout.fromNumbers(arguments));
       case READ_COUNTERS -> {
         long cpuMicros = ProcessGauges.getCpuMicros();
@@ -59,14 +60,13 @@ final class RouterWorker implements Worker {
             .mapToLong(index -> counters.getAndSet(index, 0))
             .toArray();
       }
-      case MEASURE_HEAP -> new long[] {ProcessGauges.measureLiveHeapBytes() - initialHeapBytes};
+      case MEASURE_HEAP -> new long[] {ProcessGauges.measureLiveHeapBytes()};
     };
   }
 
-  private long[] start(int firstRouter, int routerCount) {
-    initialHeapBytes = ProcessGauges.measureLiveHeapBytes();
-    IntStream.range(firstRouter, firstRouter + routerCount)
-        .forEach(number -> routers.add(new Router(NodeName.router(number))));
+  private long[] start(long[] routerNumbers) {
+    Arrays.stream(routerNumbers)
+        .forEach(number -> routers.add(new Router(NodeName.router((int) number))));
     waitUntil(Router::isConnected, () -> {});
     return new long[0];
   }

@@ -15,6 +15,7 @@ import io.schemalog.tracker.SchemaPublisher;
 import io.schemalog.tracker.TrackerMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,18 +24,26 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the publishers of several shards on one thread. They share their initial history. */
+/** Runs the publishers of several shards on a few threads. They share their initial history. */
 final class ServerWorker implements Worker {
   /** The changes that a shard applies in one loop iteration. */
   private static final int BATCH_SIZE = 10;
 
-  private final NettyEventLoop loop;
+  private static final int THREAD_COUNT = 4;
+
+  private final List<NettyEventLoop> loops;
   private final SchemaHistory initialHistory;
+  private final Set<NodeName> localServers;
   private final List<Shard> shards = new ArrayList<>();
   private long reportedCpuMicros;
 
-  ServerWorker(ClusterDirectory cluster, SyntheticSchema schema) {
-    loop = NettyEventLoop.start(cluster, Credential.NODE, "publishers");
+  ServerWorker(ClusterDirectory cluster, SyntheticSchema schema, String host) {
+    localServers = Set.copyOf(NotificationBenchmark.selectNodes(cluster.config().servers(), host));
+    loops =
+        IntStream.range(0, THREAD_COUNT)
+            .mapToObj(
+                number -> NettyEventLoop.start(cluster, Credential.NODE, "publishers" + number))
+            .toList();
     initialHistory = schema.createHistory();
   }
 
@@ -42,9 +51,7 @@ final class ServerWorker implements Worker {
   public long[] perform(Step step, long[] arguments) {
     long[] counters = new long[Counter.values().length];
     switch (step) {
-      case START ->
-          IntStream.range(0, (int) arguments[1])
-              .forEach(offset -> shards.add(new Shard((int) arguments[0] + offset)));
+      case START -> Arrays.stream(arguments).forEach(number -> shards.add(new Shard((int) number)));
       case ROLL_OUT -> rollOut(Rollout.fromNumbers(arguments));
       case READ_COUNTERS -> {
         counters[Counter.CPU_MICROS.ordinal()] = ProcessGauges.getCpuMicros() - reportedCpuMicros;
@@ -61,8 +68,8 @@ final class ServerWorker implements Worker {
       if (shard.number >= rollout.firstShard() && shard.number < rollout.endShard()) {
         CompletableFuture<Void> saved = new CompletableFuture<>();
         results.add(saved);
-        loop.execute(() ->
-            loop.schedule(
+        shard.loop.execute(() ->
+            shard.loop.schedule(
                 Duration.ofNanos(
                     1000
                         * Math.max(
@@ -82,13 +89,19 @@ final class ServerWorker implements Worker {
 
   private final class Shard implements ConnectionHandler<FullCatalog> {
     private final int number;
+    private final NettyEventLoop loop;
     private final List<Server> servers;
     private final Set<Connection<FullCatalog>> fullCatalogConnections = new HashSet<>();
     private SchemaHistory history = initialHistory;
 
     Shard(int number) {
       this.number = number;
-      servers = NodeName.serversOf(number).stream().map(node -> new Server(this, node)).toList();
+      loop = loops.get(number % THREAD_COUNT);
+      servers =
+          NodeName.serversOf(number).stream()
+              .filter(localServers::contains)
+              .map(node -> new Server(this, node))
+              .toList();
     }
 
     void save(Rollout rollout, int firstTable, CompletableFuture<Void> saved) {
@@ -125,13 +138,15 @@ final class ServerWorker implements Worker {
   }
 
   /** A member without a log. Member 0 is the primary, and confirms that at once. */
-  private final class Server implements PublisherHost {
+  private static final class Server implements PublisherHost {
     private final Shard shard;
     private final ServerRole role;
-    private SchemaPublisher publisher = new SchemaPublisher(loop, this);
+    private SchemaPublisher publisher;
 
     Server(Shard shard, NodeName node) {
       this.shard = shard;
+      NettyEventLoop loop = shard.loop;
+      publisher = new SchemaPublisher(loop, this);
       role = node.member() == 0 ? ServerRole.PRIMARY : ServerRole.REPLICA;
       // Separate processes would not send their heartbeats in step.
       loop.execute(() ->
@@ -147,7 +162,7 @@ final class ServerWorker implements Worker {
 
     void restart() {
       publisher.close();
-      publisher = new SchemaPublisher(loop, this);
+      publisher = new SchemaPublisher(shard.loop, this);
       publisher.start();
     }
 

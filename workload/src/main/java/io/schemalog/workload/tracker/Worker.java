@@ -12,7 +12,7 @@ import java.nio.file.Path;
 interface Worker {
   /** A step. Its arguments and results are numbers. */
   enum Step {
-    /** Arguments: the first node and the node count. Returns once they serve. */
+    /** Arguments: the numbers of the shards or routers. Returns once they serve. */
     START,
 
     /** Arguments: a {@link Rollout}. Routers return each shard's highest delay in microseconds. */
@@ -21,7 +21,7 @@ interface Worker {
     /** Returns the values of {@link Counter}, and resets them. */
     READ_COUNTERS,
 
-    /** Returns the bytes of live heap that the nodes have added. */
+    /** Returns the bytes of live heap. */
     MEASURE_HEAP
   }
 
@@ -38,7 +38,7 @@ interface Worker {
         new SyntheticSchema(Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
     Worker worker =
         arguments[0].equals("servers")
-            ? new ServerWorker(cluster, schema)
+            ? new ServerWorker(cluster, schema, arguments[5])
             : new RouterWorker(cluster, design);
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     // The input ends when the parent does, so no worker outlives a benchmark.

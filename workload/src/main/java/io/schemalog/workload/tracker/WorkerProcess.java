@@ -11,13 +11,15 @@ import java.util.stream.Collectors;
 final class WorkerProcess implements AutoCloseable {
   private final Process process;
 
-  WorkerProcess(String role, Path cluster, NotificationDesign design, SyntheticSchema schema)
+  WorkerProcess(
+      String role, Path cluster, NotificationDesign design, SyntheticSchema schema, String host)
       throws IOException {
     process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
-                "-Xms128m",
+                "-Xms768m",
+                "-Dio.netty.leakDetection.level=disabled",
                 "-Xmx4g",
                 "-XX:+ExitOnOutOfMemoryError",
                 "--enable-native-access=ALL-UNNAMED",
@@ -29,7 +31,8 @@ final class WorkerProcess implements AutoCloseable {
                 cluster.toString(),
                 design.name(),
                 Integer.toString(schema.tableCount()),
-                Integer.toString(schema.shapeCount()))
+                Integer.toString(schema.shapeCount()),
+                host)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
   }
