@@ -1,6 +1,5 @@
 package io.schemalog.replication.member;
 
-import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.replication.storage.CheckpointStore;
 import io.schemalog.replication.storage.SegmentLog;
@@ -20,7 +19,7 @@ final class Checkpointer {
   private final CheckpointStore store;
   private final SegmentLog log;
   private final Applier applier;
-  private final ReplicationSettings settings;
+  private final MemberConfig config;
   private CheckpointStore.Description current;
   private boolean busy;
   private long requiredIndex;
@@ -33,12 +32,12 @@ final class Checkpointer {
       CheckpointStore store,
       SegmentLog log,
       Applier applier,
-      ReplicationSettings settings) {
+      MemberConfig config) {
     this.runtime = runtime;
     this.store = store;
     this.log = log;
     this.applier = applier;
-    this.settings = settings;
+    this.config = config;
     current = store.current();
   }
 
@@ -96,22 +95,27 @@ final class Checkpointer {
       restore(stateMachine);
       return;
     }
-    // While the log is being copied, its uncommitted suffix may conflict with the checkpoint.
+    // A restored floor can be ahead of a log whose uncommitted suffix is yet to be replaced.
     long prunableIndex = Math.min(pruneIndex, commitIndex);
     if (log.findBaseAfterPruning(Math.min(prunableIndex, current.index())) > log.baseIndex()) {
       Runnable deletion = log.detachThrough(Math.min(prunableIndex, current.index()));
       runtime.submitToBackground(() -> {
         deletion.run();
-        return () -> {};
+        return null;
       });
     }
     if (isWorthWriting(log.findBaseAfterPruning(prunableIndex))
         || isWorthWriting(requiredIndex)
         || isWorthWriting(requestedIndex)
-        || applier.appliedBytes() - appliedBytesAtCheckpoint
-            >= Math.max(settings.checkpointIntervalBytes(), current.fileSize())) {
+        || applier.appliedBytes() - appliedBytesAtCheckpoint >= getIntervalBytes()) {
       write(stateMachine);
     }
+  }
+
+  /** Differs between the members, so that their disks are rarely busy with checkpoints together. */
+  private long getIntervalBytes() {
+    long intervalBytes = Math.max(config.settings().checkpointIntervalBytes(), current.fileSize());
+    return intervalBytes + intervalBytes * config.member() / 7;
   }
 
   private boolean isWorthWriting(long index) {

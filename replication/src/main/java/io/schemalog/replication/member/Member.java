@@ -66,7 +66,7 @@ public final class Member implements ReplicatedLog {
     applier = new Applier(runtime, log, settings.batchBytes());
     checkpointer =
         new Checkpointer(
-            runtime, new CheckpointStore(disk, settings.batchBytes()), log, applier, settings);
+            runtime, new CheckpointStore(disk, settings.batchBytes()), log, applier, config);
     consensus = new Consensus(config, environment, memberFile, log, checkpointer);
     transfer = new CheckpointTransfer(runtime, consensus, checkpointer, settings);
     repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);

@@ -35,6 +35,9 @@ final class Election {
 
   private static final int FAST_ATTEMPTS_PER_TIMEOUT = 30;
 
+  /** Doublings of the timeout after terms without a leader, as on an overloaded machine. */
+  private static final int MAX_BACKOFF_EXPONENT = 2;
+
   private final RaftContext context;
   private final RandomGenerator random;
   private Phase phase = Phase.IDLE;
@@ -42,6 +45,7 @@ final class Election {
   private int firstGranter = NO_MEMBER;
   private long deadlineMillis;
   private int remainingFastAttempts;
+  private int leaderlessTermCount;
   private boolean liveLeader;
   private long leaderContactMillis;
 
@@ -61,6 +65,7 @@ final class Election {
   void onLeaderContact() {
     phase = Phase.IDLE;
     liveLeader = true;
+    leaderlessTermCount = 0;
     leaderContactMillis = context.nowMillis();
     restartTimer();
   }
@@ -70,6 +75,7 @@ final class Election {
     phase = Phase.IDLE;
     votedFor = NO_MEMBER;
     liveLeader = false;
+    leaderlessTermCount = hadLeader ? 0 : leaderlessTermCount + 1;
     if (hadLeader) {
       restartTimer();
     }
@@ -206,7 +212,9 @@ final class Election {
   }
 
   private void restartTimer() {
-    int timeout = context.settings.electionTimeoutMillis();
+    int timeout =
+        context.settings.electionTimeoutMillis()
+            << Math.clamp(leaderlessTermCount - 1, 0, MAX_BACKOFF_EXPONENT);
     remainingFastAttempts = 0;
     deadlineMillis = context.nowMillis() + timeout + random.nextInt(timeout / 2);
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,30 +19,33 @@ record SegmentList(List<Segment> segments) {
   /** Lists the segments of {@code disk}, and deletes those before a gap and unused index files. */
   static SegmentList load(Disk disk) {
     List<Segment> segments = new ArrayList<>();
-    List<String> fileNames = disk.listFiles().stream().sorted().toList();
-    for (String fileName : fileNames) {
-      Segment segment = Segment.parseFileName(fileName);
-      if (segment == null) {
-        continue;
-      }
+    for (Segment segment : listSegments(disk)) {
       if (!segments.isEmpty() && segments.getLast().term != segment.previousTerm) {
-        LOGGER.warn("The segment before {} is missing; the log now starts there", fileName);
+        LOGGER.warn("The segment before {} is missing; the log now starts there", segment.fileName);
         segments.forEach(older -> older.delete(disk));
         segments.clear();
       }
-      try (DiskFile file = disk.openForWriting(fileName)) {
+      try (DiskFile file = disk.openForWriting(segment.fileName)) {
         segment.sizeBytes = file.size();
       }
       segments.add(segment);
     }
     Set<String> usedNames = new HashSet<>();
     segments.forEach(segment -> usedNames.add(segment.indexFileName()));
-    for (String fileName : fileNames) {
+    for (String fileName : disk.listFiles()) {
       if (fileName.endsWith(Segment.INDEX_SUFFIX) && !usedNames.contains(fileName)) {
         disk.delete(fileName);
       }
     }
     return new SegmentList(segments.isEmpty() ? List.of(new Segment(1, 0, 0, 0)) : segments);
+  }
+
+  /** Returns the segments that have a file, oldest first. */
+  static List<Segment> listSegments(Disk disk) {
+    return disk.listFiles().stream()
+        .sorted()
+        .flatMap(name -> Stream.ofNullable(Segment.parseFileName(name)))
+        .toList();
   }
 
   Segment get(int position) {

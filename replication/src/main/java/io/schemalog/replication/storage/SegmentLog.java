@@ -196,11 +196,12 @@ public final class SegmentLog implements RaftLog {
 
   @Override
   public void reset(long baseIndex, long baseTerm, long baseTimestampMillis) {
-    List<Segment> obsolete = reader.segments.segments();
+
     Segment segment = new Segment(baseIndex + 1, baseTerm, baseTerm, baseTimestampMillis);
     reader.segments = new SegmentList(List.of(segment));
     reader.readableIndex = baseIndex;
-    obsolete.reversed().forEach(old -> old.delete(disk));
+    // Also those whose deletion is still queued: after a crash they would precede a gap.
+    SegmentList.listSegments(disk).reversed().forEach(obsolete -> obsolete.delete(disk));
     replaceWriter(openWriter(segment, baseIndex));
     activateWriter();
   }

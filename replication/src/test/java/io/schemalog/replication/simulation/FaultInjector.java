@@ -84,6 +84,10 @@ final class FaultInjector {
     }
   }
 
+  Machine getMachine(int memberIndex) {
+    return machines.get(memberIndex);
+  }
+
   boolean isDamaged(int memberIndex) {
     return machines.get(memberIndex).equals(damaged);
   }

@@ -4,7 +4,11 @@ import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Carries encoded messages between members, with loss, delay, duplication and one-way cuts. */
@@ -13,6 +17,7 @@ final class SimulatedNetwork {
 
   private final Simulation simulation;
   private final boolean[][] blocked = new boolean[MEMBER_COUNT][MEMBER_COUNT];
+  private final Map<Integer, List<byte[]>> sentMessages = new HashMap<>();
   private UnaryOperator<PeerMessage> rewriter = UnaryOperator.identity();
 
   SimulatedNetwork(Simulation simulation) {
@@ -56,6 +61,19 @@ final class SimulatedNetwork {
           .schedule(
               1 + simulation.random().nextInt(maxDelayMillis), () -> deliver(recipient, bytes));
     } while (drawChance(conditions.duplicationPercent()));
+    List<byte[]> history = sentMessages.computeIfAbsent(recipient, _ -> new ArrayList<>());
+    history.add(bytes);
+    // A duplicate of any age, most often while the recipient has only just restarted.
+    if (drawChance(
+        conditions.duplicationPercent()
+            * (envelope.message() instanceof PeerMessage.ProbeReply ? 10 : 1))) {
+      byte[] earlier = history.get(simulation.random().nextInt(history.size()));
+      simulation
+          .scheduler()
+          .schedule(
+              simulation.random().nextInt(2 * conditions.maxDelayMillis()),
+              () -> deliver(recipient, earlier));
+    }
   }
 
   /** Delivers to the process that runs by now; a replaced one that still runs gets a few. */

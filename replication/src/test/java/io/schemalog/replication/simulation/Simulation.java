@@ -153,6 +153,16 @@ public final class Simulation {
     return counts;
   }
 
+  /** Starts the members under load with no random faults, for a test that scripts its own. */
+  void startReliably(Application testedApplication) {
+    application = testedApplication;
+    conditions = Conditions.RELIABLE;
+    faults.start();
+    faults.stop();
+    scheduleClient(10);
+    runUntil("the first commits", () -> committedIndex() > 5 && hasConverged());
+  }
+
   Conditions conditions() {
     return conditions;
   }
@@ -187,7 +197,7 @@ public final class Simulation {
     processes = processes.stream().filter(SimulatedProcess::isAlive).toList();
   }
 
-  private void runUntil(String goal, BooleanSupplier condition) {
+  void runUntil(String goal, BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       if (scheduler.nowMillis() > FAULT_MILLIS + CONVERGENCE_MILLIS
           || scheduler.scheduledCount() > MAX_EVENT_COUNT) {

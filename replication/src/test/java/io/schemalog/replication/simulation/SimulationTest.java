@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 final class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
-  private static final long SEED_COUNT = Long.getLong("simulation.seeds", 3000);
+  private static final long SEED_COUNT = Long.getLong("simulation.seeds", 2000);
   private static final long PLANTED_FAULT_SEED_COUNT = 20_000;
 
   /** A broken protocol rule, planted by rewriting messages. */

@@ -94,6 +94,15 @@ final class SegmentLogTest {
   }
 
   @Test
+  void resetLeavesNoGapBehindAnUnfinishedPruning() {
+    SimulatedDisk disk = new SimulatedDisk();
+    SegmentLog log = fillLog(disk);
+    var _ = log.detachThrough(20);
+    log.reset(100, 1, 0);
+    assertThat(openLog(disk).baseIndex()).isEqualTo(100);
+  }
+
+  @Test
   void truncatesAtEveryIndex() {
     for (int index = 0; index < ENTRY_COUNT; index++) {
       SimulatedDisk disk = new SimulatedDisk();

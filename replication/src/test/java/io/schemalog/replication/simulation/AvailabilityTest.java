@@ -1,0 +1,160 @@
+package io.schemalog.replication.simulation;
+
+import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
+import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.replication.Role;
+import io.schemalog.replication.member.Member;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When a shard makes progress and when it waits, in simulated time on a reliable network. */
+final class AvailabilityTest {
+  private static final int TIMEOUT = Simulation.ELECTION_TIMEOUT_MILLIS;
+  private static final int SEED_COUNT = 100;
+
+  private Simulation simulation;
+  private SimulatedProcess primary;
+  private List<SimulatedProcess> replicas;
+
+  @Test
+  void closedConnectionsStartAnElectionWithoutTheTimeout() {
+    runScenario(() -> {
+      simulation.removeProcess(primary);
+      // As with TCP, the close arrives after the messages in flight.
+      replicas.forEach(replica ->
+          replica.schedule(
+              Conditions.RELIABLE.maxDelayMillis() + simulation.random().nextInt(3),
+              () -> replica.member().onPeerDisconnected(primary.memberIndex())));
+      assertThat(measureMillisUntilCommit()).isLessThan(TIMEOUT / 2);
+    });
+  }
+
+  @Test
+  void silentPrimaryIsReplacedAndStepsDown() {
+    runScenario(() -> {
+      setIsolated(primary, true);
+      assertThat(measureMillisUntilCommit()).isLessThan(2 * TIMEOUT);
+      runFor(TIMEOUT);
+      assertThat(primary.member().role()).isEqualTo(Role.REPLICA);
+    });
+  }
+
+  @Test
+  void losingEitherReplicaDelaysCommitsOnlyByTheHedge() {
+    runScenario(() -> {
+      setIsolated(replicas.get(simulation.random().nextInt(2)), true);
+      assertThat(measureMillisUntilCommit()).isLessThan(TIMEOUT / 2);
+    });
+  }
+
+  @Test
+  void returningReplicaDoesNotDisturbThePrimary() {
+    runScenario(() -> {
+      long term = primary.member().term();
+      setIsolated(replicas.getFirst(), true);
+      runFor(5 * TIMEOUT);
+      setIsolated(replicas.getFirst(), false);
+      runFor(3 * TIMEOUT);
+      assertThat(replicas.getFirst().member().leader()).isEqualTo(primary.memberIndex());
+      assertThat(primary.member().term()).isEqualTo(term);
+    });
+  }
+
+  @Test
+  void restartWhileAnotherMemberIsDownWaitsForThatMember() {
+    runScenario(() -> {
+      replicas.forEach(simulation::removeProcess);
+      SimulatedProcess restarted = startAgain(replicas.getFirst());
+      runFor(TIMEOUT);
+      long committedIndex = simulation.committedIndex();
+      runFor(10 * TIMEOUT);
+      assertThat(restarted.member().role()).isEqualTo(Role.RECOVERING);
+      assertThat(simulation.committedIndex()).isEqualTo(committedIndex);
+      startAgain(replicas.getLast());
+      assertThat(measureMillisUntilCommit()).isLessThan(2 * TIMEOUT);
+    });
+  }
+
+  @Test
+  void threeEmptyDisksDoNotStartASecondLog() {
+    runScenario(() -> {
+      for (SimulatedProcess process : simulation.processes()) {
+        simulation.removeProcess(process);
+        simulation.faults().getMachine(process.memberIndex()).disk = new SimulatedDisk();
+        startAgain(process);
+      }
+      runFor(10 * TIMEOUT);
+      assertThat(simulation.processes())
+          .allMatch(process ->
+              process.member().role() == Role.RECOVERING && process.member().lastIndex() == 0);
+    });
+  }
+
+  @Test
+  void delayedReplicaStoresEntriesAndAppliesThemWhenPromoted() {
+    runScenario(() -> {
+      Member delayed = replicas.getFirst().member();
+      delayed.setApplyDelay(Duration.ofHours(1));
+      long appliedIndex = delayed.appliedIndex();
+      simulation.removeProcess(replicas.getLast());
+      runFor(3 * TIMEOUT);
+      assertThat(delayed.appliedIndex())
+          .isEqualTo(appliedIndex)
+          .isLessThan(simulation.committedIndex());
+      assertThat(delayed.lagMillis()).isGreaterThan(TIMEOUT);
+      List<Boolean> outcomes = new ArrayList<>();
+      primary.member().transferLeadership(NO_MEMBER, outcomes::add);
+      simulation.runUntil("the promotion", () -> delayed.role() == Role.PRIMARY);
+      assertThat(outcomes).containsExactly(true);
+      assertThat(delayed.appliedIndex()).isEqualTo(simulation.committedIndex());
+    });
+  }
+
+  private void runScenario(Runnable scenario) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      simulation = new Simulation(seed);
+      simulation.startReliably(new HashChainApplication(simulation));
+      primary =
+          simulation.processes().stream()
+              .filter(process -> process.member().role() == Role.PRIMARY)
+              .findFirst()
+              .orElseThrow();
+      replicas =
+          simulation.processes().stream().filter(process -> !process.equals(primary)).toList();
+      try {
+        scenario.run();
+      } catch (AssertionError e) {
+        throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Returns the time until an entry commits that no member has yet. */
+  private long measureMillisUntilCommit() {
+    long startMillis = simulation.scheduler().nowMillis();
+    long lastIndex = primary.member().lastIndex();
+    simulation.runUntil("a commit", () -> simulation.committedIndex() > lastIndex);
+    return simulation.scheduler().nowMillis() - startMillis;
+  }
+
+  private void runFor(long durationMillis) {
+    long endMillis = simulation.scheduler().nowMillis() + durationMillis;
+    simulation.runUntil(
+        "the end of the wait", () -> simulation.scheduler().nowMillis() >= endMillis);
+  }
+
+  private SimulatedProcess startAgain(SimulatedProcess stopped) {
+    return simulation.startProcess(simulation.faults().getMachine(stopped.memberIndex()));
+  }
+
+  private void setIsolated(SimulatedProcess process, boolean isolated) {
+    for (int peer = 0; peer < MEMBER_COUNT; peer++) {
+      simulation.network().setBlocked(process.memberIndex(), peer, isolated);
+      simulation.network().setBlocked(peer, process.memberIndex(), isolated);
+    }
+  }
+}
