@@ -35,6 +35,14 @@ final class PreparedStatements {
       this.sqlLength = sqlLength;
       this.transcoded = transcoded;
     }
+
+    /** Not for a NULL: Connector/J sends no types until some parameter has a value. */
+    int getParameterType(int index) {
+      if (parameterTypes == null) {
+        throw new MalformedDataException("parameter " + index + " has a value but no type");
+      }
+      return parameterTypes[index];
+    }
   }
 
   private final ClientConnection connection;
@@ -145,16 +153,14 @@ final class PreparedStatements {
     }
     @Nullable Object[] arguments = new Object[count];
     for (int index = 0; index < count; index++) {
-      if (entry.parameterTypes == null) {
-        throw new MalformedDataException("the first execution must give the parameter types");
-      }
-      int type = entry.parameterTypes[index];
       ByteWriter data = entry.longData == null ? null : entry.longData.get(index);
       if (data != null) {
         arguments[index] =
-            ParameterDecoder.decodeString(type, data.array(), 0, data.size(), connection);
+            ParameterDecoder.decodeString(
+                entry.getParameterType(index), data.array(), 0, data.size(), connection);
       } else if ((packet.array()[nullBitmapOffset + index / 8] & (1 << (index % 8))) == 0) {
-        arguments[index] = ParameterDecoder.readValue(type, packet, connection);
+        arguments[index] =
+            ParameterDecoder.readValue(entry.getParameterType(index), packet, connection);
       }
     }
     return arguments;

@@ -32,7 +32,10 @@ public record ResultField(
     writer.writeLengthEncodedBytes(characterSet.encode(source == null ? "" : source.name()));
     writer.writeInt1(FIXED_FIELDS_LENGTH);
     writer.writeInt2(isText() ? characterSet.getCollationId() : BINARY_COLLATION_ID);
-    long length = getDisplayLength() * (isText() ? characterSet.getMaxBytesPerCharacter() : 1);
+    // Drivers name a TEXT type after its capacity in bytes.
+    boolean countsCharacters = isText() && !type.kind().isLargeObject();
+    long length =
+        getDisplayLength() * (countsCharacters ? characterSet.getMaxBytesPerCharacter() : 1);
     writer.writeInt4((int) Math.min(length, MAX_DISPLAY_LENGTH));
     writer.writeInt1(getFieldType()).writeInt2(getFlags()).writeInt1(getDecimals());
     return writer.writeZeros(2).toByteArray();

@@ -75,6 +75,20 @@ class CommandTest {
   }
 
   @Test
+  void nullParametersNeedNoTypes() {
+    int id = client.prepareStatement(1);
+    client.send(packet ->
+        packet
+            .writeInt1(Command.STMT_EXECUTE)
+            .writeInt4(id)
+            .writeZeros(5)
+            .writeInt1(1)
+            .writeInt1(0));
+    client.expectOk();
+    assertThat(client.executed).singleElement().isNull();
+  }
+
+  @Test
   void longDataIsJoinedUsedOnceAndBounded() {
     int id = client.prepareStatement(1);
     sendLongData(id, "ab");
