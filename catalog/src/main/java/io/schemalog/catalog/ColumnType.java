@@ -37,8 +37,13 @@ public record ColumnType(
     if (kind.hasCollation() != (collation != null)) {
       throw new IllegalArgumentException(kind + " cannot have collation " + collation);
     }
-    boolean temporal = kind == TypeKind.TIME || kind.family() == TypeKind.Family.DATETIME;
-    if (length < 0 || scale < 0 || scale > (temporal ? 6 : MAX_SCALE)) {
+    int maxScale =
+        switch (kind.family()) {
+          case DECIMAL, FLOAT, DOUBLE -> MAX_SCALE;
+          case TIME, DATETIME -> 6;
+          case INTEGER, BIT, STRING, BYTES, DATE, YEAR, ENUM, SET, JSON -> 0;
+        };
+    if (length < 0 || scale < 0 || scale > maxScale) {
       throw new IllegalArgumentException(kind + " has length " + length + " and scale " + scale);
     }
     if (kind == TypeKind.SPATIAL && labels.size() != 1) {

@@ -121,6 +121,9 @@ final class TemporalCoercion {
   }
 
   private static @Nullable Duration parseTime(String text) {
+    if (text.isEmpty()) {
+      return Duration.ZERO;
+    }
     Matcher matcher = UNDELIMITED_TIME.matcher(text);
     if (matcher.matches()) {
       int digits = parseGroup(matcher, 2);

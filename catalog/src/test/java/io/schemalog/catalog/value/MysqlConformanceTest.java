@@ -96,7 +96,7 @@ class MysqlConformanceTest {
                   && recorded.parseValue() instanceof String text
                   && !text.matches("\\d+"));
       case DECIMAL -> source == TypeKind.Family.JSON;
-      case TIME -> recorded.value().isEmpty() || recorded.value().matches("1e\\d+");
+      case TIME -> recorded.value().matches("1e\\d+");
       case DATE, DATETIME -> source == TypeKind.Family.TIME;
       case ENUM -> recorded.expected().isEmpty();
       case FLOAT, DOUBLE, YEAR, SET, JSON -> false;

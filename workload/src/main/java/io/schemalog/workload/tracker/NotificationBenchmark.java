@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures cold start, heartbeats, rollouts, reconnection and a migration with real publishers and
- * subscribers over loopback sockets. Nodes are packed into as few processes as the limit on open
- * files allows, except router 0, whose start and heap are measured in a process of its own.
+ * subscribers over sockets, on one machine or several. Nodes are packed into as few processes as a
+ * limit of 20,000 open files allows, except the first router, which is measured in a process of its
+ * own.
  */
 public final class NotificationBenchmark {
   private static final int MAX_CONNECTIONS_PER_PROCESS = 13_000;

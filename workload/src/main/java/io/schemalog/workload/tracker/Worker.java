@@ -28,8 +28,8 @@ interface Worker {
   long[] perform(Step step, long[] arguments);
 
   /**
-   * Arguments: {@code servers} or {@code routers}, the cluster directory, the design, the table and
-   * shape counts.
+   * Arguments: {@code servers} or {@code routers}, the cluster directory, the design, the table
+   * count, the shape count, and the host whose servers to run, which is empty for all.
    */
   static void main(String[] arguments) throws IOException {
     ClusterDirectory cluster = ClusterDirectory.open(Path.of(arguments[1]));
