@@ -227,7 +227,7 @@ final class DiskFaultTest {
       trigger.run();
       long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
       while (!files.contains(name) && !missed.getAsBoolean() && System.nanoTime() < deadlineNanos) {
-        Thread.yield();
+        Thread.onSpinWait();
       }
       nodes.kill(server);
       if (files.contains(name)) {
