@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class ChangeStreamReader implements AutoCloseable {
 
   private final ConsumedState consumed;
   private final ShardReaderGroup shardReaders;
-  private Runnable loopCloser = () -> {};
+  private @Nullable NettyEventLoop ownedLoop;
   private int unfinishedShardCount;
   private Delivery.@Nullable Failure failure;
 
@@ -66,7 +67,7 @@ public final class ChangeStreamReader implements AutoCloseable {
     NettyEventLoop loop = NettyEventLoop.start(directory, Credential.STREAM, "stream-reader");
     ChangeStreamReader reader = new ChangeStreamReader(loop, start, options);
     loop.setFailureHandler(cause -> reader.deliveries.add(new Delivery.Failed(cause)));
-    reader.loopCloser = loop::close;
+    reader.ownedLoop = loop;
     reader.shardReaders.start();
     return reader;
   }
@@ -133,8 +134,12 @@ public final class ChangeStreamReader implements AutoCloseable {
 
   @Override
   public void close() {
-    shardReaders.close();
-    loopCloser.run();
+    CompletableFuture<Void> stopped = shardReaders.close();
+    if (ownedLoop != null) {
+      stopped.join();
+      ownedLoop.close();
+      ownedLoop = null;
+    }
     failure = new Delivery.Failed(new IllegalStateException("the reader is closed"));
   }
 }

@@ -4,6 +4,7 @@ import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The event loop's half of a reader: its shards and their common timer. */
@@ -35,10 +36,10 @@ final class ShardReaderGroup {
     });
   }
 
-  /** May be called from any thread. */
-  void close() {
+  /** May be called from any thread. The result completes once no shard will connect again. */
+  CompletableFuture<Void> close() {
     closed = true;
-    loop.execute(() -> readers.forEach(ShardReader::stop));
+    return CompletableFuture.runAsync(() -> readers.forEach(ShardReader::stop), loop);
   }
 
   private void tick() {

@@ -15,6 +15,7 @@ import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -35,8 +36,7 @@ class JsonEventWriterTest {
     Row after =
         new Row(
             INVOICE,
-            RowCodec.encode(
-                INVOICE.columnTypes(), new Object[] {new java.math.BigDecimal("-0.90"), 7L}));
+            RowCodec.encode(INVOICE.columnTypes(), new Object[] {new BigDecimal("-0.90"), 7L}));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     new JsonEventWriter(output)
         .write(
