@@ -9,6 +9,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -20,6 +21,7 @@ import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
 import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.replica.ReplicaHost;
 import io.schemalog.stream.ChangeEvent;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -28,10 +30,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import io.schemalog.server.replica.ReplicaHost;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A six-hour log, written straight to a shard's disks: table creations, then single-row writes with
@@ -86,6 +88,14 @@ public record GeneratedLog(long entryCount, int tableCount, int changeCount) {
     return getTerm(index) != getTerm(index - 1);
   }
 
+  /** Returns the first {@code count} positive integer keys that belong to {@code shard}. */
+  static long[] findKeys(int shardCount, int shard, int count) {
+    return LongStream.iterate(1, key -> key + 1)
+        .filter(key -> ShardHash.computeShard(key, ColumnType.BIGINT, shardCount) == shard)
+        .limit(count)
+        .toArray();
+  }
+
   static void checkRow(ChangeEvent.RowChanged event) {
     Map<String, Object> values = event.after().toMap();
     for (Column column : event.definition().columns()) {
@@ -107,7 +117,8 @@ public record GeneratedLog(long entryCount, int tableCount, int changeCount) {
         NodeName.serversOf(shard).stream()
             .map(server -> new LocalDisk(cluster.getDataDirectory(server)))
             .toList();
-    ReplicationSettings settings = ReplicationSettings.withTimeouts(Duration.ofSeconds(1), Duration.ZERO);
+    ReplicationSettings settings =
+        ReplicationSettings.withTimeouts(Duration.ofSeconds(1), Duration.ZERO);
     List<SegmentLog> logs =
         disks.stream().map(disk -> new SegmentLog(disk, settings, Runnable::run, _ -> {})).toList();
     Tables tables = new Tables(shard, cluster.config().shardCount());
@@ -165,7 +176,7 @@ public record GeneratedLog(long entryCount, int tableCount, int changeCount) {
     private int alterCount;
 
     Tables(int shard, int shardCount) {
-      keys = StreamReads.findKeys(shardCount, shard, MAX_ROWS_PER_TABLE);
+      keys = findKeys(shardCount, shard, MAX_ROWS_PER_TABLE);
     }
 
     LogRecord create(long index) {

@@ -84,7 +84,6 @@ class StreamExamplesTest {
         } finally {
           ledger.destroyForcibly().waitFor();
         }
-        
       }
       cluster.getRollouts().waitForRollout(rollout.id(), _ -> {});
     } finally {

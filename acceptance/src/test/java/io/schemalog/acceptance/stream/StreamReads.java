@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.catalog.row.ShardHash;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.ReaderOptions;
@@ -20,10 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.control.ServerRole;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 
 /** Reads a real cluster's stream through the library. */
 final class StreamReads {
@@ -73,7 +70,11 @@ final class StreamReads {
   /** Starts {@code server} and waits until it has recovered, so that another may be killed. */
   static void startAndRecover(TestCluster cluster, NodeName server) {
     cluster.getNodes().start(server);
-    TestCluster.waitUntil(server + " has recovered", () -> cluster.getControl().getStatuses(List.of(server)).values().stream().anyMatch(status -> status.role() != ServerRole.RECOVERING));
+    TestCluster.waitUntil(
+        server + " has recovered",
+        () ->
+            cluster.getControl().getStatuses(List.of(server)).values().stream()
+                .anyMatch(status -> status.role() != ServerRole.RECOVERING));
   }
 
   /** Returns the latest image of each row event, as text. */
@@ -94,13 +95,5 @@ final class StreamReads {
     } catch (IOException e) {
       throw new AssertionError("invalid JSON: " + text, e);
     }
-  }
-
-  /** Returns the first {@code count} positive integer keys that belong to {@code shard}. */
-  static long[] findKeys(int shardCount, int shard, int count) {
-    return LongStream.iterate(1, key -> key + 1)
-        .filter(key -> ShardHash.computeShard(key, ColumnType.BIGINT, shardCount) == shard)
-        .limit(count)
-        .toArray();
   }
 }

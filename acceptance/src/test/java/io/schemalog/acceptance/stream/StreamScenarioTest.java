@@ -35,13 +35,13 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,7 @@ class StreamScenarioTest {
   @BeforeAll
   static void startCluster() {
     cluster = TestCluster.start(2, 1, "stream_batch_delay=20ms");
-    keys = StreamReads.findKeys(2, 0, 300);
+    keys = GeneratedLog.findKeys(2, 0, 300);
   }
 
   @AfterAll
@@ -114,7 +114,7 @@ class StreamScenarioTest {
 
   @Test
   void s4KeepsEachShardsStructureApart() throws Exception {
-    long otherKey = StreamReads.findKeys(2, 1, 1)[0];
+    long otherKey = GeneratedLog.findKeys(2, 1, 1)[0];
     cluster.execute("orders", "CREATE TABLE mixed (id INT PRIMARY KEY, a INT, b INT)");
     try (ChangeStreamReader reader = open(cluster, createOptions("mixed").from(StartPoint.now()))) {
       execute("ALTER TABLE mixed MODIFY b INT AFTER id");
@@ -177,7 +177,10 @@ class StreamScenarioTest {
     execute("CREATE TABLE stable (id INT PRIMARY KEY, a INT)");
     LogPosition early = getEnd(cluster, 0);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<?> result : IntStream.range(0, 10).mapToObj(number -> executor.submit(() -> createAndDrop("churn" + number, 200))).toList()) {
+      for (Future<?> result :
+          IntStream.range(0, 10)
+              .mapToObj(number -> executor.submit(() -> createAndDrop("churn" + number, 200)))
+              .toList()) {
         result.get();
       }
     }
@@ -230,7 +233,7 @@ class StreamScenarioTest {
       Files.createDirectories(copy.getParent());
       Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
     }
-    
+
     cluster.getControl().call(replicas.get(1), new ControlRequest.SetApplyDelay(90_000));
 
     ReaderOptions options =
@@ -373,7 +376,20 @@ class StreamScenarioTest {
   }
 
   private static Void createAndDrop(String table, int repeatCount) throws SQLException {
-    execute(IntStream.range(0, repeatCount).boxed().flatMap(count -> Stream.of("CREATE TABLE " + table + " (id INT PRIMARY KEY, " + table + "_" + count + " INT)", "DROP TABLE " + table)).toArray(String[]::new));
+    execute(
+        IntStream.range(0, repeatCount)
+            .boxed()
+            .flatMap(count ->
+                Stream.of(
+                    "CREATE TABLE "
+                        + table
+                        + " (id INT PRIMARY KEY, "
+                        + table
+                        + "_"
+                        + count
+                        + " INT)",
+                    "DROP TABLE " + table))
+            .toArray(String[]::new));
     return null;
   }
 

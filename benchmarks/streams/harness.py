@@ -1,0 +1,103 @@
+"""Shared by the stream benchmarks: a temporary cluster, and the timing of a consumer process."""
+
+import contextlib
+import dataclasses
+import fcntl
+import json
+import os
+import pathlib
+import subprocess
+import time
+
+ROOT = pathlib.Path(__file__).resolve().parents[2]
+SCHEMALOG = ROOT / "bin" / "schemalog"
+JAVA_HOME = pathlib.Path(subprocess.check_output([ROOT / "bin" / "find-jdk"], text=True).strip())
+JAVA = JAVA_HOME / "bin" / "java"
+PIPE_BYTES = 1 << 20
+
+
+@dataclasses.dataclass
+class Cluster:
+    directory: pathlib.Path
+
+    def create_command(self, *arguments):
+        return [SCHEMALOG, *map(str, arguments), "--cluster", self.directory]
+
+    def run_command(self, *arguments):
+        return subprocess.check_output(self.create_command(*arguments), text=True)
+
+    def get_servers(self):
+        return json.loads(self.run_command("status", "--json"))["servers"]
+
+    def get_server_pids(self):
+        return {server["pid"] for server in self.get_servers()}
+
+    @contextlib.contextmanager
+    def start(self, *options):
+        try:
+            self.run_command("cluster", "up", *options)
+            yield self
+        finally:
+            self.run_command("cluster", "down")
+
+
+@dataclasses.dataclass
+class Timing:
+    first_line_seconds: float
+    first_line_cpu_seconds: float
+    seconds: float
+    cpu_seconds: float
+    source_cpu_seconds: float
+    output_bytes: int
+    first_line: bytes
+
+
+def read_cpu_seconds(pids):
+    """Returns the user and system time of all threads of the processes `pids`."""
+    ticks = 0
+    for pid in pids:
+        fields = pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        ticks += int(fields[11]) + int(fields[12])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def time_consumer(command, line_count, source_pids, is_complete=None):
+    """Runs `command` until it has printed `line_count` lines and `is_complete(chunk)` is true."""
+    source_start = read_cpu_seconds(source_pids)
+    start = time.monotonic()
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as process:
+        try:
+            fcntl.fcntl(process.stdout, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
+            first = None
+            output_bytes = 0
+            complete = False
+            while not complete:
+                chunk = process.stdout.read(PIPE_BYTES)
+                if not chunk:
+                    raise RuntimeError(f"{command} ended before its output was complete")
+                first = first or (time.monotonic() - start, read_cpu_seconds([process.pid]), chunk)
+                line_count -= chunk.count(b"\n")
+                output_bytes += len(chunk)
+                complete = (is_complete is None or is_complete(chunk)) and line_count <= 0
+            return Timing(
+                first[0],
+                first[1],
+                time.monotonic() - start,
+                read_cpu_seconds([process.pid]),
+                read_cpu_seconds(source_pids) - source_start,
+                output_bytes,
+                first[2].partition(b"\n")[0],
+            )
+        finally:
+            process.kill()
+
+
+def format_throughput(timing, row_count):
+    """Describes a run's cost for each row. Start-up is included."""
+    return (
+        f"{timing.cpu_seconds / row_count * 1e6:.2f} us/row in the consumer"
+        f" ({(timing.cpu_seconds - timing.first_line_cpu_seconds) / row_count * 1e6:.2f} after"
+        f" its first event), {timing.source_cpu_seconds / row_count * 1e6:.2f} us/row in the"
+        f" database, {row_count / timing.seconds:,.0f} rows/s,"
+        f" {timing.output_bytes // row_count} bytes/row"
+    )

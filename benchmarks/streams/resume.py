@@ -1,0 +1,85 @@
+#!/usr/bin/env python3
+"""Times `schemalog stream` from its start to the first event of every shard, in a generated
+six-hour log with five failovers. Needs `./mvnw -Dquick -DskipTests package` first."""
+
+import argparse
+import datetime
+import pathlib
+import re
+import subprocess
+import tempfile
+
+from harness import JAVA, ROOT, Cluster, format_throughput, time_consumer
+
+TERM_COUNT = 6
+
+
+def create_shard_tracker(shard_count):
+    """Returns a predicate that is true once its chunks have held an event of each shard."""
+    shards = set()
+
+    def has_seen_all(chunk):
+        shards.update(re.findall(rb'"shard":(\d+),', chunk))
+        return len(shards) == shard_count
+
+    return has_seen_all
+
+
+def create_starts(options):
+    def format_positions(index):
+        term = 1 + (index - 1) * TERM_COUNT // options.entries
+        return ",".join(f"{shard}:{term}:{index}" for shard in range(options.shards))
+
+    time = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(hours=3)
+    return {
+        "start": format_positions(options.tables + 1),
+        "middle": format_positions(options.entries // 2),
+        "end": format_positions(options.entries - 10),
+        "time": time.isoformat(),
+    }
+
+
+def measure(cluster, options):
+    pids = cluster.get_server_pids()
+    starts = create_starts(options)
+    for _ in range(options.repeats):
+        for name, start in starts.items():
+            command = cluster.create_command("stream", "--from", start)
+            timing = time_consumer(command, 1, pids, create_shard_tracker(options.shards))
+            print(
+                f"{name}: first event after {timing.first_line_seconds:.2f} s, of every shard after"
+                f" {timing.seconds:.2f} s ({timing.cpu_seconds:.2f} s of CPU)",
+                flush=True,
+            )
+        row_count = options.shards * (options.entries - options.tables - TERM_COUNT)
+        command = cluster.create_command("stream", "--from", starts["start"])
+        timing = time_consumer(command, row_count, pids)
+        print("whole log:", format_throughput(timing, row_count), flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--entries", type=int, default=2_500_000, help="of each shard")
+    parser.add_argument("--tables", type=int, default=5000, help="and as many changes")
+    parser.add_argument("--servers-per-process", type=int, default=1)
+    parser.add_argument("--base-port", type=int, default=13300)
+    parser.add_argument("--repeats", type=int, default=3)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="schemalog-resume") as directory:
+        cluster = Cluster(pathlib.Path(directory) / "cluster")
+        cluster.run_command(
+            *("cluster", "init", "--hosts", "127.0.0.1", "--shards", options.shards),
+            *("--routers", 1, "--base-port", options.base_port, "--set", "server_heap=4GB"),
+            *("--servers-per-process", options.servers_per_process),
+        )
+        class_path = f"{ROOT}/acceptance/target/test-classes:{ROOT}/cli/target/lib/*"
+        generator = [JAVA, "-cp", class_path, "io.schemalog.acceptance.stream.GeneratedLog"]
+        sizes = [str(options.entries), str(options.tables), str(options.tables)]
+        subprocess.run([*generator, cluster.directory, *sizes], check=True)
+        with cluster.start():
+            measure(cluster, options)
+
+
+if __name__ == "__main__":
+    main()
