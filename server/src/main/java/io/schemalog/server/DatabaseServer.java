@@ -8,6 +8,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.ReplicatedLog;
@@ -82,6 +83,15 @@ final class DatabaseServer {
     ServerMetrics.register(metrics, context, machine);
     ProcessMetrics.register(metrics, List.of(loop.getTraffic()));
     new MonitoringServer(metrics, this::findHealthProblem).listen(loop, name);
+  }
+
+  /** Returns the heap that rows and indexes occupy. Called on the event loop. */
+  long getStoredBytes() {
+    return context.state().rows().sizeBytes();
+  }
+
+  EventLoop getLoop() {
+    return loop;
   }
 
   /** Hands the primary over if this server is it, and stops. Any thread may call this. */

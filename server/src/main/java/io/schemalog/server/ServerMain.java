@@ -44,6 +44,10 @@ public final class ServerMain {
       server.start();
       servers.add(server);
     }
+    new HeapLimiter(
+            servers.getFirst().getLoop(),
+            () -> servers.stream().mapToLong(DatabaseServer::getStoredBytes).sum())
+        .start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServers(servers), "shutdown"));
     // The other threads are daemons.
     new CountDownLatch(1).await();
