@@ -1,5 +1,8 @@
 package io.schemalog.acceptance;
 
+import com.sun.management.OperatingSystemMXBean;
+import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
@@ -11,7 +14,9 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
+import io.schemalog.server.replica.ReplicaHost;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,16 +28,11 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
-import io.schemalog.launcher.ClusterInitializer;
-import io.schemalog.launcher.FreePorts;
-import io.schemalog.server.replica.ReplicaHost;
-import java.lang.management.ManagementFactory;
-import com.sun.management.OperatingSystemMXBean;
 
 /**
  * Measures the CPU time of a replicated, synced write in three processes, with a state machine that
- * does nothing. Arguments: the number of writes; either a Poisson rate per second or, if
- * negative, the number of writes to keep in flight; and the hedge delay.
+ * does nothing. Arguments: the number of writes; either a Poisson rate per second or, if negative,
+ * the number of writes to keep in flight; and the hedge delay.
  */
 public final class ReplicationBenchmark implements StateMachine {
   private static final int WARM_UP_WRITE_COUNT = 20_000;
@@ -50,7 +50,7 @@ public final class ReplicationBenchmark implements StateMachine {
   private int measuredCount = -WARM_UP_WRITE_COUNT;
   private long startCpuNanos;
   private long startNanos;
-private long startCompilationMillis;
+  private long startCompilationMillis;
 
   private ReplicationBenchmark(EventLoop loop, ReplicatedLog log, int writeCount, int rate) {
     this.loop = loop;
@@ -67,8 +67,17 @@ private long startCompilationMillis;
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[2]));
     NodeName name = NodeName.parse(arguments[3]);
     NettyEventLoop loop = NettyEventLoop.start(directory, Credential.NODE, name.toString());
-    ReplicaHost host = new ReplicaHost(loop, directory.config(), name, directory.getDataDirectory(name), Executors.newSingleThreadExecutor(), Executors.newSingleThreadExecutor());
-    ReplicationBenchmark benchmark = new ReplicationBenchmark(loop, host.log(), Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
+    ReplicaHost host =
+        new ReplicaHost(
+            loop,
+            directory.config(),
+            name,
+            directory.getDataDirectory(name),
+            Executors.newSingleThreadExecutor(),
+            Executors.newSingleThreadExecutor());
+    ReplicationBenchmark benchmark =
+        new ReplicationBenchmark(
+            loop, host.log(), Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
     loop.execute(() -> host.start(benchmark));
     loop.listen(name, new ServiceRegistry().add(ReplicaHost.PROTOCOL, host::newConnectionHandler));
     benchmark.finished.await();
@@ -79,12 +88,29 @@ private long startCompilationMillis;
 
   private static void runShard(String writeCount, String rate, String hedgeDelay) throws Exception {
     Path path = Files.createTempDirectory("schemalog-benchmark");
-    ClusterInitializer.create(path, FreePorts.createLayout(1, 1, Settings.DEFAULTS.with("replication_hedge_delay", hedgeDelay)));
+    ClusterInitializer.create(
+        path,
+        FreePorts.createLayout(
+            1, 1, Settings.DEFAULTS.with("replication_hedge_delay", hedgeDelay)));
     List<Process> processes = new ArrayList<>();
     try {
       for (NodeName name : NodeName.serversOf(0)) {
-        processes.add(new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:+UseSerialGC", "-Xmn8m", "--enable-native-access=ALL-UNNAMED", "-Dio.netty.leakDetection.level=disabled", "-cp", System.getProperty("java.class.path"),
-            ReplicationBenchmark.class.getName(), writeCount, rate, path.toString(), name.toString()).inheritIO().start());
+        processes.add(
+            new ProcessBuilder(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                    "-XX:+UseSerialGC",
+                    "-Xmn8m",
+                    "--enable-native-access=ALL-UNNAMED",
+                    "-Dio.netty.leakDetection.level=disabled",
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    ReplicationBenchmark.class.getName(),
+                    writeCount,
+                    rate,
+                    path.toString(),
+                    name.toString())
+                .inheritIO()
+                .start());
       }
       for (Process process : processes) {
         process.waitFor(Duration.ofMinutes(10));
@@ -123,7 +149,9 @@ private long startCompilationMillis;
 
   @Override
   public void onRoleChanged(Role role, long term, int leader) {
-if (role == Role.PRIMARY && rate > 0) { proposePaced(System.nanoTime()); }
+    if (role == Role.PRIMARY && rate > 0) {
+      proposePaced(System.nanoTime());
+    }
     onBatchApplied();
   }
 
@@ -146,16 +174,20 @@ if (role == Role.PRIMARY && rate > 0) { proposePaced(System.nanoTime()); }
   private void proposePaced(long dueNanos) {
     if (hasWritesLeft()) {
       propose();
-      long nextNanos = dueNanos + (long) (random.nextExponential() * 1e9 / (measuredCount < 0 ? WARM_UP_RATE : rate));
-      loop.schedule(Duration.ofNanos(Math.max(0, nextNanos - System.nanoTime())), () -> proposePaced(nextNanos));
+      long nextNanos =
+          dueNanos
+              + (long) (random.nextExponential() * 1e9 / (measuredCount < 0 ? WARM_UP_RATE : rate));
+      loop.schedule(
+          Duration.ofNanos(Math.max(0, nextNanos - System.nanoTime())),
+          () -> proposePaced(nextNanos));
     }
   }
 
   private boolean hasWritesLeft() {
-return proposedCount < WARM_UP_WRITE_COUNT + latenciesNanos.length;
-}
+    return proposedCount < WARM_UP_WRITE_COUNT + latenciesNanos.length;
+  }
 
-private void propose() {
+  private void propose() {
     proposedCount++;
     proposalNanos.add(System.nanoTime());
     log.propose(PAYLOAD);
@@ -166,16 +198,31 @@ private void propose() {
     double cpuMicros = (getCpuNanos() - startCpuNanos) / 1e3 / count;
     double achievedRate = count * 1e9 / (System.nanoTime() - startNanos);
     Arrays.sort(latenciesNanos);
-    System.out.print(String.format(Locale.ROOT, "%s: %.1f us CPU per write (JIT %.1f), %.0f writes/s%s%n", log.role(), cpuMicros, (getCompilationMillis() - startCompilationMillis) * 1e3 / count, achievedRate,
-        log.role() == Role.PRIMARY ? ", commit p50 " + latenciesNanos[count / 2] / 1000 + " us, p90 " + latenciesNanos[count - count / 10 - 1] / 1000 + " us, p99 " + latenciesNanos[count - count / 100 - 1] / 1000 + " us" : ""));
+    System.out.print(
+        String.format(
+            Locale.ROOT,
+            "%s: %.1f us CPU per write (JIT %.1f), %.0f writes/s%s%n",
+            log.role(),
+            cpuMicros,
+            (getCompilationMillis() - startCompilationMillis) * 1e3 / count,
+            achievedRate,
+            log.role() == Role.PRIMARY
+                ? ", commit p50 "
+                    + latenciesNanos[count / 2] / 1000
+                    + " us, p90 "
+                    + latenciesNanos[count - count / 10 - 1] / 1000
+                    + " us, p99 "
+                    + latenciesNanos[count - count / 100 - 1] / 1000
+                    + " us"
+                : ""));
     finished.countDown();
   }
 
   private static long getCompilationMillis() {
-return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
-}
+    return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+  }
 
-private static long getCpuNanos() {
+  private static long getCpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 }

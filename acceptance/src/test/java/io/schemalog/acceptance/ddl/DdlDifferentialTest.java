@@ -1,5 +1,8 @@
 package io.schemalog.acceptance.ddl;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ReferenceMySql;
 import io.schemalog.acceptance.TestCluster;
@@ -11,7 +14,6 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-/** Compares DDL with a real MySQL 8.4: replayed files, the resolver alone, and a cluster with rows. */
+/**
+ * Compares DDL with a real MySQL 8.4: replayed files, the resolver alone, and a cluster with rows.
+ */
 class DdlDifferentialTest {
   private static final String COLUMNS_QUERY =
       """
@@ -51,10 +53,12 @@ class DdlDifferentialTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"rails.sql", "django.sql", "wordpress.sql", "flyway.sql", "types.sql"})
-  void replayPrintsTheColumnsOfMySql(String resource) throws IOException, SQLException, URISyntaxException {
+  void replayPrintsTheColumnsOfMySql(String resource)
+      throws IOException, SQLException, URISyntaxException {
     Path file = Path.of(getClass().getResource(resource).toURI());
     String output =
-        CommandResult.run(CommandResult.createSchemalogCommand("schema", "replay", file.toString())).requireSuccess();
+        CommandResult.run(CommandResult.createSchemalogCommand("schema", "replay", file.toString()))
+            .requireSuccess();
     try (Connection connection = mysql.connectToEmptyDatabase()) {
       JdbcTarget expected = new JdbcTarget(connection);
       for (ScriptStatement statement : MigrationScript.readFile(file).statements()) {
@@ -109,9 +113,12 @@ class DdlDifferentialTest {
         .hasMessageStartingWith("seed 1: ALTER TABLE");
   }
 
-  private static void runSeed(DdlTarget actual, long seed, boolean includesWrites, Map<Outcome, Integer> counts) throws SQLException {
+  private static void runSeed(
+      DdlTarget actual, long seed, boolean includesWrites, Map<Outcome, Integer> counts)
+      throws SQLException {
     try (Connection connection = mysql.connectToEmptyDatabase()) {
-      new DifferentialRun(actual, new JdbcTarget(connection), seed, counts).runStatements(includesWrites);
+      new DifferentialRun(actual, new JdbcTarget(connection), seed, counts)
+          .runStatements(includesWrites);
     }
   }
 
@@ -125,6 +132,8 @@ class DdlDifferentialTest {
   }
 
   private static List<String> parseBatchLine(String line) {
-    return Stream.of(line.split("\t", -1)).map(field -> field.equals("\\N") ? null : field.translateEscapes()).toList();
+    return Stream.of(line.split("\t", -1))
+        .map(field -> field.equals("\\N") ? null : field.translateEscapes())
+        .toList();
   }
 }

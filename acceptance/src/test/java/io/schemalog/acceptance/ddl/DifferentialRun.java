@@ -1,6 +1,7 @@
 package io.schemalog.acceptance.ddl;
 
-import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.schemalog.catalog.SqlError;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.LongStream;
 
 /**
  * Runs one seed's statements on Schemalog and on MySQL, and fails at the first difference. A
@@ -32,7 +33,8 @@ final class DifferentialRun {
   private final Map<Outcome, Integer> outcomeCounts;
   private final List<String> acceptedStatements = new ArrayList<>();
 
-  DifferentialRun(DdlTarget actual, DdlTarget expected, long seed, Map<Outcome, Integer> outcomeCounts) {
+  DifferentialRun(
+      DdlTarget actual, DdlTarget expected, long seed, Map<Outcome, Integer> outcomeCounts) {
     this.actual = actual;
     this.expected = expected;
     this.seed = seed;
@@ -42,7 +44,8 @@ final class DifferentialRun {
   /** Seeds from {@code -Dddl.firstSeed}, as many as {@code -Dddl.seedCount} says. */
   static LongStream listSeeds(int defaultCount) {
     long firstSeed = Long.getLong("ddl.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Integer.getInteger("ddl.seedCount", defaultCount));
+    return LongStream.range(
+        firstSeed, firstSeed + Integer.getInteger("ddl.seedCount", defaultCount));
   }
 
   void runStatements(boolean includesWrites) throws SQLException {
@@ -74,8 +77,14 @@ final class DifferentialRun {
       acceptedStatements.add(sql);
       return Outcome.BOTH_ACCEPTED;
     }
-    if (actualFailure.getErrorCode() != expectedFailure.getErrorCode() && Boolean.getBoolean("ddl.printErrors")) {
-      System.out.printf("NUMBER %d vs MySQL %d: %s | %s%n", actualFailure.getErrorCode(), expectedFailure.getErrorCode(), sql, expectedFailure.getMessage());
+    if (actualFailure.getErrorCode() != expectedFailure.getErrorCode()
+        && Boolean.getBoolean("ddl.printErrors")) {
+      System.out.printf(
+          "NUMBER %d vs MySQL %d: %s | %s%n",
+          actualFailure.getErrorCode(),
+          expectedFailure.getErrorCode(),
+          sql,
+          expectedFailure.getMessage());
     }
     return actualFailure.getErrorCode() == expectedFailure.getErrorCode()
         ? Outcome.BOTH_REFUSED
@@ -91,7 +100,9 @@ final class DifferentialRun {
         throw createFailure(sql, before, actualTables.get(table), expectedTables.get(table));
       }
     }
-    assertThat(actualTables.keySet()).as("seed %d: %s", seed, sql).isEqualTo(expectedTables.keySet());
+    assertThat(actualTables.keySet())
+        .as("seed %d: %s", seed, sql)
+        .isEqualTo(expectedTables.keySet());
     return expectedTables;
   }
 
@@ -104,7 +115,13 @@ final class DifferentialRun {
             .collect(Collectors.joining("\n"));
     return new AssertionError(
         "seed %d: %s\nbefore: %s\nSchemalog: %s\nMySQL: %s\nhistory:\n%s;"
-            .formatted(seed, sql, tables, actualResult, expectedResult, String.join(";\n", acceptedStatements)));
+            .formatted(
+                seed,
+                sql,
+                tables,
+                actualResult,
+                expectedResult,
+                String.join(";\n", acceptedStatements)));
   }
 
   private static SQLException tryExecute(DdlTarget target, String sql) {

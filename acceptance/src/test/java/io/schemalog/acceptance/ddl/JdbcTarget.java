@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.ddl;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.schemalog.sql.ddl.render.ColumnDescription;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -9,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** MySQL or a cluster, through one JDBC connection. */
 record JdbcTarget(Connection connection) implements DdlTarget {
@@ -38,9 +39,15 @@ record JdbcTarget(Connection connection) implements DdlTarget {
 
   private static ColumnDescription toColumn(List<String> row) {
     return new ColumnDescription(
-        row.get(0), row.get(1), row.get(2), row.get(3), row.get(4), row.get(5), 
-// MySQL keeps reporting DEFAULT_GENERATED after DROP DEFAULT.
-row.get(5) == null ? row.get(6).replace("DEFAULT_GENERATED", "").strip() : row.get(6), row.get(8));
+        row.get(0),
+        row.get(1),
+        row.get(2),
+        row.get(3),
+        row.get(4),
+        row.get(5),
+        // MySQL keeps reporting DEFAULT_GENERATED after DROP DEFAULT.
+        row.get(5) == null ? row.get(6).replace("DEFAULT_GENERATED", "").strip() : row.get(6),
+        row.get(8));
   }
 
   /** Reads the bytes that the server sent, so that the driver converts nothing. */

@@ -31,9 +31,11 @@ final class RandomColumns {
       splitAlternatives("''|'x'|'y'|'7'|'42'|'1.5'|'x '|'né'|'it''s'|'2020-02-03'|'x,y'");
   private static final List<String> DATES =
       splitAlternatives("'2020-02-03'|'1999-12-31 23:59:59'|'2024-02-29 10:11:12.345678'");
-  private static final List<String> TIMES = splitAlternatives("'10:11:12'|'00:00:07.25'|'-01:00:00'");
+  private static final List<String> TIMES =
+      splitAlternatives("'10:11:12'|'00:00:07.25'|'-01:00:00'");
   private static final List<String> LABELS = splitAlternatives("'x'|'y'|'y'|'z'");
-  private static final List<String> DOCUMENTS = splitAlternatives("'7'|'[1,2]'|'{\"b\":1,\"a\":null}'");
+  private static final List<String> DOCUMENTS =
+      splitAlternatives("'7'|'[1,2]'|'{\"b\":1,\"a\":null}'");
 
   private final Random random;
   private final boolean usesClock;

@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.ddl;
 
+import static io.schemalog.acceptance.ddl.RandomColumns.splitAlternatives;
+
 import io.schemalog.sql.ddl.render.ColumnDescription;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
-import static io.schemalog.acceptance.ddl.RandomColumns.splitAlternatives;
 
 /**
  * Random DDL and writes. Names come from small pools, so the clauses of one statement often refer
@@ -43,15 +44,24 @@ final class RandomStatements {
     String other = values.pickElement(TABLES);
     TableState state = tables.get(table);
     if (state == null) {
-      return values.hasChance(20) ? "CREATE TABLE " + table + " LIKE " + other : generateCreate(table);
+      return values.hasChance(20)
+          ? "CREATE TABLE " + table + " LIKE " + other
+          : generateCreate(table);
     }
     return switch (random.nextInt(60)) {
       case 0 -> "DROP TABLE " + (values.hasChance(50) ? "IF EXISTS " + other + ", " : "") + table;
       case 1 -> "TRUNCATE TABLE " + table;
-      case 2 -> "RENAME TABLE %s TO hold, %s TO %s, hold TO %s".formatted(table, other, table, other);
+      case 2 ->
+          "RENAME TABLE %s TO hold, %s TO %s, hold TO %s".formatted(table, other, table, other);
       case 3 -> "RENAME TABLE " + table + " TO " + other;
-      case 4 -> "CREATE TABLE " + (values.hasChance(50) ? "IF NOT EXISTS " : "") + other + " (id INT PRIMARY KEY)";
-      case 5 -> "CREATE INDEX %s ON %s %s".formatted(values.pickElement(INDEXES), table, generateKeyParts(listNames(state)));
+      case 4 ->
+          "CREATE TABLE "
+              + (values.hasChance(50) ? "IF NOT EXISTS " : "")
+              + other
+              + " (id INT PRIMARY KEY)";
+      case 5 ->
+          "CREATE INDEX %s ON %s %s"
+              .formatted(values.pickElement(INDEXES), table, generateKeyParts(listNames(state)));
       case 6 -> "DROP INDEX " + pickIndex(state) + " ON " + table;
       case 7, 8, 9, 10, 11 -> startRoundTrip(table, state);
       default -> "ALTER TABLE " + table + " " + generateClauses(state);
@@ -74,7 +84,8 @@ final class RandomStatements {
     StringBuilder names = new StringBuilder("id");
     StringBuilder row = new StringBuilder().append(++nextKey);
     for (ColumnDescription column : columns) {
-      if (values.hasChance(column.nullable().equals("NO") && column.defaultValue() == null ? 97 : 60)) {
+      if (values.hasChance(
+          column.nullable().equals("NO") && column.defaultValue() == null ? 97 : 60)) {
         names.append(", ").append(column.field());
         row.append(", ").append(values.generateValue(column.type()));
       }
@@ -85,7 +96,8 @@ final class RandomStatements {
   private String generateCreate(String table) {
     List<String> names = new ArrayList<>(List.of("id"));
     List<String> elements = new ArrayList<>();
-    elements.add("id " + (values.hasChance(15) ? "BIGINT AUTO_INCREMENT" : values.pickElement(KEY_TYPES)));
+    elements.add(
+        "id " + (values.hasChance(15) ? "BIGINT AUTO_INCREMENT" : values.pickElement(KEY_TYPES)));
     for (String name : COLUMNS.subList(0, 1 + random.nextInt(4))) {
       names.add(name);
       elements.add(name + " " + values.generateDefinition());
@@ -101,9 +113,17 @@ final class RandomStatements {
   private String startRoundTrip(String table, TableState state) {
     ColumnDescription column = values.pickElement(state.columns());
     String name = column.field();
-    String original = state.createTable().lines().filter(line -> line.startsWith("  `" + name + "`")).findFirst().orElseThrow().replaceFirst(",$", "");
+    String original =
+        state
+            .createTable()
+            .lines()
+            .filter(line -> line.startsWith("  `" + name + "`"))
+            .findFirst()
+            .orElseThrow()
+            .replaceFirst(",$", "");
     int ordinal = state.columns().indexOf(column);
-    String position = ordinal == 0 ? " FIRST" : " AFTER " + state.columns().get(ordinal - 1).field();
+    String position =
+        ordinal == 0 ? " FIRST" : " AFTER " + state.columns().get(ordinal - 1).field();
     String alter = "ALTER TABLE " + table + " ";
     if (name.equals("id") || values.hasChance(30)) {
       followUps.add(alter + "DROP extra");
@@ -133,21 +153,34 @@ final class RandomStatements {
     int choice = random.nextInt(state.columns().size() > 7 ? 36 : 32);
     String clause =
         switch (choice) {
-          case 0, 1, 2, 3, 4, 5 -> "ADD " + fresh + " " + values.generateDefinition() + generatePosition(names);
-          case 6, 7 -> "CHANGE %s %s %s".formatted(old, fresh, values.generateDefinition()) + generatePosition(names);
+          case 0, 1, 2, 3, 4, 5 ->
+              "ADD " + fresh + " " + values.generateDefinition() + generatePosition(names);
+          case 6, 7 ->
+              "CHANGE %s %s %s".formatted(old, fresh, values.generateDefinition())
+                  + generatePosition(names);
           case 8, 9 -> "RENAME COLUMN " + old + " TO " + fresh;
-          case 10 -> "RENAME COLUMN %1$s TO %2$s, RENAME COLUMN %2$s TO %1$s".formatted(old, pickColumn(names));
+          case 10 ->
+              "RENAME COLUMN %1$s TO %2$s, RENAME COLUMN %2$s TO %1$s"
+                  .formatted(old, pickColumn(names));
           case 11 -> "DROP %1$s, ADD %1$s %2$s".formatted(old, values.generateDefinition());
-          case 12, 13, 14, 15, 16, 17 -> "MODIFY " + old + " " + values.generateDefinition() + generatePosition(names);
-          case 18, 19 -> "ALTER " + old + " SET DEFAULT " + values.generateValue(findType(state, old));
+          case 12, 13, 14, 15, 16, 17 ->
+              "MODIFY " + old + " " + values.generateDefinition() + generatePosition(names);
+          case 18, 19 ->
+              "ALTER " + old + " SET DEFAULT " + values.generateValue(findType(state, old));
           case 20 -> "ALTER COLUMN " + old + " DROP DEFAULT";
           case 21, 22, 23 -> "ADD " + generateIndex(names);
           case 24 -> "DROP INDEX " + pickIndex(state);
           case 25 -> "RENAME INDEX " + pickIndex(state) + " TO " + values.pickElement(INDEXES);
-          case 26 -> (values.hasChance(50) ? "CONVERT TO" : "DEFAULT") + " CHARACTER SET " + values.pickElement(CHARACTER_SETS);
+          case 26 ->
+              (values.hasChance(50) ? "CONVERT TO" : "DEFAULT")
+                  + " CHARACTER SET "
+                  + values.pickElement(CHARACTER_SETS);
           case 27 -> "MODIFY id " + values.pickElement(KEY_TYPES) + generatePosition(names);
-          case 28 -> "DROP PRIMARY KEY, ADD PRIMARY KEY (id" + (values.hasChance(50) ? ")" : ", " + old + ")");
-          case 29 -> values.hasChance(50) ? "COMMENT = 'v" + random.nextInt(2) + "'" : "ENGINE = InnoDB";
+          case 28 ->
+              "DROP PRIMARY KEY, ADD PRIMARY KEY (id"
+                  + (values.hasChance(50) ? ")" : ", " + old + ")");
+          case 29 ->
+              values.hasChance(50) ? "COMMENT = 'v" + random.nextInt(2) + "'" : "ENGINE = InnoDB";
           default -> "DROP COLUMN " + old;
         };
     if (choice < 10) {
@@ -165,14 +198,17 @@ final class RandomStatements {
   private String generateKeyParts(List<String> names) {
     List<String> parts = new ArrayList<>();
     do {
-      String prefix = values.hasChance(20) ? "(" + values.pickElement(List.of(2, 4, 30, 100)) + ")" : "";
+      String prefix =
+          values.hasChance(20) ? "(" + values.pickElement(List.of(2, 4, 30, 100)) + ")" : "";
       parts.add(values.pickElement(names) + prefix + (values.hasChance(10) ? " DESC" : ""));
     } while (values.hasChance(30));
     return "(" + String.join(", ", parts) + ")";
   }
 
   private String generatePosition(List<String> names) {
-    return values.hasChance(10) ? " FIRST" : values.hasChance(30) ? " AFTER " + values.pickElement(names) : "";
+    return values.hasChance(10)
+        ? " FIRST"
+        : values.hasChance(30) ? " AFTER " + values.pickElement(names) : "";
   }
 
   private String pickColumn(List<String> names) {
@@ -182,7 +218,8 @@ final class RandomStatements {
   }
 
   private String pickIndex(TableState state) {
-    List<String> names = INDEX_NAME.matcher(state.createTable()).results().map(match -> match.group(1)).toList();
+    List<String> names =
+        INDEX_NAME.matcher(state.createTable()).results().map(match -> match.group(1)).toList();
     return values.pickElement(names.isEmpty() || values.hasChance(10) ? INDEXES : names);
   }
 

@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.ddl;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
@@ -16,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The resolver alone, with tables that have no rows. It checks the revert of every statement. */
 final class ResolverTarget implements DdlTarget {
@@ -39,14 +40,13 @@ final class ResolverTarget implements DdlTarget {
     Map<String, TableState> tables = new TreeMap<>();
     schema
         .getTables()
-        .forEach(
-            (name, version) ->
-                tables.put(
-                    name,
-                    new TableState(
-                        CreateTableText.format(name, version.definition()),
-                        ColumnDescription.describeColumns(version.definition()),
-                        List.of())));
+        .forEach((name, version) ->
+            tables.put(
+                name,
+                new TableState(
+                    CreateTableText.format(name, version.definition()),
+                    ColumnDescription.describeColumns(version.definition()),
+                    List.of())));
     return tables;
   }
 
@@ -62,7 +62,9 @@ final class ResolverTarget implements DdlTarget {
             DdlResolver.parse(statement, RULES).resolve(reverted.getTables(), Instant.EPOCH));
       }
     } catch (SqlException failure) {
-      assertThat(failure).as("%s reverted by %s", sql, statements).hasMessageContaining("adding AUTO_INCREMENT");
+      assertThat(failure)
+          .as("%s reverted by %s", sql, statements)
+          .hasMessageContaining("adding AUTO_INCREMENT");
       return;
     }
     assertThat(listLines(reverted.getTables()))
@@ -73,15 +75,14 @@ final class ResolverTarget implements DdlTarget {
   /** A revert restores the order of columns, but appends the indexes that it adds again. */
   private static Map<String, List<String>> listLines(Map<String, TableVersion> tables) {
     Map<String, List<String>> lines = new TreeMap<>();
-    tables.forEach(
-        (name, version) ->
-            lines.put(
-                name,
-                CreateTableText.format(name, version.definition())
-                    .lines()
-                    .map(line -> line.replaceFirst(",$", ""))
-                    .sorted(Comparator.comparing(line -> line.contains("KEY ") ? line : ""))
-                    .toList()));
+    tables.forEach((name, version) ->
+        lines.put(
+            name,
+            CreateTableText.format(name, version.definition())
+                .lines()
+                .map(line -> line.replaceFirst(",$", ""))
+                .sorted(Comparator.comparing(line -> line.contains("KEY ") ? line : ""))
+                .toList()));
     return lines;
   }
 }

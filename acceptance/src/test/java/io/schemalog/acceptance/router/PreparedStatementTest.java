@@ -1,0 +1,181 @@
+package io.schemalog.acceptance.router;
+
+import static io.schemalog.acceptance.router.RouterFixtures.assumeInstalled;
+import static io.schemalog.acceptance.router.RouterFixtures.connectWithMariaDb;
+import static io.schemalog.acceptance.router.RouterFixtures.execute;
+import static io.schemalog.acceptance.router.RouterFixtures.findKey;
+import static io.schemalog.acceptance.router.RouterFixtures.formatRows;
+import static io.schemalog.acceptance.router.RouterFixtures.getOptionFile;
+import static io.schemalog.acceptance.router.RouterFixtures.isInstalled;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.TestCluster;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Cached prepared statements stay right across every kind of change, while shards differ. */
+class PreparedStatementTest {
+  /** Statements for a database, and the rows they must return. $T stands for the table. */
+  private record Step(String database, String sql, List<String> expectedRows) {}
+
+  private static TestCluster cluster;
+  private static List<Step> steps;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start(2, 2);
+    long changed = findKey(cluster, 0, 0);
+    long unchanged = findKey(cluster, 1, 0);
+    steps = new ArrayList<>();
+    steps.add(
+        new Step(
+            "orders", "CREATE TABLE $T (id INT PRIMARY KEY, a INT, b INT UNSIGNED)", List.of()));
+    for (long key : List.of(changed, unchanged)) {
+      steps.add(
+          new Step("orders", "INSERT INTO $T VALUES (" + key + ", 5, 4000000000)", List.of()));
+    }
+    String[][] changes = {
+      {"ALTER TABLE $T ADD INDEX by_a (a)", "a=5 b=4000000000", "5"},
+      {"ALTER TABLE $T ADD c INT DEFAULT 7 AFTER id", "c=7 a=5 b=4000000000", "5"},
+      {"ALTER TABLE $T MODIFY b INT UNSIGNED AFTER id", "b=4000000000 c=7 a=5", "5"},
+      {"ALTER TABLE $T DROP c", "b=4000000000 a=5", "5"},
+      {"ALTER TABLE $T MODIFY a INT UNSIGNED", "b=4000000000 a=5", "5"},
+      {"UPDATE $T SET a = 4000000001", "b=4000000000 a=4000000001", "4000000001"},
+      {
+        "ALTER TABLE $T RENAME COLUMN a TO b, RENAME COLUMN b TO a",
+        "a=4000000000 b=4000000001",
+        "4000000000"
+      },
+      {"ALTER TABLE $T MODIFY a DECIMAL(12,1)", "a=4000000000.0 b=4000000001", "4000000000.0"},
+      {
+        "ALTER TABLE $T MODIFY a VARCHAR(20), MODIFY b BIGINT",
+        "a=4000000000.0 b=4000000001",
+        "4000000000.0"
+      },
+      {
+        "CREATE TABLE $T_new (id INT PRIMARY KEY, z CHAR(1) DEFAULT 'z', a TINYINT DEFAULT -1)",
+        "a=4000000000.0 b=4000000001",
+        "4000000000.0"
+      },
+      {
+        "INSERT INTO $T_new (id) VALUES (" + changed + ")",
+        "a=4000000000.0 b=4000000001",
+        "4000000000.0"
+      },
+      {"RENAME TABLE $T TO $T_old, $T_new TO $T", "z=z a=-1", "-1"},
+    };
+    for (String[] change : changes) {
+      steps.add(new Step("orders:0", change[0], List.of()));
+      // The same text on both shards, so that one prepared statement meets both structures.
+      steps.add(
+          new Step("orders:0", "SELECT * FROM $T", List.of("id=" + changed + " " + change[1])));
+      steps.add(
+          new Step(
+              "orders:1", "SELECT * FROM $T", List.of("id=" + unchanged + " a=5 b=4000000000")));
+      steps.add(
+          new Step("orders", "SELECT a FROM $T WHERE id = " + changed, List.of("a=" + change[2])));
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void connectorJ() throws SQLException {
+    try (Connection connection =
+        cluster.connect("orders", "useServerPrepStmts=true", "cachePrepStmts=true")) {
+      assertThat(runSteps(connection, "connector")).containsExactlyElementsOf(listExpectedRows());
+    }
+  }
+
+  @Test
+  void mariaDbConnectorJ() throws SQLException {
+    try (Connection connection =
+        connectWithMariaDb(cluster, "useServerPrepStmts=true", "cachePrepStmts=true")) {
+      assertThat(runSteps(connection, "maria")).containsExactlyElementsOf(listExpectedRows());
+    }
+  }
+
+  @Test
+  void nodeMysql2() throws URISyntaxException {
+    assumeInstalled("node", "--eval", "require('mysql2')");
+    assertThat(runScript("node", "run_statements.js", "node"))
+        .containsExactlyElementsOf(listExpectedRows());
+  }
+
+  @Test
+  void pyMySql() throws URISyntaxException {
+    Optional<String> python =
+        Stream.of("python3", "/usr/bin/python3")
+            .filter(path -> isInstalled(path, "-c", "import pymysql"))
+            .findFirst();
+    assumeTrue(python.isPresent(), "PyMySQL is not installed");
+    assertThat(runScript(python.get(), "run_statements.py", "python"))
+        .containsExactlyElementsOf(listExpectedRows());
+  }
+
+  /** Scenario Q4, with the change racing its notification; the router's unit tests withhold it. */
+  @Test
+  void aChangeThroughAnotherRouterIsVisibleAtOnce() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE growing (id INT PRIMARY KEY, last INT)",
+        "INSERT INTO growing VALUES (1, 0)");
+    try (Connection changer = cluster.connect(1, "orders");
+        Connection reader = cluster.connect(0, "orders", "useServerPrepStmts=true");
+        PreparedStatement select = reader.prepareStatement("SELECT * FROM growing WHERE id = ?")) {
+      select.setInt(1, 1);
+      String tail = "last=0";
+      for (int count = 1; count <= 20; count++) {
+        execute(
+            changer, "ALTER TABLE growing ADD c%d INT DEFAULT %d AFTER id".formatted(count, count));
+        tail = "c%d=%d %s".formatted(count, count, tail);
+        assertThat(formatRows(select.executeQuery())).containsExactly("id=1 " + tail);
+      }
+    }
+  }
+
+  private static List<String> listExpectedRows() {
+    return steps.stream().flatMap(step -> step.expectedRows().stream()).toList();
+  }
+
+  private static List<String> runSteps(Connection connection, String table) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    for (Step step : steps) {
+      // Not setCatalog, which would give each database its own entry in the statement cache.
+      execute(connection, "USE " + step.database());
+      try (PreparedStatement statement =
+          connection.prepareStatement(step.sql().replace("$T", table))) {
+        if (statement.execute()) {
+          rows.addAll(formatRows(statement.getResultSet()));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private static List<String> runScript(String interpreter, String script, String table)
+      throws URISyntaxException {
+    Path path = Path.of(PreparedStatementTest.class.getResource(script).toURI());
+    List<String> command =
+        new ArrayList<>(List.of(interpreter, path.toString(), getOptionFile(cluster)));
+    steps.forEach(
+        step -> command.addAll(List.of(step.database(), step.sql().replace("$T", table))));
+    return CommandResult.run(command).requireSuccess().lines().toList();
+  }
+}
