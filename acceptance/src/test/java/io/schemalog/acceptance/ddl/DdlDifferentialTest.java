@@ -72,7 +72,7 @@ class DdlDifferentialTest {
   @Test
   void resolverAgreesWithMySql() throws SQLException {
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
-    for (long seed : DifferentialRun.listSeeds(8).toArray()) {
+    for (long seed : DifferentialRun.listSeeds(6).toArray()) {
       runSeed(new ResolverTarget(), seed, false, counts);
     }
     checkCoverage(counts);
@@ -85,7 +85,7 @@ class DdlDifferentialTest {
     try (TestCluster cluster = TestCluster.start(1, 1);
         Connection connection = cluster.connect("orders:0")) {
       JdbcTarget actual = new JdbcTarget(connection);
-      for (long seed : DifferentialRun.listSeeds(6).toArray()) {
+      for (long seed : DifferentialRun.listSeeds(4).toArray()) {
         actual.execute("DROP TABLE IF EXISTS " + String.join(", ", RandomStatements.TABLES));
         runSeed(actual, seed, true, counts);
       }

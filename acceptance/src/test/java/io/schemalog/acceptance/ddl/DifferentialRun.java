@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -25,7 +26,8 @@ final class DifferentialRun {
     UNSUPPORTED
   }
 
-  static final int STATEMENT_COUNT = 60;
+  private static final int STATEMENT_COUNT = 60;
+  private static final Pattern ZERO_FIELD = Pattern.compile("[\\[ ]0+(\\.0+)?[,\\]]");
 
   private final DdlTarget actual;
   private final DdlTarget expected;
@@ -50,6 +52,8 @@ final class DifferentialRun {
 
   void runStatements(boolean includesWrites) throws SQLException {
     RandomStatements statements = new RandomStatements(seed, !includesWrites);
+    // Connector/J otherwise asks for each value in its column's character set.
+    expected.execute("SET NAMES utf8mb4");
     Map<String, TableState> tables = Map.of();
     for (int count = 0; count < STATEMENT_COUNT; count++) {
       String ddl = statements.generateDdl(tables);
@@ -66,7 +70,7 @@ final class DifferentialRun {
 
   private Outcome executeOnBoth(String sql, Map<String, TableState> before) {
     SQLException actualFailure = tryExecute(actual, sql);
-    if (actualFailure != null && actualFailure.getErrorCode() == SqlError.NOT_SUPPORTED.number()) {
+    if (actualFailure != null && isDocumentedRefusal(sql, actualFailure, before)) {
       return Outcome.UNSUPPORTED;
     }
     SQLException expectedFailure = tryExecute(expected, sql);
@@ -89,6 +93,23 @@ final class DifferentialRun {
     return actualFailure.getErrorCode() == expectedFailure.getErrorCode()
         ? Outcome.BOTH_REFUSED
         : Outcome.BOTH_REFUSED_WITH_DIFFERENT_NUMBERS;
+  }
+
+  /** The refusals in docs/ddl.md, among them conversions for which MySQL invents a value. */
+  private static boolean isDocumentedRefusal(
+      String sql, SQLException failure, Map<String, TableState> before) {
+    int number = failure.getErrorCode();
+    boolean hasZeroValue =
+        before.entrySet().stream()
+            .filter(table -> sql.contains(table.getKey()))
+            .flatMap(table -> table.getValue().rows().stream())
+            .anyMatch(ZERO_FIELD.asPredicate());
+    return number == SqlError.NOT_SUPPORTED.number()
+        || (number == SqlError.INVALID_USE_OF_NULL.number()
+            && sql.matches("(?i)ALTER.* TIMESTAMP.*"))
+        || (number == SqlError.DATA_TRUNCATED.number()
+            && sql.matches("(?i)ALTER.* ENUM.*")
+            && hasZeroValue);
   }
 
   private Map<String, TableState> compareTables(String sql, Map<String, TableState> before)

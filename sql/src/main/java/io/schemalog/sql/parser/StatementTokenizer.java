@@ -11,6 +11,9 @@ final class StatementTokenizer {
   /** The deepest nesting of parentheses and prefix operators in one statement. */
   static final int MAX_NESTING_DEPTH = 100;
 
+  /** Bounds the memory of one statement's tokens, about 80 bytes each. */
+  static final int MAX_TOKEN_COUNT = 200_000;
+
   private StatementTokenizer() {}
 
   /** The tokens without the final semicolon, followed by an {@code END} token. */
@@ -19,6 +22,11 @@ final class StatementTokenizer {
     List<Token> tokens = new ArrayList<>();
     Token token = lexer.readToken();
     for (; token.kind() != Kind.END && !token.matches(";"); token = lexer.readToken()) {
+      if (tokens.size() == MAX_TOKEN_COUNT) {
+        throw new SqlException(
+            SqlError.LIMIT_EXCEEDED,
+            "The statement has more tokens than the limit of " + MAX_TOKEN_COUNT);
+      }
       tokens.add(token);
     }
     while (token.matches(";")) {

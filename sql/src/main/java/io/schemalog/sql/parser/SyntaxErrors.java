@@ -16,6 +16,6 @@ public final class SyntaxErrors {
     return new SqlException(
         SqlError.SYNTAX_ERROR,
         "You have an error in your SQL syntax (%s) near '%s' at line %d"
-            .formatted(reason, excerpt.strip(), line));
+            .formatted(reason, excerpt.lines().findFirst().orElse("").strip(), line));
   }
 }

@@ -18,7 +18,7 @@ public record ScriptStatement(int line, String sql, Kind kind, String name) {
     OTHER
   }
 
-  /** Returns {@code failure} with this statement's line before its message. */
+  /** Returns {@code failure} with this statement's first line before its message. */
   public SqlException addLineTo(SqlException failure) {
     return addLineTo(line, failure);
   }

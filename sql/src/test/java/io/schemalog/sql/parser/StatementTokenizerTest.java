@@ -66,6 +66,12 @@ class StatementTokenizerTest {
     assertThatThrownBy(() -> joinValues(sql)).hasMessageContaining("error in your SQL syntax");
   }
 
+  @Test
+  void refusesTooManyTokens() {
+    assertThatThrownBy(() -> joinValues(",".repeat(StatementTokenizer.MAX_TOKEN_COUNT + 1)))
+        .hasMessageContaining("limit of " + StatementTokenizer.MAX_TOKEN_COUNT);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"(", "NOT ", "- "})
   void refusesExcessiveNesting(String prefix) {
