@@ -1,6 +1,7 @@
 package io.schemalog.mysql.server;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPromise;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Marker;
@@ -14,6 +15,7 @@ public final class ClientConnection {
   private final Channel channel;
   private final int id;
   private final HandshakeResponse handshake;
+  private final MemoryBudget budget;
   private final CommandHandler commands;
   private final PacketWriter writer = new PacketWriter();
   private final RowTranscoder transcoder = new RowTranscoder(writer);
@@ -25,7 +27,13 @@ public final class ClientConnection {
   private boolean replyPending;
   private boolean statementTranscoded;
 
-  ClientConnection(Channel channel, int id, HandshakeResponse handshake, CommandHandler commands) {
+  ClientConnection(
+      Channel channel,
+      int id,
+      HandshakeResponse handshake,
+      MemoryBudget budget,
+      CommandHandler commands) {
+    this.budget = budget;
     this.channel = channel;
     this.id = id;
     this.handshake = handshake;
@@ -78,6 +86,9 @@ public final class ClientConnection {
   }
 
   public void sendError(SqlException error) {
+    if (error.error().isRetryable()) {
+      commands.getSession().rollBackTransaction();
+    }
     StatusPackets.writeError(beginReply(), error);
     finishReply();
   }
@@ -99,7 +110,14 @@ public final class ClientConnection {
       return;
     }
     StatusPackets.writeEndOfRows(writer, deprecateEof, status);
-    finishReply();
+    int length = writer.size();
+    if (length <= MemoryBudget.EXEMPT_LENGTH) {
+      finishReply();
+    } else if (budget.tryReserve(length)) {
+      finishReply(channel.newPromise().addListener(_ -> budget.release(length)));
+    } else {
+      sendError(budget.createOverloadError("a result of " + length + " bytes"));
+    }
   }
 
   /**
@@ -126,6 +144,7 @@ public final class ClientConnection {
   /** Ends a command to which the protocol defines no reply. */
   void skipReply() {
     replyPending = false;
+    commands.onReplySent();
   }
 
   boolean isReplyPending() {
@@ -154,10 +173,16 @@ public final class ClientConnection {
   }
 
   private void finishReply() {
+    finishReply(channel.voidPromise());
+  }
+
+  private void finishReply(ChannelPromise written) {
     replyPending = false;
     if (channel.isActive()) {
-      channel.writeAndFlush(writer.drain(channel.alloc()), channel.voidPromise());
-      commands.scheduleQueuedCommands();
+      channel.writeAndFlush(writer.drain(channel.alloc()), written);
+    } else {
+      written.trySuccess();
     }
+    commands.onReplySent();
   }
 }

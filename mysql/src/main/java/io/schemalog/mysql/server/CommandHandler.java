@@ -28,13 +28,19 @@ import org.slf4j.LoggerFactory;
 final class CommandHandler extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(CommandHandler.class);
 
+  /** The memory that a command needs until its reply, parsed and encoded again, per byte of it. */
+  private static final int COMMAND_EXPANSION = 8;
+
   private final Channel channel;
+  private final MemoryBudget budget;
   private final int maxPacketLength;
   private final ClientConnection connection;
   private final SessionHandler session;
   private final PreparedStatements statements;
   private final PacketAssembler assembler = new PacketAssembler();
   private final Queue<ByteBuf> input = new ArrayDeque<>(2);
+  private long reservedBytes;
+  private boolean truncated;
   private boolean dispatching;
   private boolean reading = true;
 
@@ -42,12 +48,13 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       Channel channel,
       int connectionId,
       HandshakeResponse handshake,
-      ServerLimits limits,
+      MysqlServer server,
       Function<ClientConnection, SessionHandler> sessionFactory) {
     this.channel = channel;
-    this.maxPacketLength = limits.maxPacketLength();
-    this.connection = new ClientConnection(channel, connectionId, handshake, this);
-    this.statements = new PreparedStatements(connection, limits);
+    this.maxPacketLength = server.getLimits().maxPacketLength();
+    this.budget = server.getBufferBudget();
+    this.connection = new ClientConnection(channel, connectionId, handshake, budget, this);
+    this.statements = new PreparedStatements(connection, server);
     this.session = sessionFactory.apply(connection);
   }
 
@@ -55,8 +62,13 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     return session;
   }
 
+  void onReplySent() {
+    releaseReservation();
+    scheduleQueuedCommands();
+  }
+
   /** Continues with pipelined commands, but never inside the call that sent a reply. */
-  void scheduleQueuedCommands() {
+  private void scheduleQueuedCommands() {
     if (!dispatching && !input.isEmpty()) {
       channel.eventLoop().execute(this::dispatchCommands);
     }
@@ -78,6 +90,10 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     while (!input.isEmpty()) {
       input.remove().release();
     }
+    if (!connection.isReplyPending()) {
+      releaseReservation();
+    }
+    statements.clear();
     session.close();
   }
 
@@ -99,6 +115,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         }
         if (packet != null) {
           dispatchCommand(packet);
+        } else if (!tryReserve(assembler.getBufferedLength(), 1)) {
+          assembler.truncatePacket(MemoryBudget.EXEMPT_LENGTH);
+          truncated = true;
         }
       }
     } catch (TooLongFrameException e) {
@@ -109,6 +128,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       channel.close();
     } catch (RuntimeException e) {
       // The session's state is unknown, so no error reply could say what took effect.
+      releaseReservation();
       channel.pipeline().fireExceptionCaught(e);
     } finally {
       dispatching = false;
@@ -122,8 +142,14 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private void dispatchCommand(PacketReader packet) {
     int command = packet.remaining() == 0 ? -1 : packet.readInt1();
     connection.beginCommand(assembler.getNextSequence(), command == Command.STMT_EXECUTE);
+    boolean shed = truncated || !tryReserve(packet.remaining(), COMMAND_EXPANSION);
+    truncated = false;
     try {
-      executeCommand(command, packet);
+      if (shed) {
+        shedCommand(command, packet);
+      } else {
+        executeCommand(command, packet);
+      }
     } catch (SqlException e) {
       connection.sendError(e);
     } catch (MalformedDataException e) {
@@ -134,6 +160,40 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         channel.close();
       }
     }
+  }
+
+  /** Grows the current command's reservation, or gives all of it up if the budget is exhausted. */
+  private boolean tryReserve(int length, int expansion) {
+    if (length <= MemoryBudget.EXEMPT_LENGTH) {
+      return true;
+    }
+    long required = (long) length * expansion;
+    if (!budget.tryReserve(required - reservedBytes)) {
+      releaseReservation();
+      return false;
+    }
+    reservedBytes = required;
+    return true;
+  }
+
+  private void releaseReservation() {
+    if (reservedBytes > 0) {
+      budget.release(reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
+  private void shedCommand(int command, PacketReader packet) {
+    SqlException error = budget.createOverloadError("the statement");
+    if (command == Command.STMT_SEND_LONG_DATA) {
+      connection.skipReply();
+      statements.failNextExecution(packet.readInt4(), error);
+      return;
+    }
+    if (command == Command.STMT_EXECUTE) {
+      statements.abandonExecution(packet);
+    }
+    throw error;
   }
 
   private void executeCommand(int command, PacketReader packet) {

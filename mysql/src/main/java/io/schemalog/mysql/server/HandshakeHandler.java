@@ -189,8 +189,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
               .formatted(response.user(), scramble.length > 1 ? "YES" : "NO"));
     }
     CommandHandler commands =
-        new CommandHandler(
-            context.channel(), connectionId, response, server.getLimits(), sessionFactory);
+        new CommandHandler(context.channel(), connectionId, response, server, sessionFactory);
     if (!response.database().isEmpty()) {
       commands.getSession().useDatabase(response.database());
     }

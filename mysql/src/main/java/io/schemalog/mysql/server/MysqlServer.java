@@ -14,6 +14,8 @@ public final class MysqlServer {
   private final Function<String, @Nullable String> passwordByUser;
   private final @Nullable SslContext sslContext;
   private final ServerLimits limits;
+  private final MemoryBudget bufferBudget;
+  private final MemoryBudget preparedBudget;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger lastConnectionId = new AtomicInteger();
 
@@ -30,6 +32,8 @@ public final class MysqlServer {
     this.passwordByUser = passwordByUser;
     this.sslContext = sslContext;
     this.limits = limits;
+    this.bufferBudget = new MemoryBudget(limits.maxBufferedBytes());
+    this.preparedBudget = new MemoryBudget(limits.maxPreparedBytes());
   }
 
   /**
@@ -45,8 +49,16 @@ public final class MysqlServer {
     return connectionCount.get();
   }
 
-  public ServerLimits getLimits() {
+  ServerLimits getLimits() {
     return limits;
+  }
+
+  MemoryBudget getBufferBudget() {
+    return bufferBudget;
+  }
+
+  MemoryBudget getPreparedBudget() {
+    return preparedBudget;
   }
 
   @Nullable String findPassword(String user) {

@@ -7,6 +7,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.PacketReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's prepared statements and their commands. Owned by the channel's event loop. */
@@ -16,6 +17,9 @@ final class PreparedStatements {
 
   /** The cursor flags and the iteration count. A server may always decline to open a cursor. */
   private static final int EXECUTE_OPTIONS_LENGTH = 5;
+
+  /** Estimates the memory of a statement besides its text. */
+  private static final int STATEMENT_OVERHEAD_BYTES = 256;
 
   private static final class Entry {
     final SessionHandler.Statement statement;
@@ -47,14 +51,18 @@ final class PreparedStatements {
 
   private final ClientConnection connection;
   private final ServerLimits limits;
+  private final MemoryBudget statementBudget;
+  private final MemoryBudget bufferBudget;
   private final IntObjectMap<Entry> entries = new IntObjectHashMap<>();
   private int lastId;
-  private long totalSqlLength;
+
   private long totalLongDataLength;
 
-  PreparedStatements(ClientConnection connection, ServerLimits limits) {
+  PreparedStatements(ClientConnection connection, MysqlServer server) {
     this.connection = connection;
-    this.limits = limits;
+    this.limits = server.getLimits();
+    this.statementBudget = server.getPreparedBudget();
+    this.bufferBudget = server.getBufferBudget();
   }
 
   /** Registers {@code statement} and sends its id. */
@@ -65,23 +73,23 @@ final class PreparedStatements {
           "Prepared statement contains more than " + MAX_PARAMETER_COUNT + " placeholders");
     }
     if (entries.size() >= limits.maxPreparedStatements()
-        || totalSqlLength + sqlLength > limits.maxPacketLength()) {
+        || !statementBudget.tryReserve(STATEMENT_OVERHEAD_BYTES + (long) sqlLength)) {
       throw new SqlException(
           SqlError.TOO_MANY_PREPARED_STATEMENTS,
-          "A connection can hold %d prepared statements with %d bytes of SQL in total"
-              .formatted(limits.maxPreparedStatements(), limits.maxPacketLength()));
+          "A connection can hold %d prepared statements, and all connections %d bytes of them"
+              .formatted(limits.maxPreparedStatements(), limits.maxPreparedBytes()));
     }
     do {
       lastId = lastId % Integer.MAX_VALUE + 1;
     } while (entries.containsKey(lastId));
     entries.put(lastId, new Entry(statement, sqlLength, connection.isStatementTranscoded()));
-    totalSqlLength += sqlLength;
+
     connection.sendPrepared(lastId, statement.getParameterCount());
   }
 
   void execute(PacketReader packet) {
     Entry entry = getEntry(packet.readInt4());
-    packet.skip(EXECUTE_OPTIONS_LENGTH);
+
     if (entry.transcoded) {
       connection.markStatementTranscoded();
     }
@@ -110,6 +118,8 @@ final class PreparedStatements {
           new SqlException(
               SqlError.LIMIT_EXCEEDED,
               "Long data exceeds max_allowed_packet (" + limits.maxPacketLength() + " bytes)");
+    } else if (!bufferBudget.tryReserve(length)) {
+      entry.longDataError = bufferBudget.createOverloadError("long data");
     } else {
       if (entry.longData == null) {
         entry.longData = new IntObjectHashMap<>();
@@ -120,6 +130,20 @@ final class PreparedStatements {
     }
   }
 
+  void failNextExecution(int id, SqlException error) {
+    Entry entry = entries.get(id);
+    if (entry != null) {
+      entry.longDataError = error;
+    }
+  }
+
+  /** Takes only the types from an execution that is shed, since its retry will not repeat them. */
+  void abandonExecution(PacketReader packet) {
+    Entry entry = getEntry(packet.readInt4());
+    discardLongData(entry);
+    readHeader(entry, packet);
+  }
+
   void reset(int id) {
     discardLongData(getEntry(id));
   }
@@ -128,26 +152,34 @@ final class PreparedStatements {
     Entry entry = entries.remove(id);
     if (entry != null) {
       discardLongData(entry);
-      totalSqlLength -= entry.sqlLength;
+      statementBudget.release(STATEMENT_OVERHEAD_BYTES + (long) entry.sqlLength);
     }
   }
 
   void clear() {
-    entries.clear();
-    totalSqlLength = 0;
-    totalLongDataLength = 0;
+    List.copyOf(entries.keySet()).forEach(this::remove);
   }
 
-  private @Nullable Object[] readArguments(Entry entry, PacketReader packet) {
+  /** Reads up to the values, and returns the offset of the NULL bitmap. */
+  private static int readHeader(Entry entry, PacketReader packet) {
     int count = entry.statement.getParameterCount();
+    packet.skip(EXECUTE_OPTIONS_LENGTH);
     int nullBitmapOffset = packet.skip((count + 7) / 8);
     if (count > 0 && packet.readInt1() != 0) {
+      // If the new types are cut short, the old ones must not be applied to later values.
+      entry.parameterTypes = null;
       int[] newTypes = new int[count];
       for (int index = 0; index < count; index++) {
         newTypes[index] = packet.readInt2();
       }
       entry.parameterTypes = newTypes;
     }
+    return nullBitmapOffset;
+  }
+
+  private @Nullable Object[] readArguments(Entry entry, PacketReader packet) {
+    int count = entry.statement.getParameterCount();
+    int nullBitmapOffset = readHeader(entry, packet);
     if (entry.longDataError != null) {
       throw entry.longDataError;
     }
@@ -170,6 +202,7 @@ final class PreparedStatements {
     if (entry.longData != null) {
       for (ByteWriter data : entry.longData.values()) {
         totalLongDataLength -= data.size();
+        bufferBudget.release(data.size());
       }
     }
     entry.longData = null;

@@ -27,6 +27,9 @@ public interface SessionHandler {
 
   void useDatabase(String name);
 
+  /** Called before a retryable error is sent, which promises that no transaction is left. */
+  void rollBackTransaction();
+
   /** Returns the session to its state after connecting, but keeps its database. */
   void reset();
 

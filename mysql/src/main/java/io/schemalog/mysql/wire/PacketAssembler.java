@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PacketAssembler {
   private static final int INITIAL_CAPACITY = 512;
-  private static final int MAX_RETAINED_CAPACITY = 64 * 1024;
+  private static final int MAX_RETAINED_CAPACITY = 16 * 1024;
 
   private byte[] payload = new byte[INITIAL_CAPACITY];
   private int payloadLength;
@@ -22,6 +22,8 @@ public final class PacketAssembler {
   private int headerLength;
   private int unreadFrameLength;
   private int sequence;
+  private int skippedLength;
+  private boolean skipping;
 
   /**
    * Consumes {@code input} up to the end of the next packet.
@@ -32,11 +34,7 @@ public final class PacketAssembler {
   public @Nullable PacketReader readPacket(ByteBuf input, int maxPayloadLength) {
     while (headerLength == HEADER_LENGTH || readHeader(input, maxPayloadLength)) {
       int length = Math.min(unreadFrameLength, input.readableBytes());
-      if (length > payload.length - payloadLength) {
-        payload = Arrays.copyOf(payload, Math.max(payloadLength + length, payload.length * 2));
-      }
-      input.readBytes(payload, payloadLength, length);
-      payloadLength += length;
+      consumePayload(input, length);
       unreadFrameLength -= length;
       if (unreadFrameLength > 0) {
         return null;
@@ -54,6 +52,32 @@ public final class PacketAssembler {
     return sequence + 1;
   }
 
+  /** Returns how many bytes of an incomplete packet are held. */
+  public int getBufferedLength() {
+    return payloadLength;
+  }
+
+  /** Reduces the incomplete packet to its first {@code length} bytes, and skips the rest of it. */
+  public void truncatePacket(int length) {
+    skipping = true;
+    skippedLength = payloadLength - length;
+    payloadLength = length;
+    payload = Arrays.copyOf(payload, length);
+  }
+
+  private void consumePayload(ByteBuf input, int length) {
+    if (skipping) {
+      input.skipBytes(length);
+      skippedLength += length;
+      return;
+    }
+    if (length > payload.length - payloadLength) {
+      payload = Arrays.copyOf(payload, Math.max(payloadLength + length, payload.length * 2));
+    }
+    input.readBytes(payload, payloadLength, length);
+    payloadLength += length;
+  }
+
   private boolean readHeader(ByteBuf input, int maxPayloadLength) {
     if (headerLength == 0 && input.readableBytes() >= HEADER_LENGTH) {
       header = input.readIntLE();
@@ -67,7 +91,7 @@ public final class PacketAssembler {
     }
     unreadFrameLength = header & MAX_FRAME_PAYLOAD;
     sequence = header >>> 24;
-    if (unreadFrameLength > maxPayloadLength - payloadLength) {
+    if (unreadFrameLength > maxPayloadLength - payloadLength - skippedLength) {
       throw new TooLongFrameException("packet is longer than " + maxPayloadLength + " bytes");
     }
     return true;
@@ -76,6 +100,8 @@ public final class PacketAssembler {
   private PacketReader takePayload() {
     PacketReader packet = new PacketReader(payload, payloadLength);
     payloadLength = 0;
+    skippedLength = 0;
+    skipping = false;
     if (payload.length > MAX_RETAINED_CAPACITY) {
       payload = new byte[INITIAL_CAPACITY];
     }

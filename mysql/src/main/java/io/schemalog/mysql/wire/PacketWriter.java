@@ -17,7 +17,7 @@ public final class PacketWriter {
   static final int MAX_FRAME_PAYLOAD = 0xFFFFFF;
 
   private static final int INITIAL_CAPACITY = 512;
-  private static final int MAX_RETAINED_CAPACITY = 256 * 1024;
+  private static final int MAX_RETAINED_CAPACITY = 32 * 1024;
 
   private byte[] array = new byte[INITIAL_CAPACITY];
   private int size;

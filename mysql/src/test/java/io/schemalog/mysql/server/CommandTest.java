@@ -16,6 +16,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommandTest {
   private static final int UNSIGNED = 0x8000;
@@ -42,6 +44,37 @@ class CommandTest {
     client.expectError(SqlError.PACKET_TOO_LARGE);
     assertThat(client.executed).isEmpty();
     assertThat(client.sessionClosed).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50_000, 99_000})
+  void aLargeCommandIsShedWhileOthersHoldTheMemory(int runningLength) {
+    MysqlServer server = ScriptedClient.createServer();
+    ScriptedClient running = ScriptedClient.logIn(server);
+    ScriptedClient shed = ScriptedClient.logIn(server);
+    running.sendQuery(ScriptedClient.SLOW_STATEMENT + "x".repeat(runningLength));
+    shed.sendQuery("x".repeat(60_000));
+    shed.expectError(SqlError.OVERLOADED);
+    assertThat(shed.rollbackCount).isOne();
+    shed.sendQuery("small");
+    shed.expectOk();
+
+    running.connection.sendOk(0, 0);
+    shed.sendQuery("x".repeat(99_999));
+    shed.expectOk();
+    assertThat(shed.executed).containsExactly("small", "x".repeat(99_999));
+  }
+
+  @Test
+  void aClosedConnectionReturnsTheMemoryOfItsPreparedStatements() {
+    MysqlServer server = ScriptedClient.createServer();
+    ScriptedClient first = ScriptedClient.logIn(server);
+    ScriptedClient second = ScriptedClient.logIn(server);
+    first.prepareStatement(1_000);
+    second.send(packet -> packet.writeInt1(Command.STMT_PREPARE).writeZeros(1_000));
+    second.expectError(SqlError.TOO_MANY_PREPARED_STATEMENTS);
+    first.channel.close();
+    second.prepareStatement(1_000);
   }
 
   @Test
@@ -96,8 +129,8 @@ class CommandTest {
     client.send(packet -> beginExecute(packet, id, 0, FieldType.STRING));
     client.expectOk();
 
-    sendLongData(id, "x".repeat(3000));
-    sendLongData(id, "x".repeat(3000));
+    sendLongData(id, "x".repeat(60_000));
+    sendLongData(id, "x".repeat(60_000));
     client.send(packet -> beginExecute(packet, id, 0, FieldType.STRING));
     client.expectError(SqlError.LIMIT_EXCEEDED);
 
@@ -155,6 +188,7 @@ class CommandTest {
       fuzzed.sendQuery("next");
       assertThat(fuzzed.executed).endsWith("next");
     }
+    fuzzed.channel.finishAndReleaseAll();
   }
 
   private void sendLongData(int id, String data) {

@@ -25,15 +25,17 @@ import java.util.function.Consumer;
 /** A client that exchanges raw packets with a server whose session records what it is given. */
 final class ScriptedClient implements SessionHandler {
   static final String PASSWORD = "correct horse";
-  static final ServerLimits LIMITS = new ServerLimits(2, 4096, 3, Duration.ofSeconds(10));
+  static final ServerLimits LIMITS =
+      new ServerLimits(2, 100_000, 3, 800_000, 2_000, Duration.ofSeconds(10));
 
-  /** The session leaves this statement unanswered. */
+  /** The session leaves a statement that starts with this unanswered. */
   static final String SLOW_STATEMENT = "slow";
 
   final EmbeddedChannel channel;
   final List<Object> executed = new ArrayList<>();
   ClientConnection connection;
   boolean sessionClosed;
+  int rollbackCount;
   private final PacketAssembler assembler = new PacketAssembler();
   private final ByteBuf received = Unpooled.buffer();
 
@@ -51,7 +53,11 @@ final class ScriptedClient implements SessionHandler {
   }
 
   static ScriptedClient logIn() {
-    ScriptedClient client = new ScriptedClient(createServer());
+    return logIn(createServer());
+  }
+
+  static ScriptedClient logIn(MysqlServer server) {
+    ScriptedClient client = new ScriptedClient(server);
     client.sendLogin("app", PASSWORD, CachingSha2Password.PLUGIN_NAME, 255);
     client.expectLoginSuccess();
     return client;
@@ -92,7 +98,10 @@ final class ScriptedClient implements SessionHandler {
     PacketWriter writer = new PacketWriter().beginPacket();
     payload.accept(writer);
     writer.endPacket();
-    channel.writeInbound(Unpooled.wrappedBuffer(writer.toByteArray()));
+    ByteBuf bytes = Unpooled.wrappedBuffer(writer.toByteArray());
+    while (bytes.isReadable() && channel.isOpen()) {
+      channel.writeInbound(bytes.readRetainedSlice(Math.min(10_000, bytes.readableBytes())));
+    }
   }
 
   void sendQuery(String sql) {
@@ -136,7 +145,7 @@ final class ScriptedClient implements SessionHandler {
   @Override
   public void execute(byte[] sql, int offset, int length) {
     executed.add(new String(sql, offset, length, UTF_8));
-    if (!executed.getLast().equals(SLOW_STATEMENT)) {
+    if (!executed.getLast().toString().startsWith(SLOW_STATEMENT)) {
       connection.sendOk(0, 0);
     }
   }
@@ -159,6 +168,11 @@ final class ScriptedClient implements SessionHandler {
 
   @Override
   public void useDatabase(String name) {}
+
+  @Override
+  public void rollBackTransaction() {
+    rollbackCount++;
+  }
 
   @Override
   public void reset() {}

@@ -92,6 +92,11 @@ final class Session implements SessionHandler {
   }
 
   @Override
+  public void rollBackTransaction() {
+    state.rollBack();
+  }
+
+  @Override
   public int getStatusFlags() {
     return state.getStatusFlags();
   }
@@ -143,7 +148,7 @@ final class Session implements SessionHandler {
         state.recordResult(written.affectedRows(), written.lastInsertId());
         connection.sendOk(written.affectedRows(), written.lastInsertId());
       }
-      case Outcome.Failed failed -> state.fail(failed.error());
+      case Outcome.Failed failed -> connection.sendError(failed.error());
     }
   }
 
@@ -169,7 +174,7 @@ final class Session implements SessionHandler {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
-                state.fail(RoutingErrors.toSqlException(failure));
+                connection.sendError(RoutingErrors.toSqlException(failure));
               } else {
                 // With a stale view, a lagging replica would show this client the old structure.
                 router.refreshViews(target, _ -> connection.sendOk(0, 0));

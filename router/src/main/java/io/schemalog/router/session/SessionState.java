@@ -1,6 +1,5 @@
 package io.schemalog.router.session;
 
-import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.wire.ServerStatus;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -131,14 +130,6 @@ final class SessionState {
       transaction.rollBack();
     }
     onQueryFinished();
-  }
-
-  /** Replies with {@code error}, keeping the promise of a retryable one. */
-  void fail(SqlException error) {
-    if (error.error().isRetryable()) {
-      rollBack();
-    }
-    connection.sendError(error);
   }
 
   int getStatusFlags() {

@@ -112,13 +112,13 @@ final class SessionStatementExecutor {
             target,
             error -> {
               if (error != null) {
-                state.fail(error);
+                state.getConnection().sendError(error);
                 return;
               }
               try {
                 send(answer.apply(target));
               } catch (SqlException e) {
-                state.fail(e);
+                state.getConnection().sendError(e);
               }
             });
   }
