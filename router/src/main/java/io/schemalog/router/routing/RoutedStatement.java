@@ -144,12 +144,14 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   }
 
   private void explainFailure(CallOutcome.Unplannable failure) {
-    SqlException retryable = PendingChanges.findRetryableError(context, failure);
-    if (retryable != null || viewsRefreshed || context.settings().shardCount() == 1) {
-      finish(new Outcome.Failed(retryable != null ? retryable : failure.error()));
-    } else {
-      refreshViews(() -> explainFailure(failure));
-    }
+    new PendingChanges(context, failure)
+        .findRetryableError(retryable -> {
+          if (retryable != null || viewsRefreshed || context.settings().shardCount() == 1) {
+            finish(new Outcome.Failed(retryable != null ? retryable : failure.error()));
+          } else {
+            refreshViews(() -> explainFailure(failure));
+          }
+        });
   }
 
   /** Starts over with refreshed views; if they already are, {@code error} is the outcome. */

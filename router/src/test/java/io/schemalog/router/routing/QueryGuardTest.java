@@ -65,6 +65,15 @@ class QueryGuardTest {
   }
 
   @Test
+  void aDroppedTableIsPendingAgainOnceAnotherShardRecreatesIt() {
+    fixture.apply(0, "DROP TABLE item");
+    assertFailed(fixture.execute(PRIMARY, "SELECT * FROM item"), SqlError.NO_SUCH_TABLE);
+    fixture.apply(1, "DROP TABLE item");
+    fixture.apply(1, "CREATE TABLE item (id INT PRIMARY KEY, a INT)");
+    assertFailed(fixture.execute(PRIMARY, "SELECT * FROM item"), SqlError.SCHEMA_MISMATCH);
+  }
+
+  @Test
   void aFailedShardDoesNotWithholdAnErrorOfAnother() {
     fixture.getServer(1, 0).role = ServerRole.RECOVERING;
     var outcome = fixture.execute(Target.DEFAULT, "SELECT * FROM absent");
