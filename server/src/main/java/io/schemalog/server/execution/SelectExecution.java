@@ -102,6 +102,7 @@ final class SelectExecution implements Execution, RowSelector.Sink {
       } else {
         ResultRows.writeField(evaluator.evaluate(column.expression(), row), column.type(), output);
       }
+      ResultRows.checkSize(output.size());
     }
     result.addRow(output.array(), 0, output.size());
   }

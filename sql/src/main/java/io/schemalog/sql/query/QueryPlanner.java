@@ -15,6 +15,7 @@ import java.util.Set;
 
 /** Plans one statement against one table definition. */
 final class QueryPlanner {
+  private static final int MAX_RESULT_COLUMN_COUNT = 4096;
   private static final String FIELD_LIST = "field list";
   private static final String ORDER_CLAUSE = "order clause";
 
@@ -82,6 +83,11 @@ final class QueryPlanner {
           SqlError.MIXED_AGGREGATE_AND_COLUMNS,
           "In aggregated query without GROUP BY, expression #%d of SELECT list contains a nonaggregated column"
               .formatted(outputs.size() + 1));
+    }
+    if (outputs.size() == MAX_RESULT_COLUMN_COUNT) {
+      throw new SqlException(
+          SqlError.TOO_MANY_COLUMNS,
+          "A result has at most " + MAX_RESULT_COLUMN_COUNT + " columns");
     }
     ColumnType type = ResultTypes.inferType(expression);
     Column source =

@@ -1,5 +1,7 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.plan.BinaryLiteral;
 import io.schemalog.plan.Parameters;
@@ -25,6 +27,11 @@ final class ShapeScanner {
 
   /** Bounds the comparisons per row. Rows unlike these templates are written out in full. */
   private static final int MAX_COMPARED_TEMPLATES = 16;
+
+  /** With the packet limit, these two bound the memory and the time that one statement takes. */
+  static final int MAX_VALUE_COUNT = 500_000;
+
+  static final int MAX_SHAPE_BYTES = 256 * 1024;
 
   /** Buffers that one large statement grew beyond this many bytes or values are not kept. */
   private static final int MAX_RETAINED_SIZE = 16 * 1024;
@@ -73,6 +80,9 @@ final class ShapeScanner {
     String tableName = liftTableName();
     int[] rowTemplates = insert ? scanThroughValues() : NO_ROWS;
     scanClauses();
+    if (shape.size() > MAX_SHAPE_BYTES) {
+      throw createLimitError(MAX_SHAPE_BYTES + " bytes without its literals and repeated rows");
+    }
     return new ScannedStatement(
         new ShapeKey(shape.toByteArray()),
         databaseName,
@@ -128,7 +138,7 @@ final class ShapeScanner {
       name = readIdentifier();
     }
     shape.writeRaw(TABLE_NAME);
-    if (!lexer.isAfterSpace()) {
+    if (!lexer.isAfterSpace() && !isAtEnd()) {
       shape.writeByte(' ');
     }
     return name;
@@ -174,6 +184,9 @@ final class ShapeScanner {
         shape.truncate(rowStart);
       } else if (++templateCount <= MAX_COMPARED_TEMPLATES) {
         templateOffsets[templateCount] = shape.size();
+      }
+      if (rowCount == MAX_VALUE_COUNT) {
+        throw createLimitError(MAX_VALUE_COUNT + " rows");
       }
       if (rowCount == rowTemplates.length) {
         rowTemplates = Arrays.copyOf(rowTemplates, 2 * rowCount);
@@ -298,9 +311,16 @@ final class ShapeScanner {
   }
 
   private void liftValue(@Nullable Object value) {
+    if (values.size() == MAX_VALUE_COUNT) {
+      throw createLimitError(MAX_VALUE_COUNT + " values");
+    }
     values.add(value);
     shape.writeByte('?');
     lexer.advance();
+  }
+
+  private static SqlException createLimitError(String limit) {
+    return new SqlException(SqlError.LIMIT_EXCEEDED, "The statement exceeds the limit of " + limit);
   }
 
   private int copyTokenCountingDepth() {
