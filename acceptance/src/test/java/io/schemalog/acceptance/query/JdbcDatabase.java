@@ -1,0 +1,71 @@
+package io.schemalog.acceptance.query;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** A database behind a Connector/J connection that was opened with {@link #OPTIONS}. */
+record JdbcDatabase(Connection connection) implements Database {
+  static final String OPTIONS =
+      "useServerPrepStmts=true&emulateUnsupportedPstmts=false&yearIsDateType=false";
+
+  @Override
+  public Outcome execute(String sql, List<Object> arguments) {
+    try (Statement statement =
+        arguments == null ? connection.createStatement() : connection.prepareStatement(sql)) {
+      boolean hasRows =
+          arguments == null
+              ? statement.execute(sql)
+              : executePrepared((PreparedStatement) statement, arguments);
+      return hasRows
+          ? readRows(statement.getResultSet())
+          : Outcome.ofWrite(statement.getLargeUpdateCount());
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() == 0) {
+        throw new AssertionError("the driver failed on " + sql, failure);
+      }
+      return Outcome.ofError(failure.getErrorCode());
+    }
+  }
+
+  private static boolean executePrepared(PreparedStatement statement, List<Object> arguments)
+      throws SQLException {
+    for (int index = 0; index < arguments.size(); index++) {
+      statement.setObject(index + 1, arguments.get(index));
+    }
+    return statement.execute();
+  }
+
+  private static Outcome readRows(ResultSet results) throws SQLException {
+    ResultSetMetaData columns = results.getMetaData();
+    List<String> labels = new ArrayList<>();
+    for (int column = 1; column <= columns.getColumnCount(); column++) {
+      labels.add(columns.getColumnLabel(column));
+    }
+    List<String> rows = new ArrayList<>();
+    while (results.next()) {
+      StringJoiner row = new StringJoiner("|");
+      for (int column = 1; column <= labels.size(); column++) {
+        Object value =
+            switch (columns.getColumnType(column)) {
+              case Types.BIT -> results.getLong(column);
+              case Types.TIME -> results.getObject(column, Duration.class);
+              case Types.TIMESTAMP -> results.getObject(column, LocalDateTime.class);
+              default -> results.getObject(column);
+            };
+        row.add(Outcome.formatValue(results.wasNull() ? null : value));
+      }
+      rows.add(row.toString());
+    }
+    return Outcome.ofRows(labels, rows);
+  }
+}

@@ -1,0 +1,238 @@
+package io.schemalog.acceptance.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.row.ShardHash;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries through a real cluster while a change has reached one of its two shards. */
+class ShardsDifferTest {
+  private static final List<String> SHARDS = List.of("orders:0", "orders:1");
+  private static final int RETRYABLE = SqlError.SCHEMA_MISMATCH.number();
+
+  private static TestCluster cluster;
+  private static Connection connection;
+  private static Database orders;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    cluster = TestCluster.start(SHARDS.size(), 1);
+    connection = cluster.connect("orders", JdbcDatabase.OPTIONS);
+    orders = new JdbcDatabase(connection);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    connection.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void labelsEachValueWithItsOwnNameAfterAReorder(int shard) throws SQLException {
+    String table = createParcels("reordered", shard);
+    alterTable(table, shard, "MODIFY receiver VARCHAR(20) AFTER id");
+
+    assertValuesMatchLabels(queryBothWays("SELECT * FROM " + table), "id", "sender", "receiver");
+    assertThat(
+            queryBothWays("SELECT receiver, sender FROM " + table + " ORDER BY id DESC LIMIT 1, 2")
+                .rows())
+        .containsExactly("receiver7|sender7", "receiver6|sender6");
+    assertThat(queryBothWays("SELECT * FROM " + table + " WHERE id = " + findId(shard)).labels())
+        .containsExactly("id", "receiver", "sender");
+    assertThat(
+            queryBothWays("SELECT * FROM " + table + " WHERE id = " + findId(1 - shard)).labels())
+        .containsExactly("id", "sender", "receiver");
+  }
+
+  @Test
+  void givesEachResultOneShapeWhileAColumnIsAdded() throws Exception {
+    String table = createParcels("growing", 0);
+    AtomicBoolean finished = new AtomicBoolean();
+    AtomicInteger resultCount = new AtomicInteger();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(() -> {
+          boolean sawNewColumn = false;
+          while (!finished.get()) {
+            Outcome outcome = orders.execute("SELECT * FROM " + table);
+            sawNewColumn |= outcome.labels().contains("weight");
+            assertValuesMatchLabels(
+                outcome,
+                (sawNewColumn ? "id weight sender receiver" : "id sender receiver").split(" ", -1));
+            resultCount.incrementAndGet();
+          }
+        });
+    for (int shard = 0; shard <= SHARDS.size(); shard++) {
+      int target = resultCount.get() + 20;
+      TestCluster.waitUntil("more results", () -> reader.isDone() || resultCount.get() >= target);
+      if (shard < SHARDS.size()) {
+        alterTable(table, shard, "ADD weight VARCHAR(20) AFTER id");
+      }
+    }
+    finished.set(true);
+    reader.get();
+
+    assertThat(queryBothWays("SELECT * FROM " + table).labels())
+        .containsExactly("id", "weight", "sender", "receiver");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesAnAddedColumnAsRetryableOnlyWhereItIsMissing(int shard) throws SQLException {
+    String table = createParcels("added", shard);
+    alterTable(table, shard, "ADD weight INT DEFAULT 5 FIRST");
+
+    assertValuesMatchLabels(queryBothWays("SELECT * FROM " + table), "id", "sender", "receiver");
+    String select = "SELECT weight FROM " + table;
+    assertThat(queryBothWays(select + " WHERE id = " + findId(shard)).rows()).containsExactly("5");
+    assertRetryable(select + " WHERE id = " + findId(1 - shard));
+    assertRetryable(select);
+    assertRetryable("UPDATE " + table + " SET weight = 1 WHERE id = " + findId(1 - shard));
+    assertThat(queryBothWays("SELECT height FROM " + table).errorNumber()).isEqualTo(1054);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void reportsADroppedColumnAsUnknown(int shard) throws SQLException {
+    String table = createParcels("dropped", shard);
+    alterTable(table, shard, "DROP receiver");
+
+    assertValuesMatchLabels(queryBothWays("SELECT * FROM " + table), "id", "sender");
+    String select = "SELECT receiver FROM " + table;
+    assertThat(queryBothWays(select + " WHERE id = " + findId(shard)).errorNumber())
+        .isEqualTo(1054);
+    assertThat(queryBothWays(select + " WHERE id = " + findId(1 - shard)).rows()).hasSize(1);
+    assertThat(queryBothWays(select).errorNumber()).isEqualTo(1054);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesStarOverARenamedColumn(int shard) throws SQLException {
+    String table = createParcels("renamed", shard);
+    alterTable(table, shard, "RENAME COLUMN sender TO origin");
+
+    assertRetryable("SELECT * FROM " + table);
+    assertRetryable("SELECT origin FROM " + table);
+    assertValuesMatchLabels(queryBothWays("SELECT id, receiver FROM " + table), "id", "receiver");
+    alterTable(table, 1 - shard, "RENAME COLUMN sender TO origin");
+    assertThat(queryBothWays("SELECT * FROM " + table).labels())
+        .containsExactly("id", "origin", "receiver");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void reportsTheWiderTypeAndRefusesUnrelatedTypes(int shard) throws SQLException {
+    String table = createParcels("retyped", shard);
+    cluster.execute("orders", "ALTER TABLE " + table + " ADD weight INT DEFAULT -1, ADD zip INT");
+    alterTable(table, shard, "MODIFY weight BIGINT, MODIFY zip VARCHAR(11)");
+    cluster.execute(
+        "orders", "UPDATE " + table + " SET weight = 5000000000 WHERE id = " + findId(shard));
+
+    try (Statement statement = connection.createStatement();
+        ResultSet results = statement.executeQuery("SELECT weight FROM " + table)) {
+      assertThat(results.getMetaData().getColumnTypeName(1)).isEqualTo("BIGINT");
+    }
+    assertThat(queryBothWays("SELECT weight FROM " + table + " ORDER BY 1 DESC LIMIT 2").rows())
+        .containsExactly("5000000000", "-1");
+    assertThat(queryBothWays("SELECT SUM(weight) FROM " + table).rows())
+        .containsExactly("4999999993");
+    assertRetryable("SELECT zip FROM " + table);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void tellsATableYetToArriveFromADroppedOne(int shard) throws SQLException {
+    String table = "arriving" + shard;
+    String create = "CREATE TABLE " + table + " (id INT PRIMARY KEY)";
+    String select = "SELECT * FROM " + table;
+    assertThat(queryBothWays(select).errorNumber()).isEqualTo(1146);
+
+    cluster.execute(SHARDS.get(shard), create);
+    assertThat(queryBothWays(select + " WHERE id = " + findId(shard)).labels())
+        .containsExactly("id");
+    assertRetryable(select + " WHERE id = " + findId(1 - shard));
+    assertRetryable(select);
+
+    cluster.execute(SHARDS.get(1 - shard), create);
+    cluster.execute(SHARDS.get(shard), "DROP TABLE " + table);
+    assertThat(queryBothWays(select + " WHERE id = " + findId(shard)).errorNumber())
+        .isEqualTo(1146);
+    assertThat(queryBothWays(select + " WHERE id = " + findId(1 - shard)).labels())
+        .containsExactly("id");
+  }
+
+  /** Creates eight rows in which each string is its column's name followed by the id. */
+  private static String createParcels(String prefix, int suffix) throws SQLException {
+    String table = prefix + suffix;
+    cluster.execute(
+        "orders",
+        "CREATE TABLE "
+            + table
+            + " (id INT PRIMARY KEY, sender VARCHAR(20), receiver VARCHAR(20))");
+    for (int id = 1; id <= 8; id++) {
+      cluster.execute(
+          "orders",
+          "INSERT INTO " + table + " VALUES (%1$d, 'sender%1$d', 'receiver%1$d')".formatted(id));
+    }
+    return table;
+  }
+
+  private static void alterTable(String table, int shard, String clauses) throws SQLException {
+    cluster.execute(SHARDS.get(shard), "ALTER TABLE " + table + " " + clauses);
+  }
+
+  private static int findId(int shard) {
+    return IntStream.rangeClosed(1, 8)
+        .filter(id -> ShardHash.computeShard((long) id, ColumnType.INT, SHARDS.size()) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Outcome queryBothWays(String sql) {
+    Outcome text = orders.execute(sql);
+    assertThat(orders.execute(sql, List.of())).as("prepared " + sql).isEqualTo(text);
+    return text;
+  }
+
+  private static void assertRetryable(String sql) {
+    assertThat(queryBothWays(sql).errorNumber()).as(sql).isEqualTo(RETRYABLE);
+  }
+
+  private static void assertValuesMatchLabels(Outcome outcome, String... labels) {
+    assertThat(outcome.errorNumber()).isZero();
+    assertThat(outcome.labels()).containsExactlyInAnyOrder(labels);
+    assertThat(outcome.rows())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1, 8)
+                .mapToObj(id -> formatParcel(outcome.labels(), id))
+                .toList());
+  }
+
+  private static String formatParcel(List<String> labels, int id) {
+    return labels.stream()
+        .map(label ->
+            switch (label) {
+              case "id" -> String.valueOf(id);
+              case "weight" -> "NULL";
+              default -> label + id;
+            })
+        .collect(Collectors.joining("|"));
+  }
+}
