@@ -37,10 +37,12 @@ import java.util.stream.Stream;
 public final class LocalCluster {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final ClusterDirectory directory;
   private final String classPath;
+  private final AotCache aotCache;
 
   /** Nodes run on this JVM's class path. */
   public LocalCluster(ClusterDirectory directory) {
@@ -50,6 +52,18 @@ public final class LocalCluster {
   public LocalCluster(ClusterDirectory directory, String classPath) {
     this.directory = directory;
     this.classPath = classPath;
+    this.aotCache = new AotCache(directory, classPath);
+  }
+
+  public AotCache getAotCache() {
+    return aotCache;
+  }
+
+  /** Starts {@code node} so that it writes this directory's {@link AotCache} when it exits. */
+  public Process startRecording(NodeName node) throws IOException {
+    Process process = launch(List.of(node), aotCache.getRecordOptions(node));
+    waitUntilListening(node, process);
+    return process;
   }
 
   public ClusterDirectory getDirectory() {
@@ -95,7 +109,9 @@ public final class LocalCluster {
   public int runInForeground(NodeName node) throws IOException, InterruptedException {
     requirePortsFree(node);
     Process process =
-        NodeCommand.createBuilder(directory, List.of(node), classPath).inheritIO().start();
+        NodeCommand.createBuilder(directory, List.of(node), classPath, getAotOptions(node))
+            .inheritIO()
+            .start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> terminate(List.of(process.toHandle()))));
     writePidFile(node, process);
     return process.waitFor();
@@ -171,13 +187,23 @@ public final class LocalCluster {
         .toList();
   }
 
+  private List<String> getAotOptions(NodeName node) {
+    return directory.config().settings().get(Settings.AOT_CACHE) == Settings.AotMode.NEVER
+        ? List.of()
+        : aotCache.getUseOptions(node);
+  }
+
   private Process launch(List<NodeName> nodes) {
+    return launch(nodes, getAotOptions(nodes.getFirst()));
+  }
+
+  private Process launch(List<NodeName> nodes, List<String> aotOptions) {
     nodes.forEach(this::requirePortsFree);
     try {
       Path log = getLogFile(nodes.getFirst());
       PrivateFiles.createDirectories(requireNonNull(log.getParent()));
       ProcessBuilder builder =
-          NodeCommand.createBuilder(directory, nodes, classPath)
+          NodeCommand.createBuilder(directory, nodes, classPath, aotOptions)
               .redirectInput(new File("/dev/null"))
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(log.toFile()));
@@ -198,11 +224,22 @@ public final class LocalCluster {
   private void requirePortsFree(NodeName node) {
     Address address = directory.reloadConfig().getNode(node).address();
     for (int offset = 0; offset < NodeConfig.getPortCount(node); offset++) {
-      Address port = new Address(address.host(), address.port() + offset);
+      waitUntilFree(node, new Address(address.host(), address.port() + offset));
+    }
+  }
+
+  /** A killed process holds its sockets for a moment after it has stopped looking alive. */
+  private static void waitUntilFree(NodeName node, Address address) {
+    long deadline = System.nanoTime() + PORT_RELEASE_TIMEOUT.toNanos();
+    while (true) {
       try (ServerSocket socket = new ServerSocket()) {
-        socket.bind(port.resolve());
+        socket.bind(address.resolve());
+        return;
       } catch (IOException e) {
-        throw new LaunchException(node + " cannot listen on " + port + ": " + e.getMessage());
+        if (System.nanoTime() - deadline > 0) {
+          throw new LaunchException(node + " cannot listen on " + address + ": " + e.getMessage());
+        }
+        Futures.sleep(POLL_INTERVAL);
       }
     }
   }

@@ -29,12 +29,13 @@ final class NodeCommand {
 
   /** Returns the command for {@code nodes}: one router, or the servers that share a process. */
   static ProcessBuilder createBuilder(
-      ClusterDirectory directory, List<NodeName> nodes, String classPath) {
+      ClusterDirectory directory, List<NodeName> nodes, String classPath, List<String> aotOptions) {
     boolean isServer = nodes.getFirst().isServer();
     Settings settings = directory.config().settings();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_OPTIONS);
+    command.addAll(aotOptions);
     command.addAll(isServer ? SERVER_OPTIONS : ROUTER_OPTIONS);
     command.add(
         "-Xmx"

@@ -28,11 +28,13 @@ public final class ReadinessProbe {
   private static final int MAX_PROBLEMS_SHOWN = 5;
 
   private final ClusterConfig config;
+  private final LocalCluster local;
   private final ControlClient servers;
   private final RolloutClient routers;
 
   public ReadinessProbe(NettyEventLoop loop) {
     config = loop.getDirectory().config();
+    local = new LocalCluster(loop.getDirectory());
     servers = new ControlClient(loop);
     routers = new RolloutClient(loop, config);
   }
@@ -81,14 +83,20 @@ public final class ReadinessProbe {
               .filter(Objects::nonNull)
               .map(ControlResponse.Status::role)
               .toList();
-      if (roles.contains(ServerRole.PRIMARY) && !roles.contains(ServerRole.RECOVERING)) {
+      boolean isStarting =
+          NodeName.serversOf(shard).stream()
+              .anyMatch(
+                  server -> !statuses.containsKey(server) && local.findProcess(server).isPresent());
+      if (roles.contains(ServerRole.PRIMARY)
+          && !roles.contains(ServerRole.RECOVERING)
+          && !isStarting) {
         waitingShards.remove(shard);
       } else {
         problems.add(
             "shard "
                 + shard
                 + (roles.contains(ServerRole.PRIMARY)
-                    ? " has a recovering server"
+                    ? " has a server that is starting or recovering"
                     : " has no primary (" + roles.size() + " of 3 servers answer)"));
       }
     }

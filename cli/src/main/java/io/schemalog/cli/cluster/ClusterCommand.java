@@ -76,9 +76,10 @@ public final class ClusterCommand {
             : updateSettings(cluster.open(), layout);
     List<NodeName> nodes = selectNodes(directory.config(), host);
     ProgressReporter progress = new ProgressReporter();
-    new LocalCluster(directory)
-        .startNodes(
-            nodes, count -> progress.report("Started " + count + " of " + nodes.size() + " nodes"));
+    LocalCluster local = new LocalCluster(directory);
+    AotTraining.prepareCache(local);
+    local.startNodes(
+        nodes, count -> progress.report("Started " + count + " of " + nodes.size() + " nodes"));
     if (host != null) {
       System.out.println(
           nodes.size()

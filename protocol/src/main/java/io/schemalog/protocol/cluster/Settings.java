@@ -21,6 +21,13 @@ public final class Settings {
     ALWAYS
   }
 
+  /** When the launcher records and uses the JVM's ahead-of-time cache. */
+  public enum AotMode {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
   /** How a read on a primary is made linearizable. */
   public enum PrimaryReadMode {
     TERM_WITNESS,
@@ -104,6 +111,13 @@ public final class Settings {
 
   public static final Setting<Integer> MAX_TABLES =
       declare(Setting.ofCount("max_tables", 50_000, "Tables that one shard may have."));
+
+  public static final Setting<AotMode> AOT_CACHE =
+      declare(
+          Setting.ofChoice(
+              "aot_cache",
+              AotMode.AUTO,
+              "auto, always or never: starts nodes from a JVM ahead-of-time cache; auto does from 64 processes."));
 
   public static final Settings DEFAULTS = new Settings(Map.of());
 
