@@ -22,7 +22,21 @@ final class NodeCommand {
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
           "-Dorg.slf4j.simpleLogger.showShortLogName=true");
-  private static final List<String> SERVER_OPTIONS = List.of("-Xms24m", "-Xmn8m");
+
+  /**
+   * A machine runs many servers, each lightly loaded. The optimizing compiler would cost each more
+   * CPU than it saves, and freed memory goes back to the system; see journal/jvm-options.md.
+   */
+  private static final List<String> SERVER_OPTIONS =
+      List.of(
+          "-Xms24m",
+          "-Xmn8m",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:TrimNativeHeapInterval=5000",
+          "-XX:MinHeapFreeRatio=10",
+          "-XX:MaxHeapFreeRatio=20",
+          "-XX:-ShrinkHeapInSteps");
+
   private static final List<String> ROUTER_OPTIONS = List.of("-Xms96m", "-Xmn32m");
 
   private NodeCommand() {}
@@ -51,6 +65,9 @@ final class NodeCommand {
     ProcessBuilder builder = new ProcessBuilder(command);
     // In the environment, so that the command line stays short enough for ProcessHandle to report.
     builder.environment().put("CLASSPATH", classPath);
+    if (isServer) {
+      builder.environment().put("MALLOC_ARENA_MAX", "1");
+    }
     return builder;
   }
 }
