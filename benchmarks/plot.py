@@ -36,6 +36,7 @@ def plot_series(axes, name, rows, origin_second, marks):
         axes.annotate(label, (epoch_second - origin_second, 0.97), xycoords=("data", "axes fraction"),
                       rotation=90, fontsize=7, ha="right", va="top")
     axes.set_yscale("log")
+    axes.set_ylim(bottom=0.1)
     axes.yaxis.set_major_formatter(FuncFormatter(lambda value, _: f"{value:g}"))
     axes.set_ylabel(f"{name} (ms)")
     axes.grid(alpha=0.3)
@@ -60,7 +61,7 @@ def main():
         plot_series(axes, name, rows, origin_second, arguments.mark)
     grid[0, 0].set_title(arguments.title)
     grid[-1, 0].set_xlabel("seconds")
-    figure.legend(*grid[0, 0].get_legend_handles_labels(), loc="outside upper right", ncols=3)
+    grid[0, 0].legend(loc="upper left", bbox_to_anchor=(1, 1))
     figure.savefig(arguments.image_file, dpi=120)
 
 

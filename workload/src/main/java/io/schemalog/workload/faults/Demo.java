@@ -24,7 +24,10 @@ import java.util.function.Consumer;
 public final class Demo {
   public static final int SHARD_COUNT = 4;
 
-  private static final int REQUESTS_PER_SECOND = 500;
+  /** On a small machine, 14 JVMs that are still compiling leave little CPU for requests. */
+  private static final int REQUESTS_PER_SECOND =
+      Math.min(500, 75 * Runtime.getRuntime().availableProcessors());
+
   private static final int LAGGING_SHARD = 0;
   private static final int FAILING_SHARD = 2;
   private static final Duration REPLICA_DELAY = Duration.ofSeconds(90);

@@ -1,5 +1,6 @@
 package io.schemalog.workload.faults;
 
+import io.schemalog.catalog.SqlException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
@@ -27,6 +28,8 @@ public final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration REPLICA_DELAY = Duration.ofSeconds(90);
 
+  private static final int MAX_REBUILD_MILLIS = 800;
+
   private final LocalCluster cluster;
   private final CheckedRun run;
 
@@ -44,7 +47,7 @@ public final class FaultInjector {
   public void inject(FaultKind kind, int number, Duration duration, SplittableRandom random) {
     List<NodeName> nodes = chooseNodes(kind, number, random);
     long startNanos = System.nanoTime();
-    nodes.forEach(node -> applyFault(kind, node, duration));
+    nodes.forEach(node -> applyFault(kind, node, duration, random));
     Futures.sleep(duration);
     long repairNanos = System.nanoTime();
     try {
@@ -93,9 +96,10 @@ public final class FaultInjector {
     return switch (kind) {
       case KILL_ROUTER, PAUSE_ROUTER -> List.of(NodeName.router(number));
       case KILL_PRIMARY, PAUSE_PRIMARY, STOP_PRIMARY -> pickServers(number, 0);
-      case KILL_REPLICA, PAUSE_REPLICA -> pickServers(number, replica);
-      case OLD_DISK, EMPTY_DISK -> pickServers(number, any);
-      case KILL_TWO_SERVERS -> pickServers(number, any, (any + 1) % NodeName.MEMBER_COUNT);
+      case KILL_REPLICA, PAUSE_REPLICA, PROMOTE_REPLICA -> pickServers(number, replica);
+      case OLD_DISK, EMPTY_DISK, KILL_DURING_REBUILD, DAMAGED_FILE -> pickServers(number, any);
+      case KILL_TWO_SERVERS, PAUSE_TWO_SERVERS ->
+          pickServers(number, any, (any + 1) % NodeName.MEMBER_COUNT);
       case KILL_ALL_SERVERS -> pickServers(number, 0, 1, 2);
       case DELAY_REPLICAS ->
           random.nextBoolean() ? pickServers(number, replica) : pickServers(number, 1, 2);
@@ -106,17 +110,31 @@ public final class FaultInjector {
     return Arrays.stream(indexes).mapToObj(listServers(shard)::get).toList();
   }
 
-  private void applyFault(FaultKind kind, NodeName node, Duration duration) {
+  private void applyFault(
+      FaultKind kind, NodeName node, Duration duration, SplittableRandom random) {
     Path data = cluster.getDirectory().getDataDirectory(node);
     switch (kind) {
       case KILL_PRIMARY, KILL_REPLICA, KILL_TWO_SERVERS, KILL_ALL_SERVERS, KILL_ROUTER ->
           cluster.kill(node);
-      case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_ROUTER -> cluster.pause(node);
+      case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.pause(node);
       case STOP_PRIMARY -> cluster.stop(node);
       case DELAY_REPLICAS -> setApplyDelay(node, REPLICA_DELAY);
       case EMPTY_DISK -> {
         cluster.kill(node);
         Directories.deleteTree(data);
+      }
+      case PROMOTE_REPLICA -> promote(node);
+      case DAMAGED_FILE -> {
+        cluster.kill(node);
+        Directories.damageOneFile(data, random);
+      }
+      case KILL_DURING_REBUILD -> {
+        applyFault(FaultKind.EMPTY_DISK, node, duration, random);
+        cluster.startNodes(List.of(node), _ -> {});
+        Futures.sleep(Duration.ofMillis(random.nextInt(MAX_REBUILD_MILLIS)));
+        NodeName victim = NodeName.server(node.shard(), random.nextInt(NodeName.MEMBER_COUNT));
+        cluster.kill(victim);
+        cluster.start(victim);
       }
       case OLD_DISK -> {
         Path copy = cluster.getDirectory().path().resolve(node + "-old-disk");
@@ -134,9 +152,22 @@ public final class FaultInjector {
     }
   }
 
+  private void promote(NodeName replica) {
+    try {
+      run.getControl()
+          .callPrimary(replica.shard(), new ControlRequest.TransferLeadership(replica.member()));
+    } catch (SqlException refusal) {
+      // A transfer may time out, and then the primary stays.
+      if (!refusal.error().isRetryable()) {
+        throw refusal;
+      }
+    }
+  }
+
   private void repairFault(FaultKind kind, NodeName node) {
     switch (kind) {
-      case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_ROUTER -> cluster.resume(node);
+      case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.resume(node);
+      case PROMOTE_REPLICA, KILL_DURING_REBUILD -> {}
       // The delay stays, so that later faults meet delayed replicas, until a restart clears it.
       case DELAY_REPLICAS -> setApplyDelay(node, Duration.ofSeconds(2));
       case KILL_PRIMARY,
@@ -146,7 +177,8 @@ public final class FaultInjector {
           KILL_ALL_SERVERS,
           KILL_ROUTER,
           OLD_DISK,
-          EMPTY_DISK ->
+          EMPTY_DISK,
+          DAMAGED_FILE ->
           cluster.start(node);
     }
   }

@@ -6,13 +6,20 @@ public enum FaultKind {
   PAUSE_PRIMARY,
   /** SIGTERM, which hands leadership over first. */
   STOP_PRIMARY,
+  /** A planned move of the primary. */
+  PROMOTE_REPLICA,
   KILL_REPLICA,
   PAUSE_REPLICA,
   KILL_TWO_SERVERS,
+  PAUSE_TWO_SERVERS,
   KILL_ALL_SERVERS,
   /** A server restarts with an earlier copy of its data directory. */
   OLD_DISK,
   EMPTY_DISK,
+  /** A server starts with an empty disk, and any server of its shard is killed meanwhile. */
+  KILL_DURING_REBUILD,
+  /** A server restarts with one byte of one of its files changed. */
+  DAMAGED_FILE,
   DELAY_REPLICAS,
   KILL_ROUTER,
   PAUSE_ROUTER
