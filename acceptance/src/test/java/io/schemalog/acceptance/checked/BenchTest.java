@@ -27,7 +27,7 @@ final class BenchTest {
 
   @BeforeAll
   static void loadDataset() {
-    cluster = TestCluster.start(2, 2);
+    cluster = TestCluster.start(2, 2, "tls=always");
     assertThat(cluster.runCommand("bench", "run").errors()).contains("0 of 2 shards are loaded");
     for (String share : List.of("0/2", "1/2", "0/1")) {
       cluster
@@ -82,6 +82,7 @@ final class BenchTest {
         .containsPattern("tables audited for lost writes +80\n")
         .contains(
             "stream lag", "servers: busy millicores", "reads, unchanged tables, shard under DDL")
+        .containsPattern("routers: received_bytes_total.*tracker")
         .doesNotContain("client errors");
     assertThat(Files.readString(series)).contains("\nreads,", "\nwrites,");
   }

@@ -3,10 +3,13 @@ package io.schemalog.workload.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -19,6 +22,8 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 
 /** Reads a node's counters from its Prometheus endpoint. */
 final class MetricScraper {
@@ -38,9 +43,24 @@ final class MetricScraper {
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY);
     if (cluster.usesTls()) {
-      builder.sslContext(((JdkSslContext) cluster.getClientSslContext()).context());
+      builder.sslContext(createSslContext(cluster));
     }
     this.client = builder.build();
+  }
+
+  /** The JDK's HTTP client cannot use the cluster's native TLS context. */
+  private static SSLContext createSslContext(ClusterDirectory cluster) {
+    File authority = ClusterDirectory.getAuthorityCertificateFile(cluster.path()).toFile();
+    try {
+      return ((JdkSslContext)
+              SslContextBuilder.forClient()
+                  .sslProvider(SslProvider.JDK)
+                  .trustManager(authority)
+                  .build())
+          .context();
+    } catch (SSLException exception) {
+      throw new UncheckedIOException("cannot load " + authority, exception);
+    }
   }
 
   /** Returns each counter and {@link #PROCESS_ID}, by name and labels. */
