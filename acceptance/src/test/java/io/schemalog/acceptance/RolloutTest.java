@@ -104,6 +104,35 @@ final class RolloutTest {
   }
 
   @Test
+  void revertedCanaryLeavesNoDifferenceInLaterColumnIds() throws Exception {
+    cluster.execute("orders", "CREATE TABLE retried (id INT PRIMARY KEY)");
+    for (boolean resumed : List.of(true, false)) {
+      String sql = "ALTER TABLE retried ADD note_" + resumed + " TEXT";
+      RouterRequest revert = new RouterRequest.RevertRollout(startCanary(sql), Duration.ZERO);
+      waitFor(rollouts.sendCommand(revert).rollouts().getFirst().id());
+      if (resumed) {
+        String id = startCanary(sql);
+        rollouts.sendCommand(new RouterRequest.ResumeRollout(id));
+        waitFor(id);
+      } else {
+        cluster.execute("orders", sql);
+      }
+
+      ControlRequest describe = new ControlRequest.DescribeTables(List.of("retried"));
+      assertThat(
+              IntStream.range(0, SHARD_COUNT)
+                  .mapToObj(shard ->
+                      cluster
+                          .getControl()
+                          .callPrimary(shard, describe, ControlResponse.Tables.class))
+                  .map(response -> response.tables().get("retried").fingerprint())
+                  .distinct())
+          .hasSize(1);
+    }
+    assertThat(listColumns("retried")).containsOnly("id,note_true,note_false");
+  }
+
+  @Test
   void c3FailedShardStopsTheRolloutAndResumeAppliesNothingTwice() throws Exception {
     cluster.execute("orders", "CREATE TABLE c3 (id INT PRIMARY KEY, code INT)");
     insertOnShard(1, "INSERT INTO c3 VALUES (%d, NULL)");

@@ -138,6 +138,21 @@ class ShardsDifferTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  void tellsARenameFromADropAndAnAddWhenColumnIdsDiffer(int shard) throws SQLException {
+    String table = createParcels("restored", shard);
+    cluster.execute("orders", "ALTER TABLE " + table + " ADD weight INT");
+    alterTable(table, 0, "DROP weight, ADD weight INT");
+
+    alterTable(table, shard, "RENAME COLUMN weight TO mass");
+    assertRetryable("SELECT * FROM " + table);
+    alterTable(table, shard, "DROP mass, ADD volume INT");
+    // Once more, for an id that the other shard has not given to weight.
+    alterTable(table, shard, "DROP volume, ADD volume INT");
+    assertValuesMatchLabels(queryBothWays("SELECT * FROM " + table), "id", "sender", "receiver");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
   void reportsTheWiderTypeAndRefusesUnrelatedTypes(int shard) throws SQLException {
     String table = createParcels("retyped", shard);
     cluster.execute("orders", "ALTER TABLE " + table + " ADD weight INT DEFAULT -1, ADD zip INT");

@@ -1,7 +1,7 @@
 package io.schemalog.acceptance.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import  static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SchemaChange;
@@ -136,8 +136,7 @@ class IsolatedPrimaryTest {
     try (Stream<Path> files =
         Files.walk(launchers.get(server.member()).getDirectory().getDataDirectory(server))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        if (new String(Files.readAllBytes(file), ISO_8859_1)
-            .contains(text)) {
+        if (new String(Files.readAllBytes(file), ISO_8859_1).contains(text)) {
           return true;
         }
       }

@@ -17,8 +17,8 @@ import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.SQLIntegrityConstraintViolationException;
 import java.sql.SQLException;
+import java.sql.SQLIntegrityConstraintViolationException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -183,7 +183,8 @@ class ServerScenarioTest {
     assertThat(outcomes.get())
         .singleElement()
         .isInstanceOf(written ? ChangeOutcome.Rejected.class : ChangeOutcome.Saved.class);
-    assertThat(cluster.queryRows(SHARD, "SELECT COUNT(*) FROM checked WHERE code IS NULL")).containsExactly(written ? "1" : "0");
+    assertThat(cluster.queryRows(SHARD, "SELECT COUNT(*) FROM checked WHERE code IS NULL"))
+        .containsExactly(written ? "1" : "0");
     assertThat(ddl.getHistory(cluster.findPrimary(0), "checked")).hasSize(written ? 1 : 2);
   }
 

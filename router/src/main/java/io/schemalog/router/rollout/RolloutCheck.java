@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param notes what the operator should know: the breaking changes that were allowed
  */
-record RolloutCheck(List<String> notes, List<UndoScript> undoScripts) {
+record RolloutCheck(
+    List<String> notes, List<UndoScript> undoScripts, ColumnIdFloors columnIdFloors) {
   private static final int MAX_LISTED_CHANGES = 50;
 
   /** Equal for shards on which a script resolves alike. */
@@ -53,12 +54,14 @@ record RolloutCheck(List<String> notes, List<UndoScript> undoScripts) {
   /** Throws a {@link SqlException} that names the shard and the reason if the check fails. */
   static RolloutCheck run(ControlClient control, RolloutPlan plan) {
     Map<Group, Members> groups = new LinkedHashMap<>();
+    ColumnIdFloors.Builder floors = new ColumnIdFloors.Builder();
     var _ =
         Futures.mapConcurrently(
             plan.scriptsByShard().keySet(),
             RolloutPlan.MAX_CONCURRENT_SHARDS,
             shard -> {
               Map<String, TableVersion> tables = inspectShard(control, plan, shard);
+              floors.addShard(tables);
               Map<String, Fingerprint> fingerprints = new HashMap<>();
               tables.forEach((name, version) -> fingerprints.put(name, version.fingerprint()));
               synchronized (groups) {
@@ -89,7 +92,7 @@ record RolloutCheck(List<String> notes, List<UndoScript> undoScripts) {
           "the change can break running applications or consumers; pass --allow-breaking to run it\n  "
               + String.join("\n  ", notes));
     }
-    return new RolloutCheck(notes, undoScripts);
+    return new RolloutCheck(notes, undoScripts, floors.build());
   }
 
   private static Map<String, TableVersion> inspectShard(

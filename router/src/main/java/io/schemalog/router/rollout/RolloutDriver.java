@@ -35,6 +35,9 @@ final class RolloutDriver {
   private final CompletableFuture<List<String>> admission = new CompletableFuture<>();
   private final CompletableFuture<Rollout> exit = new CompletableFuture<>();
 
+  /** Set by the driver's thread before it starts to migrate shards. */
+  private ColumnIdFloors columnIdFloors = ColumnIdFloors.NONE;
+
   RolloutDriver(
       ControlClient control, RolloutStore store, RolloutStore.Stored stored, RolloutPlan plan) {
     this.control = control;
@@ -106,6 +109,8 @@ final class RolloutDriver {
       waitForTurn();
       RolloutCheck check = RolloutCheck.run(control, plan);
       store.putUndoScripts(id, check.undoScripts());
+      columnIdFloors = check.columnIdFloors();
+      store.putColumnIdFloors(id, columnIdFloors);
       lease.setStatus(RolloutStatus.RUNNING, null);
       admission.complete(check.notes());
     } catch (SqlException e) {
@@ -140,6 +145,9 @@ final class RolloutDriver {
 
   /** Migrates up to the end of the canary or of the rollout. */
   private void migrateShards() {
+    if (epoch > FIRST_EPOCH) {
+      columnIdFloors = store.getColumnIdFloors(id);
+    }
     List<ShardProgress> shards = lease.getRollout().shards();
     int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
     List<ShardProgress> remaining = listUnsaved(shards.subList(0, canaryCount));
@@ -186,7 +194,7 @@ final class RolloutDriver {
         if (epoch > FIRST_EPOCH) {
           migration.recover(known);
         }
-        migration.apply();
+        migration.apply(columnIdFloors);
       });
     } catch (SqlException e) {
       lease.setProgress(

@@ -76,7 +76,7 @@ public final class RolloutService implements SchemaChangeService {
                 ParsedScript.parse(List.of(new RolloutSpec.Statement(0, sql)), shardCount),
                 null,
                 0)
-            .apply());
+            .apply(ColumnIdFloors.NONE));
   }
 
   @Override

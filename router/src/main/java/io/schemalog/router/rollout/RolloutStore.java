@@ -37,6 +37,7 @@ final class RolloutStore {
     ACTIVE,
     SPEC,
     UNDO,
+    FLOORS,
     REVERTED,
     STATE
   }
@@ -139,6 +140,19 @@ final class RolloutStore {
     return decode(
         findRecord(Kind.UNDO, id).orElseThrow(() -> createUnknownError(id)),
         reader -> reader.readList(UndoScript::decode));
+  }
+
+  /** Most rollouts have no floors, and then no record. */
+  void putColumnIdFloors(String id, ColumnIdFloors floors) {
+    if (!floors.equals(ColumnIdFloors.NONE)) {
+      put(Kind.FLOORS, id, encode(floors::encode));
+    }
+  }
+
+  ColumnIdFloors getColumnIdFloors(String id) {
+    return findRecord(Kind.FLOORS, id)
+        .map(record -> decode(record, ColumnIdFloors::decode))
+        .orElse(ColumnIdFloors.NONE);
   }
 
   void putRevertId(String id, String revertId) {

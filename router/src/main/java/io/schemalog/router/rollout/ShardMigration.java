@@ -68,11 +68,11 @@ final class ShardMigration {
    * @throws SqlException if a statement does not resolve or a row violates it
    * @throws UncheckedIOException if the shard has no primary
    */
-  void apply() {
+  void apply(ColumnIdFloors floors) {
     for (List<Step> batch : script.batches()) {
       while (!listRemaining(batch).isEmpty()) {
         try {
-          applyBatch(listRemaining(batch));
+          applyBatch(listRemaining(batch), floors);
         } catch (SqlException e) {
           // The error may be the effect of an earlier attempt whose response was lost.
           int completedBefore = completed.cardinality();
@@ -149,16 +149,17 @@ final class ShardMigration {
   }
 
   /** Applies the statements of {@code batch} that precede the first one that would fail. */
-  private void applyBatch(List<Step> batch) {
+  private void applyBatch(List<Step> batch, ColumnIdFloors floors) {
     ControlResponse.Tables tables =
         control.callPrimary(
             shard,
             new ControlRequest.DescribeTables(ParsedScript.listTableNames(batch)),
             ControlResponse.Tables.class);
+    Map<String, TableVersion> versions = floors.raiseCounters(tables.tables());
     List<ResolvedStep> resolved = new ArrayList<>();
     for (Step step : batch) {
       try {
-        resolved.add(resolve(step, tables.tables()));
+        resolved.add(resolve(step, versions));
       } catch (SqlException e) {
         if (resolved.isEmpty()) {
           throw step.addLineTo(e);

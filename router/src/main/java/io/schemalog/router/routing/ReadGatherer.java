@@ -1,19 +1,26 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.ResultRows;
+import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.ResultMerger;
+import io.schemalog.sql.query.Route;
 import io.schemalog.sql.query.ShardResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of a multi-shard read and merges them. The first failure ends the read. */
 final class ReadGatherer {
+  private final RoutingContext context;
   private final Query query;
+  private final List<Route.Part> parts;
   private final ShardResult[] results;
   private final List<ShardCall> calls = new ArrayList<>();
   private final Consumer<CallOutcome> listener;
@@ -23,12 +30,19 @@ final class ReadGatherer {
   private long resultBytes;
   private boolean finished;
 
-  ReadGatherer(Query query, int partCount, boolean inTransaction, Consumer<CallOutcome> listener) {
+  ReadGatherer(
+      RoutingContext context,
+      Query query,
+      List<Route.Part> parts,
+      boolean inTransaction,
+      Consumer<CallOutcome> listener) {
+    this.context = context;
+    this.parts = parts;
     this.inTransaction = inTransaction;
     this.query = query;
-    this.results = new ShardResult[partCount];
+    this.results = new ShardResult[parts.size()];
     this.listener = listener;
-    this.remainingCount = partCount;
+    this.remainingCount = parts.size();
   }
 
   /** Starts the next part, with the call that {@code factory} creates for a listener. */
@@ -49,8 +63,10 @@ final class ReadGatherer {
       failure = outcome;
     }
     // A branch runs one statement at a time, so a transaction waits for all its parts.
-    if (remainingCount == 0 || (failure != null && !inTransaction)) {
-      finish(failure == null ? mergeResults() : failure);
+    if (failure != null && (remainingCount == 0 || !inTransaction)) {
+      finish(failure);
+    } else if (remainingCount == 0) {
+      mergeResults();
     }
   }
 
@@ -64,12 +80,28 @@ final class ReadGatherer {
     }
   }
 
-  private Outcome mergeResults() {
+  private void mergeResults() {
+    MergedResult merged;
     try {
-      return new Outcome.MergedRows(ResultMerger.merge(query, List.of(results)));
+      merged = ResultMerger.merge(query, List.of(results));
     } catch (SqlException e) {
-      return new Outcome.Failed(e);
+      finish(new Outcome.Failed(e));
+      return;
     }
+    if (!merged.mayHideRename()) {
+      finish(new Outcome.MergedRows(merged));
+      return;
+    }
+    Map<TableDefinition, Integer> shardsByDefinition = new HashMap<>();
+    for (int index = 0; index < results.length; index++) {
+      shardsByDefinition.put(results[index].partialPlan().definition(), parts.get(index).shard());
+    }
+    RenameCheck.start(
+        context,
+        query.tableName(),
+        shardsByDefinition,
+        error ->
+            finish(error == null ? new Outcome.MergedRows(merged) : new Outcome.Failed(error)));
   }
 
   private void finish(CallOutcome outcome) {

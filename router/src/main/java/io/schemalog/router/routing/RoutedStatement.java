@@ -113,7 +113,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
             .start();
       }
     } else {
-      ReadGatherer gatherer = new ReadGatherer(query, parts.size(), transaction != null, this);
+      ReadGatherer gatherer = new ReadGatherer(context, query, parts, transaction != null, this);
       for (Route.Part routed : parts) {
         QueryPart part =
             new QueryPart(

@@ -49,6 +49,17 @@ final class MergedLayout {
     return columns;
   }
 
+  /** Returns whether {@code *} covers two definitions that each have a column the other lacks. */
+  boolean mayHideRename() {
+    if (plans.size() == 1 || select.items().stream().allMatch(item -> item.expression() != null)) {
+      return false;
+    }
+    return plans.stream()
+        .anyMatch(first ->
+            plans.stream()
+                .anyMatch(second -> hasOwnColumn(first, second) && hasOwnColumn(second, first)));
+  }
+
   /** Returns, for each merged column, its ordinal in the rows of {@code plan}. */
   int[] findOrdinals(QueryPlan plan) {
     int planIndex = plans.indexOf(plan);
@@ -106,8 +117,7 @@ final class MergedLayout {
     for (QueryPlan plan : plans) {
       Column other = plan.definition().findColumnById(omitted.id());
       if (other != null && !other.name().equalsIgnoreCase(omitted.name())) {
-        throw createMismatch(
-            "column '%s' is named '%s' on other shards".formatted(omitted.name(), other.name()));
+        throw ResultMerger.createRenameError(omitted.name(), other.name());
       }
     }
   }
@@ -152,11 +162,16 @@ final class MergedLayout {
     }
   }
 
+  private static boolean hasOwnColumn(QueryPlan plan, QueryPlan other) {
+    return plan.definition().columns().stream()
+        .anyMatch(column -> other.definition().findOrdinal(column.name()) < 0);
+  }
+
   private TableDefinition getDefinition(int planIndex) {
     return plans.get(planIndex).definition();
   }
 
-  private static SqlException createMismatch(String difference) {
+  static SqlException createMismatch(String difference) {
     return new SqlException(
         SqlError.SCHEMA_MISMATCH,
         "The shards differ: " + difference + "; retry when the change has reached all of them");

@@ -3,6 +3,7 @@ package io.schemalog.sql.query;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.codec.ByteReader;
@@ -59,6 +60,12 @@ public final class ResultMerger {
     return new ResultMerger(query, shards).mergeShards();
   }
 
+  /** Returns the retryable error for {@code *} over a column that has two names. */
+  public static SqlException createRenameError(String name, String otherName) {
+    return MergedLayout.createMismatch(
+        "column '%s' is named '%s' on other shards".formatted(name, otherName));
+  }
+
   private MergedResult mergeShards() {
     List<Row> rows = splitRows();
     if (!select.aggregates().isEmpty()) {
@@ -71,7 +78,8 @@ public final class ResultMerger {
         addRow(row);
       }
     }
-    return new MergedResult(layout.getColumns(), result.rowCount(), result.toByteArray());
+    return new MergedResult(
+        layout.getColumns(), result.rowCount(), result.toByteArray(), layout.mayHideRename());
   }
 
   private List<Row> splitRows() {
