@@ -53,7 +53,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   boolean commitAndConfirm() {
     boolean hasWork = appliedCount < entries.size() || !confirmations.isEmpty();
     for (int count = entries.size(); appliedCount < count; appliedCount++) {
-      machine.apply(entries.get(appliedCount));
+      assertThat(machine.apply(entries.get(appliedCount))).isTrue();
     }
     completeConfirmations();
     return hasWork;
@@ -171,7 +171,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
 
   @Override
   public long findTerm(long index) {
-    return index == 0 ? 0 : findRecentEntry(index).term();
+    return index == 0 ? 0 : entries.get((int) index - 1).term();
   }
 
   /** Every entry has timestamp 0, so all are older than any retention. */

@@ -1,5 +1,7 @@
 package io.schemalog.protocol.control;
 
+import java.util.ArrayList;
+
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
@@ -176,12 +178,13 @@ public sealed interface ControlResponse {
   /** One page of saved changes, oldest first. The items of one change are never split. */
   record History(List<HistoryItem> items, boolean hasMore) implements ControlResponse {
     private void encode(ByteWriter writer) {
-      writer.writeList(items, HistoryItem::encode);
+      writer.writeVarInt(items.size()); for (int index = 0; index < items.size(); index++) { items.get(index).encode(index == 0 ? null : items.get(index - 1), writer); }
       writer.writeBoolean(hasMore);
     }
 
     private static History decode(ByteReader reader) {
-      return new History(reader.readList(HistoryItem::decode), reader.readBoolean());
+      List<HistoryItem> items = new ArrayList<>(); for (int count = reader.readLength(); count > 0; count--) { items.add(HistoryItem.decode(items.isEmpty() ? null : items.getLast(), reader)); }
+return new History(Collections.unmodifiableList(items), reader.readBoolean());
     }
   }
 

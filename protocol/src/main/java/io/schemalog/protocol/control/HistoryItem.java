@@ -17,20 +17,20 @@ public record HistoryItem(
     @Nullable Fingerprint fingerprint,
     String ddl,
     @Nullable String rolloutId) {
-  void encode(ByteWriter writer) {
+  /** Omits the DDL text if {@code previous} has it, as the items of one long statement do. */
+void encode(@Nullable HistoryItem previous, ByteWriter writer) {
     position.encode(writer);
     writer.writeString(table);
     writer.writeNullable(fingerprint, Fingerprint::encode);
-    writer.writeString(ddl);
+    writer.writeNullable(previous != null && previous.ddl.equals(ddl) ? null : ddl, (text, output) -> output.writeString(text));
     writer.writeNullable(rolloutId, (id, output) -> output.writeString(id));
   }
 
-  static HistoryItem decode(ByteReader reader) {
+  static HistoryItem decode(@Nullable HistoryItem previous, ByteReader reader) {
     return new HistoryItem(
         LogPosition.decode(reader),
         reader.readString(),
-        reader.readNullable(Fingerprint::decode),
-        reader.readString(),
+        reader.readNullable(Fingerprint::decode), reader.readBoolean() || previous == null ? reader.readString() : previous.ddl,
         reader.readNullable(ByteReader::readString));
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the control requests of one server. Owned by the event loop. */
 public final class ControlService {
-  /** The limit on a system record's value. */
+  /** The limit on a system record or an encoded schema change, below that on a log entry. */
   static final int MAX_RECORD_BYTES = 32 << 20;
 
   /** What the service needs from the server that hosts it. */
@@ -54,6 +54,16 @@ public final class ControlService {
   }
 
   public void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+dispatch(request, response -> {
+try { responder.accept(response); } catch (IllegalArgumentException e) {
+// The transport refuses a response that exceeds its message limit.
+responder.accept(new ControlResponse.Failed(new SqlException(SqlError.LIMIT_EXCEEDED, "Cannot send the response: " + e.getMessage())));
+}});
+}
+
+static SqlException createSizeError(String subject) { return new SqlException(SqlError.LIMIT_EXCEEDED, "The " + subject + " exceeds the limit of " + MAX_RECORD_BYTES + " bytes"); }
+
+private void dispatch(ControlRequest request, Consumer<ControlResponse> responder) {
     ShardState state = context.state();
     switch (request) {
       case ControlRequest.GetStatus _ -> responder.accept(host.getStatus());
@@ -145,12 +155,10 @@ public final class ControlService {
 
   private void writeRecord(ControlRequest.WriteRecord write, Consumer<ControlResponse> responder) {
     byte[] value = write.value();
-    if (write.key().length() + (value == null ? 0 : value.length) > MAX_RECORD_BYTES) {
+    if (3L * write.key().length() + (value == null ? 0 : value.length) > MAX_RECORD_BYTES) {
       responder.accept(
           new ControlResponse.Failed(
-              new SqlException(
-                  SqlError.LIMIT_EXCEEDED,
-                  "A system record exceeds the limit of " + MAX_RECORD_BYTES + " bytes")));
+              createSizeError("system record")));
       return;
     }
     write(

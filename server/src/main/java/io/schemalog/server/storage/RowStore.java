@@ -1,5 +1,7 @@
 package io.schemalog.server.storage;
 
+import io.schemalog.catalog.SchemaChange;
+
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.IndexDefinition;
@@ -92,7 +94,16 @@ public final class RowStore {
     return validation;
   }
 
-  /** Applies a committed change; {@code newVersions} gives the version that it made for a name. */
+  /** Returns whether {@code change} must wait, and then runs {@code retry} when it may not have to. A rekeying must end in the definition that it started in, since superseded rows need not be valid in the next. A primary waits before it logs the change; a slower replica waits here. */
+public boolean waitIfRekeying(SchemaChange change, Runnable retry) {
+for (TableChange tableChange : change.tables()) {
+StoredTable table = tableChange instanceof TableChange.Alter alter ? tables.get(alter.sourceName()) : null;
+if (table != null && table.layout().isRekeying()) { table.awaitBuild(retry); return true; }
+}
+return false;
+}
+
+/** Applies a committed change; {@code newVersions} gives the version that it made for a name. */
   public void applySchemaChange(
       List<TableChange> changes, Function<String, TableVersion> newVersions) {
     Map<String, StoredTable> detached = new HashMap<>();
@@ -137,11 +148,7 @@ public final class RowStore {
   }
 
   private void alterTable(StoredTable table, TableChange.Alter alter, TableVersion version) {
-    // A rekeying must end in the definition that it started in, since superseded rows need not be
-    // valid in the next. A primary waits for it; only a replica that is slower can get here.
-    while (table.layout().isRekeying()) {
-      requireNonNull(table.build()).runStep();
-    }
+    if (table.layout().isRekeying()) { throw new IllegalStateException("table " + alter.sourceName() + " is still being rekeyed"); }
     AlterPlan plan = planAlter(table, alter);
     TableLayout source = table.layout();
     Map<String, SecondaryIndex> existing = plan.findReusableIndexes();
