@@ -45,3 +45,10 @@ would be wrong: their before images were never validated, so repairing a bad row
 
 Checkpoints store rows in the current definition. That costs a conversion on the background thread, and means that
 neither the history nor a checkpoint has to keep the versions that old rows were written in.
+
+## A defect that only random histories found
+
+An update that leaves an index key alone skips that index. While a replica moves rows to a new primary key, an
+update of a row that has not moved yet supersedes the move, so neither of the two wrote the row's index entry, and
+index reads on that replica missed it. `RandomHistoryTest` found it after about 20 histories; `SchemaChangeTest` has
+the case now.

@@ -79,8 +79,11 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   @Override
   public boolean apply(LogEntry entry) {
     LogRecord record = LogRecord.decode(entry.payload());
-    if (record instanceof LogRecord.SchemaChanged(SchemaChange change) && state.rows().waitIfRekeying(change, log::resumeApply)) { return false; }
-state.apply(entry.term(), entry.index(), record);
+    if (record instanceof LogRecord.SchemaChanged(SchemaChange change)
+        && state.rows().waitIfRekeying(change, log::resumeApply)) {
+      return false;
+    }
+    state.apply(entry.term(), entry.index(), record);
     streams.onApplied(entry);
     if (record instanceof LogRecord.SchemaChanged(SchemaChange change)) {
       log.announceCommit();

@@ -1,7 +1,5 @@
 package io.schemalog.server;
 
-import io.schemalog.protocol.control.ControlResponse;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.LogPosition;
@@ -14,6 +12,7 @@ import io.schemalog.protocol.control.ControlRequest.ListTables;
 import io.schemalog.protocol.control.ControlRequest.Prune;
 import io.schemalog.protocol.control.ControlRequest.ReadRecords;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ControlResponse.Done;
 import io.schemalog.protocol.control.ControlResponse.ForeignPosition;
 import io.schemalog.protocol.control.ControlResponse.History;
@@ -88,17 +87,18 @@ class ControlServiceTest {
   }
 
   @Test
-void historyOfMultiTableChangeSendsItsTextOnce() {
-server.applyDdl("CREATE TABLE other (id INT PRIMARY KEY)");
-long afterIndex = server.state.appliedIndex();
-String ddl = "DROP TABLE item, other /* " + "x".repeat(1_000) + " */";
-server.applyDdl(ddl);
-History history = (History) server.call(new GetHistory(null, afterIndex));
-assertThat(history.items()).extracting(HistoryItem::ddl).containsExactly(ddl, ddl);
-assertThat(ControlResponse.CODEC.toBytes(history).length).isLessThan(2 * ddl.length());
-}
+  void historyOfMultiTableChangeSendsItsTextOnce() {
+    server.applyDdl("CREATE TABLE other (id INT PRIMARY KEY)");
+    long afterIndex = server.state.appliedIndex();
+    String ddl = "DROP TABLE item, other /* " + "x".repeat(1_000) + " */";
+    server.applyDdl(ddl);
+    History history = (History) server.call(new GetHistory(null, afterIndex));
+    assertThat(history.items()).extracting(HistoryItem::ddl).containsExactly(ddl, ddl);
+    assertThat(ControlResponse.CODEC.toBytes(history).length).isLessThan(2 * ddl.length());
+  }
 
-@Test void replicaRedirectsLinearizableRequests() {
+  @Test
+  void replicaRedirectsLinearizableRequests() {
     server.log.becomeReplica();
     assertThat(server.call(new DescribeTables(List.of("item"))))
         .isEqualTo(new NotPrimary(server.log.term(), 1));

@@ -147,6 +147,20 @@ class SchemaChangeTest {
   }
 
   @Test
+  void rowUpdatedBeforeReplicaHasRekeyedItStaysIndexed() {
+    server.applyDdl("ALTER TABLE item ADD note INT, ADD INDEX (code)");
+    server.applyDdl("ALTER TABLE item DROP PRIMARY KEY, ADD PRIMARY KEY (id, code)");
+    router.write("UPDATE item SET note = 1 WHERE id = " + ROW_COUNT);
+    ServerFixture replica = ServerFixture.startReplica();
+    replica.replicateFrom(server);
+    assertThat(replica.state.rows().findTable("item").layout().isRekeying()).isTrue();
+    replica.runUntilIdle();
+    assertThat(
+            new RouterFixture(replica).queryRows("SELECT note FROM item WHERE code = " + ROW_COUNT))
+        .containsExactly("1");
+  }
+
+  @Test
   void fenceStopsChangeOfOlderEpochDuringValidation() {
     SchemaChange change = server.resolveDdl("ALTER TABLE item ADD UNIQUE (code)", "r1");
     var outcome = server.submitChange(change, 1);

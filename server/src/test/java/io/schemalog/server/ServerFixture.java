@@ -73,7 +73,9 @@ final class ServerFixture {
   /** Applies the committed entries of {@code primary} that this replica lacks. */
   void replicateFrom(ServerFixture primary) {
     for (long index = state.appliedIndex() + 1; index <= primary.state.appliedIndex(); index++) {
-      while (!machine.apply(primary.log.entries.get((int) index - 1))) { assertThat(loop.runIteration()).as("a build that the entry waits for").isTrue(); }
+      while (!machine.apply(primary.log.entries.get((int) index - 1))) {
+        assertThat(loop.runIteration()).as("a build that the entry waits for").isTrue();
+      }
     }
   }
 

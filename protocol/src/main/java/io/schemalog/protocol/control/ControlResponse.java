@@ -1,7 +1,5 @@
 package io.schemalog.protocol.control;
 
-import java.util.ArrayList;
-
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
@@ -10,6 +8,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -178,13 +177,19 @@ public sealed interface ControlResponse {
   /** One page of saved changes, oldest first. The items of one change are never split. */
   record History(List<HistoryItem> items, boolean hasMore) implements ControlResponse {
     private void encode(ByteWriter writer) {
-      writer.writeVarInt(items.size()); for (int index = 0; index < items.size(); index++) { items.get(index).encode(index == 0 ? null : items.get(index - 1), writer); }
+      writer.writeVarInt(items.size());
+      for (int index = 0; index < items.size(); index++) {
+        items.get(index).encode(index == 0 ? null : items.get(index - 1), writer);
+      }
       writer.writeBoolean(hasMore);
     }
 
     private static History decode(ByteReader reader) {
-      List<HistoryItem> items = new ArrayList<>(); for (int count = reader.readLength(); count > 0; count--) { items.add(HistoryItem.decode(items.isEmpty() ? null : items.getLast(), reader)); }
-return new History(Collections.unmodifiableList(items), reader.readBoolean());
+      List<HistoryItem> items = new ArrayList<>();
+      for (int count = reader.readLength(); count > 0; count--) {
+        items.add(HistoryItem.decode(items.isEmpty() ? null : items.getLast(), reader));
+      }
+      return new History(Collections.unmodifiableList(items), reader.readBoolean());
     }
   }
 

@@ -18,11 +18,13 @@ public record HistoryItem(
     String ddl,
     @Nullable String rolloutId) {
   /** Omits the DDL text if {@code previous} has it, as the items of one long statement do. */
-void encode(@Nullable HistoryItem previous, ByteWriter writer) {
+  void encode(@Nullable HistoryItem previous, ByteWriter writer) {
     position.encode(writer);
     writer.writeString(table);
     writer.writeNullable(fingerprint, Fingerprint::encode);
-    writer.writeNullable(previous != null && previous.ddl.equals(ddl) ? null : ddl, (text, output) -> output.writeString(text));
+    writer.writeNullable(
+        previous != null && previous.ddl.equals(ddl) ? null : ddl,
+        (text, output) -> output.writeString(text));
     writer.writeNullable(rolloutId, (id, output) -> output.writeString(id));
   }
 
@@ -30,7 +32,8 @@ void encode(@Nullable HistoryItem previous, ByteWriter writer) {
     return new HistoryItem(
         LogPosition.decode(reader),
         reader.readString(),
-        reader.readNullable(Fingerprint::decode), reader.readBoolean() || previous == null ? reader.readString() : previous.ddl,
+        reader.readNullable(Fingerprint::decode),
+        reader.readBoolean() || previous == null ? reader.readString() : previous.ddl,
         reader.readNullable(ByteReader::readString));
   }
 }

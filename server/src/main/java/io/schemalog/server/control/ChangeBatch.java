@@ -86,8 +86,12 @@ final class ChangeBatch implements SliceScheduler.Task {
           finishedCount++;
           resume();
         };
-    if (request.encodedChanges().get(ordinal).length > ControlService.MAX_RECORD_BYTES) { listener.accept(new ChangeOutcome.Rejected(ControlService.createSizeError("schema change"))); return; }
-SchemaChange change; try {
+    if (request.encodedChanges().get(ordinal).length > ControlService.MAX_RECORD_BYTES) {
+      listener.accept(new ChangeOutcome.Rejected(ControlService.createSizeError("schema change")));
+      return;
+    }
+    SchemaChange change;
+    try {
       ByteReader reader = new ByteReader(request.encodedChanges().get(ordinal));
       change = SchemaChange.decode(reader);
       reader.requireEnd();

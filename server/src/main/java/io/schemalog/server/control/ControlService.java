@@ -54,16 +54,28 @@ public final class ControlService {
   }
 
   public void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
-dispatch(request, response -> {
-try { responder.accept(response); } catch (IllegalArgumentException e) {
-// The transport refuses a response that exceeds its message limit.
-responder.accept(new ControlResponse.Failed(new SqlException(SqlError.LIMIT_EXCEEDED, "Cannot send the response: " + e.getMessage())));
-}});
-}
+    dispatch(
+        request,
+        response -> {
+          try {
+            responder.accept(response);
+          } catch (IllegalArgumentException e) {
+            // The transport refuses a response that exceeds its message limit.
+            responder.accept(
+                new ControlResponse.Failed(
+                    new SqlException(
+                        SqlError.LIMIT_EXCEEDED, "Cannot send the response: " + e.getMessage())));
+          }
+        });
+  }
 
-static SqlException createSizeError(String subject) { return new SqlException(SqlError.LIMIT_EXCEEDED, "The " + subject + " exceeds the limit of " + MAX_RECORD_BYTES + " bytes"); }
+  static SqlException createSizeError(String subject) {
+    return new SqlException(
+        SqlError.LIMIT_EXCEEDED,
+        "The " + subject + " exceeds the limit of " + MAX_RECORD_BYTES + " bytes");
+  }
 
-private void dispatch(ControlRequest request, Consumer<ControlResponse> responder) {
+  private void dispatch(ControlRequest request, Consumer<ControlResponse> responder) {
     ShardState state = context.state();
     switch (request) {
       case ControlRequest.GetStatus _ -> responder.accept(host.getStatus());
@@ -156,9 +168,7 @@ private void dispatch(ControlRequest request, Consumer<ControlResponse> responde
   private void writeRecord(ControlRequest.WriteRecord write, Consumer<ControlResponse> responder) {
     byte[] value = write.value();
     if (3L * write.key().length() + (value == null ? 0 : value.length) > MAX_RECORD_BYTES) {
-      responder.accept(
-          new ControlResponse.Failed(
-              createSizeError("system record")));
+      responder.accept(new ControlResponse.Failed(createSizeError("system record")));
       return;
     }
     write(

@@ -1,10 +1,9 @@
 package io.schemalog.server.storage;
 
-import io.schemalog.catalog.SchemaChange;
-
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.protocol.transport.EventLoop;
@@ -94,16 +93,24 @@ public final class RowStore {
     return validation;
   }
 
-  /** Returns whether {@code change} must wait, and then runs {@code retry} when it may not have to. A rekeying must end in the definition that it started in, since superseded rows need not be valid in the next. A primary waits before it logs the change; a slower replica waits here. */
-public boolean waitIfRekeying(SchemaChange change, Runnable retry) {
-for (TableChange tableChange : change.tables()) {
-StoredTable table = tableChange instanceof TableChange.Alter alter ? tables.get(alter.sourceName()) : null;
-if (table != null && table.layout().isRekeying()) { table.awaitBuild(retry); return true; }
-}
-return false;
-}
+  /**
+   * Returns whether {@code change} must wait, and then runs {@code retry} when it may not have to.
+   * A rekeying must end in the definition that it started in, since superseded rows need not be
+   * valid in the next. A primary waits before it logs the change; a slower replica waits here.
+   */
+  public boolean waitIfRekeying(SchemaChange change, Runnable retry) {
+    for (TableChange tableChange : change.tables()) {
+      StoredTable table =
+          tableChange instanceof TableChange.Alter alter ? tables.get(alter.sourceName()) : null;
+      if (table != null && table.layout().isRekeying()) {
+        table.awaitBuild(retry);
+        return true;
+      }
+    }
+    return false;
+  }
 
-/** Applies a committed change; {@code newVersions} gives the version that it made for a name. */
+  /** Applies a committed change; {@code newVersions} gives the version that it made for a name. */
   public void applySchemaChange(
       List<TableChange> changes, Function<String, TableVersion> newVersions) {
     Map<String, StoredTable> detached = new HashMap<>();
@@ -148,7 +155,9 @@ return false;
   }
 
   private void alterTable(StoredTable table, TableChange.Alter alter, TableVersion version) {
-    if (table.layout().isRekeying()) { throw new IllegalStateException("table " + alter.sourceName() + " is still being rekeyed"); }
+    if (table.layout().isRekeying()) {
+      throw new IllegalStateException("table " + alter.sourceName() + " is still being rekeyed");
+    }
     AlterPlan plan = planAlter(table, alter);
     TableLayout source = table.layout();
     Map<String, SecondaryIndex> existing = plan.findReusableIndexes();

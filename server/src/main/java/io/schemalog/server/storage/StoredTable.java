@@ -67,9 +67,11 @@ public final class StoredTable {
   void writeRow(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
     RowFormats formats = layout.formats();
     byte[] value = after == null ? null : formats.encode(after);
-    formats.countRow(map.replace(layout.getStorageKey(key), value), -1);
+    byte[] previous = map.replace(layout.getStorageKey(key), value);
+    formats.countRow(previous, -1);
     formats.countRow(value, 1);
-    layout.updateIndexes(key, before, after, map);
+    // While the table is rekeyed, a row that has not moved has no index entries to keep.
+    layout.updateIndexes(key, previous == null ? null : before, after, map);
     if (after != null) {
       observeAutoIncrement(after);
     }
