@@ -41,7 +41,13 @@ interface Worker {
             ? new ServerWorker(cluster, schema, arguments[5])
             : new RouterWorker(cluster, design);
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-    // The input ends when the parent does, so no worker outlives a benchmark.
+    // A step can take minutes, and no worker may outlive a parent that was killed.
+    ProcessHandle.current()
+        .parent()
+        .orElseThrow()
+        .onExit()
+        .thenRun(() -> Runtime.getRuntime().halt(1));
+
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       String[] fields = line.split(" ", 2);
       System.out.println(
