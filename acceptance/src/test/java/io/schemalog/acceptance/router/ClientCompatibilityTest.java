@@ -197,7 +197,7 @@ class ClientCompatibilityTest {
   private static String runSysbench(String phase) {
     Address address = cluster.getDirectory().config().routers().getFirst().address();
     String command =
-        "sysbench oltp_point_select --auto_inc=off --table-size=1000 --threads=4 --events=500 --mysql-db=orders --mysql-user=app --mysql-host=%s --mysql-port=%d --mysql-password=%s %s"
+        "sysbench oltp_point_select --auto_inc=off --tables=3 --table-size=1000 --threads=4 --events=500 --mysql-db=orders --mysql-user=app --mysql-host=%s --mysql-port=%d --mysql-password=%s %s"
             .formatted(address.host(), address.port(), cluster.getPassword(), phase);
     return CommandResult.run(List.of(command.split(" ", -1))).requireSuccess();
   }

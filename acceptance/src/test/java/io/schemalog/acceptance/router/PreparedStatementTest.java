@@ -129,6 +129,23 @@ class PreparedStatementTest {
         .containsExactlyElementsOf(listExpectedRows());
   }
 
+  /** The library keeps a statement's first column names, so a reordered result must be refused. */
+  @Test
+  void mariaDbConnectorC() throws URISyntaxException {
+    assumeInstalled("python3", "-c", "import ctypes; ctypes.CDLL('libmariadb.so.3')");
+    assertThat(
+            CommandResult.run(
+                    List.of(
+                        "python3",
+                        findScript("reorder_columns.py"),
+                        getOptionFile(cluster),
+                        findKey(cluster, 0, 0) == 1 ? "0" : "1"))
+                .requireSuccess()
+                .lines())
+        .containsExactly(
+            "declared 3", "id a b", "error 40001", "declared 0", "id b a", "declared 3", "id b a");
+  }
+
   /** Scenario Q4, with the change racing its notification; the router's unit tests withhold it. */
   @Test
   void aChangeThroughAnotherRouterIsVisibleAtOnce() throws SQLException {
@@ -169,11 +186,15 @@ class PreparedStatementTest {
     return rows;
   }
 
+  private static String findScript(String name) throws URISyntaxException {
+    return Path.of(PreparedStatementTest.class.getResource(name).toURI()).toString();
+  }
+
   private static List<String> runScript(String interpreter, String script, String table)
       throws URISyntaxException {
-    Path path = Path.of(PreparedStatementTest.class.getResource(script).toURI());
+
     List<String> command =
-        new ArrayList<>(List.of(interpreter, path.toString(), getOptionFile(cluster)));
+        new ArrayList<>(List.of(interpreter, findScript(script), getOptionFile(cluster)));
     steps.forEach(
         step -> command.addAll(List.of(step.database(), step.sql().replace("$T", table))));
     return CommandResult.run(command).requireSuccess().lines().toList();

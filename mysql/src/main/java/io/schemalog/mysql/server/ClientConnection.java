@@ -6,6 +6,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An authenticated connection as its session sees it: who is connected, and the ways to answer the
@@ -22,6 +23,7 @@ public final class ClientConnection {
   private final boolean deprecateEof;
   private CharacterSet statementCharacterSet;
   private CharacterSet resultCharacterSet;
+  private @Nullable CachedColumnNames cachedNames;
   private int firstSequence;
   private boolean binaryRows;
   private boolean replyPending;
@@ -102,7 +104,11 @@ public final class ClientConnection {
       ResultLayout layout, String databaseName, String tableName, int rowCount, byte[] rows) {
     int status = getStatusFlags();
     try {
-      layout.writeColumns(beginReply(), resultCharacterSet, databaseName, tableName);
+      if (cachedNames != null) {
+        cachedNames.checkResult(layout);
+      }
+      beginReply().beginPacket().writeLengthEncodedInteger(layout.getTypes().size()).endPacket();
+      layout.writeDefinitions(writer, resultCharacterSet, databaseName, tableName);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, status);
       transcoder.writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
     } catch (SqlException e) {
@@ -120,18 +126,28 @@ public final class ClientConnection {
     }
   }
 
-  /**
-   * Declares no result columns: they may change before any execution, and Connector/J would apply
-   * the flags given here to the later columns by position.
-   */
-  void sendPrepared(int statementId, int parameterCount) {
-    beginReply().beginPacket().writeInt1(Marker.OK).writeInt4(statementId).writeInt2(0);
+  boolean cachesColumnNames() {
+    return handshake.cachesColumnNames();
+  }
+
+  void sendPrepared(int statementId, int parameterCount, @Nullable ResultLayout columns) {
+    beginReply().beginPacket().writeInt1(Marker.OK).writeInt4(statementId);
+    writer.writeInt2(columns == null ? 0 : columns.getTypes().size());
     writer.writeInt2(parameterCount).writeZeros(3).endPacket();
     if (parameterCount > 0) {
       ResultLayout.writeParameters(writer, parameterCount);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
     }
+    if (columns != null) {
+      columns.writeDefinitions(writer, resultCharacterSet, "", "");
+      StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
+    }
     finishReply();
+  }
+
+  /** Makes the current command's result subject to {@code names}. */
+  void setCachedNames(@Nullable CachedColumnNames names) {
+    cachedNames = names;
   }
 
   void beginCommand(int replySequence, boolean binary) {
@@ -139,6 +155,7 @@ public final class ClientConnection {
     binaryRows = binary;
     replyPending = true;
     statementTranscoded = false;
+    cachedNames = null;
   }
 
   /** Ends a command to which the protocol defines no reply. */

@@ -7,6 +7,7 @@ import io.schemalog.mysql.wire.PacketReader;
  * A client's answer to the greeting.
  *
  * @param database empty if the client names none
+ * @param clientName the connection attribute {@code _client_name}, or empty
  */
 record HandshakeResponse(
     int capabilities,
@@ -14,7 +15,8 @@ record HandshakeResponse(
     String user,
     byte[] scramble,
     String database,
-    String pluginName) {
+    String pluginName,
+    String clientName) {
   /** The length of the fixed part, which a client sends alone to request TLS. */
   static final int SSL_REQUEST_LENGTH = 32;
 
@@ -32,11 +34,39 @@ record HandshakeResponse(
             : packet.readBytes(packet.readInt1());
     String database = readOptionalString(packet, capabilities & Capability.CONNECT_WITH_DB);
     String pluginName = readOptionalString(packet, capabilities & Capability.PLUGIN_AUTH);
-    return new HandshakeResponse(capabilities, collationId, user, scramble, database, pluginName);
+    return new HandshakeResponse(
+        capabilities,
+        collationId,
+        user,
+        scramble,
+        database,
+        pluginName,
+        readClientName(packet, capabilities));
+  }
+
+  /** Returns whether the client uses one of the C libraries; see {@link CachedColumnNames}. */
+  boolean cachesColumnNames() {
+    return clientName.equals("libmysql") || clientName.equals("libmariadb");
   }
 
   boolean hasCapability(int capability) {
     return (capabilities & capability) == capability;
+  }
+
+  private static String readClientName(PacketReader packet, int capabilities) {
+    if ((capabilities & Capability.CONNECT_ATTRS) == 0 || packet.remaining() == 0) {
+      return "";
+    }
+    int length = packet.readLength();
+    PacketReader attributes = new PacketReader(packet.readBytes(length), length);
+    while (attributes.remaining() > 0) {
+      String key = attributes.readLengthEncodedString();
+      String value = attributes.readLengthEncodedString();
+      if (key.equals("_client_name")) {
+        return value;
+      }
+    }
+    return "";
   }
 
   private static String readOptionalString(PacketReader packet, int capability) {

@@ -29,6 +29,7 @@ final class PreparedStatements {
     /** Clients send the types only when they change. */
     int @Nullable [] parameterTypes;
 
+    @Nullable CachedColumnNames cachedNames;
     @Nullable IntObjectMap<ByteWriter> longData;
 
     /** Sending long data has no reply, so its failure is reported by the next execution. */
@@ -65,8 +66,14 @@ final class PreparedStatements {
     this.bufferBudget = server.getBufferBudget();
   }
 
-  /** Registers {@code statement} and sends its id. */
+  /**
+   * Registers {@code statement} and sends its id. The reply declares no result columns: they may
+   * change before any execution, and Connector/J would apply the declared flags to the later
+   * columns by position. The C libraries are the exception. They refresh the flags, and their users
+   * decide from the declaration whether there is a result to read.
+   */
   void add(SessionHandler.Statement statement, int sqlLength) {
+    ResultLayout columns = connection.cachesColumnNames() ? statement.predictColumns() : null;
     if (statement.getParameterCount() > MAX_PARAMETER_COUNT) {
       throw new SqlException(
           SqlError.TOO_MANY_PLACEHOLDERS,
@@ -82,9 +89,11 @@ final class PreparedStatements {
     do {
       lastId = lastId % Integer.MAX_VALUE + 1;
     } while (entries.containsKey(lastId));
-    entries.put(lastId, new Entry(statement, sqlLength, connection.isStatementTranscoded()));
+    Entry entry = new Entry(statement, sqlLength, connection.isStatementTranscoded());
+    entry.cachedNames = connection.cachesColumnNames() ? new CachedColumnNames(columns) : null;
+    entries.put(lastId, entry);
 
-    connection.sendPrepared(lastId, statement.getParameterCount());
+    connection.sendPrepared(lastId, statement.getParameterCount(), columns);
   }
 
   void execute(PacketReader packet) {
@@ -99,6 +108,7 @@ final class PreparedStatements {
     } finally {
       discardLongData(entry);
     }
+    connection.setCachedNames(entry.cachedNames);
     entry.statement.execute(arguments);
   }
 

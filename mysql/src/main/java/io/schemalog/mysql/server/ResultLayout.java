@@ -16,13 +16,19 @@ public final class ResultLayout {
       ResultField.of("?", ColumnType.of(TypeKind.VARBINARY)).encode(CharacterSet.UTF8MB4);
 
   private final List<ResultField> fields;
+  private final List<String> names;
   private final List<ColumnType> types;
   private final byte[][] utf8Definitions;
 
   public ResultLayout(List<ResultField> fields) {
     this.fields = List.copyOf(fields);
+    this.names = fields.stream().map(ResultField::name).toList();
     this.types = fields.stream().map(ResultField::type).toList();
     this.utf8Definitions = encodeDefinitions(CharacterSet.UTF8MB4);
+  }
+
+  public List<String> getNames() {
+    return names;
   }
 
   public List<ColumnType> getTypes() {
@@ -35,14 +41,13 @@ public final class ResultLayout {
     }
   }
 
-  /** Writes the column count and one definition per column. */
-  void writeColumns(
+  void writeDefinitions(
       PacketWriter writer, CharacterSet characterSet, String databaseName, String tableName) {
     byte[][] definitions =
         characterSet == CharacterSet.UTF8MB4 ? utf8Definitions : encodeDefinitions(characterSet);
     byte[] database = characterSet.encode(databaseName);
     byte[] table = characterSet.encode(tableName);
-    writer.beginPacket().writeLengthEncodedInteger(definitions.length).endPacket();
+
     for (int index = 0; index < definitions.length; index++) {
       boolean hasTable = fields.get(index).source() != null;
       writeDefinition(

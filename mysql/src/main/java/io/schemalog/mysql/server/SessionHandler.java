@@ -12,6 +12,9 @@ public interface SessionHandler {
   interface Statement {
     int getParameterCount();
 
+    /** Returns the columns that an execution would have now, or null if none or unknown. */
+    @Nullable ResultLayout predictColumns();
+
     /**
      * Starts the statement, which must end in one reply through {@link ClientConnection}.
      *

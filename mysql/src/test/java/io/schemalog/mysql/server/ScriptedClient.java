@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.mysql.wire.CachingSha2Password;
 import io.schemalog.mysql.wire.Capability;
@@ -156,6 +157,11 @@ final class ScriptedClient implements SessionHandler {
       @Override
       public int getParameterCount() {
         return length;
+      }
+
+      @Override
+      public ResultLayout predictColumns() {
+        return new ResultLayout(List.of(ResultField.of("a", ColumnType.INT)));
       }
 
       @Override

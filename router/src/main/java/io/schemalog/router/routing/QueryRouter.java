@@ -3,9 +3,13 @@ package io.schemalog.router.routing;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.query.Query;
+import io.schemalog.sql.query.QueryPlan;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +115,25 @@ public final class QueryRouter {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns a plan for each distinct definition in the target's views that allows {@code query}.
+   */
+  public List<QueryPlan> listPlans(Query query, Target target) {
+    Set<TableDefinition> planned = new HashSet<>();
+    List<QueryPlan> plans = new ArrayList<>();
+    for (int shard : target.listShards(shards.size())) {
+      TableDefinition definition = context.findTable(shard, query.tableName());
+      try {
+        if (definition != null && planned.add(definition)) {
+          plans.add(context.plans().getPlan(query, definition));
+        }
+      } catch (SqlException _) {
+        // An execution on that shard confirms the error and reports it.
+      }
+    }
+    return plans;
   }
 
   /** Returns the shards in turn, skipping those without a working primary. */

@@ -22,10 +22,12 @@ import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;
+import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.sql.query.StatementClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,20 @@ import org.jspecify.annotations.Nullable;
  * runs the first two. Owned by the connection's event loop.
  */
 final class Session implements SessionHandler {
-  private record Prepared(int parameterCount, Consumer<@Nullable Object[]> action)
+  private record Prepared(
+      int parameterCount,
+      Consumer<@Nullable Object[]> action,
+      Supplier<@Nullable ResultLayout> predictor)
       implements Statement {
+    Prepared(int parameterCount, Consumer<@Nullable Object[]> action) {
+      this(parameterCount, action, () -> null);
+    }
+
+    @Override
+    public @Nullable ResultLayout predictColumns() {
+      return predictor.get();
+    }
+
     @Override
     public int getParameterCount() {
       return parameterCount;
@@ -75,7 +89,10 @@ final class Session implements SessionHandler {
     PreparedQuery query = context.getParser().prepare(sql, offset, length);
     return query == null
         ? prepareOther(sql, offset, length)
-        : new Prepared(query.parameterCount(), arguments -> executeQuery(query.bind(arguments)));
+        : new Prepared(
+            query.parameterCount(),
+            arguments -> executeQuery(query.bind(arguments)),
+            () -> predictColumns(query));
   }
 
   @Override
@@ -116,6 +133,28 @@ final class Session implements SessionHandler {
     return new Prepared(
         parser.getParameterCount(),
         arguments -> new SessionStatementExecutor(context, state, arguments).execute(statement));
+  }
+
+  /** Predicts nothing while the shards would name the columns differently. */
+  private @Nullable ResultLayout predictColumns(PreparedQuery prepared) {
+    ResultLayout predicted = null;
+    Query query;
+    try {
+      query = prepared.bind(new Object[prepared.parameterCount()]);
+    } catch (SqlException e) {
+      // Only an INSERT evaluates its arguments when they are bound, and it has no columns.
+      return null;
+    }
+    for (QueryPlan plan :
+        context.getRouter().listPlans(query, state.resolveTarget(query.databaseName()))) {
+      ResultLayout layout = context.getLayout(plan);
+      if (layout.getNames().isEmpty()
+          || (predicted != null && !predicted.getNames().equals(layout.getNames()))) {
+        return null;
+      }
+      predicted = layout;
+    }
+    return predicted;
   }
 
   private void executeQuery(Query query) {
