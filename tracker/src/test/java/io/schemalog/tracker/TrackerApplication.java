@@ -32,7 +32,6 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final List<Router> routers = new ArrayList<>();
   private final List<TrackerMessage> sentUpdates = new ArrayList<>();
-  private long lastProposalMillis;
 
   TrackerApplication(Simulation simulation) {
     this.simulation = simulation;
@@ -81,7 +80,6 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
     server.propose(
         pruneFloor,
         new SchemaChange(Integer.toString(random.nextInt(500)), "", null, List.of(change)));
-    lastProposalMillis = nowMillis();
   }
 
   @Override
@@ -92,18 +90,21 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
       }
       return !server.process.isAlive();
     });
+    boolean connected =
+        !simulation.isFaultPhase()
+            && servers.stream().anyMatch(server -> server.process.member().canPropose());
+    for (Router router : routers) {
+      if (!connected || router.isCurrent()) {
+        router.deadlineMillis = nowMillis() + PROMISED_MILLIS;
+      } else if (nowMillis() > router.deadlineMillis) {
+        throw new AssertionError("a saved change is not visible after " + PROMISED_MILLIS + " ms");
+      }
+    }
   }
 
   @Override
   public boolean hasConverged() {
-    boolean converged =
-        routers.stream()
-            .allMatch(router ->
-                router.view != null && router.view.schemaIndex() == saved.getSchemaIndex());
-    if (!converged && nowMillis() > lastProposalMillis + PROMISED_MILLIS) {
-      throw new AssertionError("a saved change is not visible after " + PROMISED_MILLIS + " ms");
-    }
-    return converged;
+    return routers.stream().allMatch(Router::isCurrent);
   }
 
   @Override
@@ -157,6 +158,7 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
         new SchemaSubscriber(loop, 1, SubscriptionMode.values()[random.nextInt(2)]);
     private final long indexSavedBeforeStart = saved.getSchemaIndex();
     ShardView view;
+    long deadlineMillis = nowMillis() + PROMISED_MILLIS;
 
     Router() {
       subscriber
@@ -168,6 +170,10 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
             }
           });
       subscriber.start();
+    }
+
+    boolean isCurrent() {
+      return view != null && view.schemaIndex() == saved.getSchemaIndex();
     }
 
     void confirm() {

@@ -119,6 +119,18 @@ class TrackerSimulationTest {
             });
   }
 
+  @Test
+  void catchesAChangeThatNeverBecomesVisible() {
+    assertCaught(
+        "is not visible",
+        simulation -> {
+          TrackerApplication application = new TrackerApplication(simulation);
+          application.transport.setInterceptor((_, _, message) ->
+              message instanceof TrackerMessage.Delta ? List.of() : List.of(message));
+          return application;
+        });
+  }
+
   private static Field openField(Class<?> type, String name) throws NoSuchFieldException {
     Field field = type.getDeclaredField(name);
     field.setAccessible(true);
