@@ -80,7 +80,7 @@ final class RequestTracker {
     this.statements = new TableStatements[getTableCount()];
     boolean singleShard = settings.workload() == Workload.HOT_SHARD || dataset.getShardCount() == 1;
     this.maxAdmittedPerShard = singleShard ? Integer.MAX_VALUE : Math.max(1, connectionCount / 4);
-    this.admittedCounts = new int[dataset.getShardCount()];
+    this.admittedCounts = new int[dataset.getShardCount() + 1];
     this.admissionQueues =
         Stream.generate(ArrayDeque<Operation>::new).limit(admittedCounts.length).toList();
     this.violations = context.violations();
@@ -130,11 +130,12 @@ final class RequestTracker {
 
   void submit(Operation operation) {
     unfinishedCount++;
-    if (admittedCounts[operation.shard] < maxAdmittedPerShard) {
-      admittedCounts[operation.shard]++;
+    int queueIndex = getAdmissionQueueIndex(operation);
+    if (admittedCounts[queueIndex] < maxAdmittedPerShard) {
+      admittedCounts[queueIndex]++;
       submitToPool(operation);
     } else {
-      admissionQueues.get(operation.shard).add(operation);
+      admissionQueues.get(queueIndex).add(operation);
     }
   }
 
@@ -177,12 +178,18 @@ final class RequestTracker {
     }
     listener.accept(operation.toCompleted(outcome, System.nanoTime()));
     unfinishedCount--;
-    Operation next = admissionQueues.get(operation.shard).poll();
+    int queueIndex = getAdmissionQueueIndex(operation);
+    Operation next = admissionQueues.get(queueIndex).poll();
     if (next == null) {
-      admittedCounts[operation.shard]--;
+      admittedCounts[queueIndex]--;
     } else {
       submitToPool(next);
     }
+  }
+
+  /** Multi-shard reads have the last queue, since any stalled shard can hold them. */
+  private int getAdmissionQueueIndex(Operation operation) {
+    return operation.kind.isMultiShard() ? dataset.getShardCount() : operation.shard;
   }
 
   private void scheduleRetry(Operation operation) {
