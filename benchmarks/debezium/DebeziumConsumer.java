@@ -30,6 +30,7 @@ public final class DebeziumConsumer {
     settings.put("database.port", arguments[0]);
     settings.put("database.user", "root");
     settings.put("database.password", "");
+    settings.put("database.ssl.mode", "disabled");
     settings.put("database.server.id", "5400");
     settings.put("database.connectionTimeZone", "UTC");
     settings.put("database.include.list", "orders");

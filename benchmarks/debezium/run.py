@@ -85,7 +85,7 @@ def build_debezium(directory):
     class_path = ["-cp", f"{directory}:{directory}/*"]
     compiler = [JAVA_HOME / "bin" / "javac", *class_path, "-d", directory]
     subprocess.run([*compiler, HERE / "DebeziumConsumer.java"], check=True)
-    options = ["-XX:+UseSerialGC", "-Dslf4j.internal.verbosity=ERROR"]
+    options = ["-XX:+UseSerialGC"]
     return [JAVA, *options, *class_path, "DebeziumConsumer"]
 
 

@@ -7,6 +7,7 @@ import json
 import os
 import pathlib
 import subprocess
+import tempfile
 import time
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
@@ -65,7 +66,10 @@ def time_consumer(command, line_count, source_pids, is_complete=None):
     """Runs `command` until it has printed `line_count` lines and `is_complete(chunk)` is true."""
     source_start = read_cpu_seconds(source_pids)
     start = time.monotonic()
-    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as process:
+    with (
+        tempfile.TemporaryFile() as log,
+        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, bufsize=0) as process,
+    ):
         try:
             fcntl.fcntl(process.stdout, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
             first = None
@@ -74,7 +78,8 @@ def time_consumer(command, line_count, source_pids, is_complete=None):
             while not complete:
                 chunk = process.stdout.read(PIPE_BYTES)
                 if not chunk:
-                    raise RuntimeError(f"{command} ended before its output was complete")
+                    log.seek(0)
+                    raise RuntimeError(f"{command} ended early: {log.read()[-2000:]}")
                 first = first or (time.monotonic() - start, read_cpu_seconds([process.pid]), chunk)
                 line_count -= chunk.count(b"\n")
                 output_bytes += len(chunk)

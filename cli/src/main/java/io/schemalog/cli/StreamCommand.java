@@ -165,9 +165,7 @@ final class StreamCommand implements Callable<Integer> {
       case ChangeEvent.SnapshotCompleted(LogPosition position) ->
           System.err.printf("shard %d: snapshot completed at %s%n", position.shard(), position);
       case ChangeEvent.ChangePassed passed ->
-          System.err.printf(
-              "rollout %s: change %s passed on all shards%n",
-              passed.rolloutId(), passed.changeId());
+          System.err.println("change " + passed.changeId() + " has passed on all shards");
       case ChangeEvent.RowChanged _, ChangeEvent.SchemaChanged _ -> {}
     }
   }

@@ -32,7 +32,7 @@ public sealed interface StreamRecord {
 
   /** Appends the part of {@code record} that {@code filter} selects, if any. */
   static void encodeSelected(StreamRecord record, TableFilter filter, ByteWriter writer) {
-    StreamRecord selected = record.select(filter);
+    StreamRecord selected = filter.equals(TableFilter.ALL) ? record : record.select(filter);
     if (selected != null) {
       CODEC.encode(selected, writer);
     }

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins a log entry with the schema history at that entry's own position. Thread-safe. */
 final class EntryTranslator {
-  private EntryTranslator() {}
+  private final VersionCache versions = new VersionCache();
 
   /**
    * Returns what readers see of {@code entry}, or null if it changes neither rows nor tables.
    *
    * @param history must cover the entry's index
    */
-  static @Nullable StreamRecord translate(LogEntry entry, SchemaHistory history) {
+  @Nullable StreamRecord translate(LogEntry entry, SchemaHistory history) {
     LogPosition position =
         new LogPosition(history.schemaPosition().shard(), entry.term(), entry.index());
     return switch (LogRecord.decode(entry.payload())) {
@@ -41,22 +41,14 @@ final class EntryTranslator {
     };
   }
 
-  private static List<StreamRecord.TableRows> translateRows(
+  private List<StreamRecord.TableRows> translateRows(
       List<RowBatch> batches, LogPosition position, SchemaHistory history) {
     List<StreamRecord.TableRows> tables = new ArrayList<>(batches.size());
     long rowNumber = 0;
     for (RowBatch batch : batches) {
-      VersionLookup lookup = history.findVersion(batch.table(), position.index());
-      if (!(lookup instanceof VersionLookup.Found(TableVersion version))
-          || version.index() != batch.versionIndex()) {
-        throw new IllegalStateException(
-            "entry %s names version %d of %s, but the history has %s"
-                .formatted(position, batch.versionIndex(), batch.table(), lookup));
-      }
+      TableVersion version = versions.getVersion(batch, position, history);
       if (batch.rowCount() > 0) {
-        tables.add(new StreamRecord.TableRows(version.fingerprint(), rowNumber, batch));
-        rowNumber += batch.rowCount();
-      }
+ tables.add(new StreamRecord.TableRows(version.fingerprint(), rowNumber, batch)); rowNumber += batch.rowCount(); }
     }
     return tables;
   }

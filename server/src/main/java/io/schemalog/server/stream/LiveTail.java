@@ -29,7 +29,8 @@ final class LiveTail {
 
   private final EventLoop loop;
   private final StreamSource source;
-  private final long batchDelayNanos;
+  private final EntryTranslator translator;
+private final long batchDelayNanos;
   private final List<Subscription> readers = new ArrayList<>();
   private final List<StreamRecord> pending = new ArrayList<>();
 
@@ -42,7 +43,8 @@ final class LiveTail {
   private long nextFlushNanos;
   private EventLoop.@Nullable Timer timer;
 
-  LiveTail(EventLoop loop, StreamSource source, Duration batchDelay) {
+  LiveTail(EventLoop loop, StreamSource source, EntryTranslator translator, Duration batchDelay) {
+this.translator = translator;
     this.loop = loop;
     this.source = source;
     this.batchDelayNanos = batchDelay.toNanos();
@@ -78,7 +80,7 @@ final class LiveTail {
     lastPosition = new LogPosition(lastPosition.shard(), entry.term(), entry.index());
     lastTimestampMillis = entry.timestampMillis();
     StreamRecord record =
-        EntryTranslator.translate(entry, source.getHistory().advanceTo(entry.index()));
+        translator.translate(entry, source.getHistory().advanceTo(entry.index()));
     if (record != null) {
       pending.add(record);
     }

@@ -14,10 +14,12 @@ import java.util.List;
 /** Reads the retained log for one reader, a slice at a time, on the background thread. */
 final class LogScan {
   private final LogCursor cursor;
-  private final int shard;
+  private final EntryTranslator translator;
+private final int shard;
   private final TableFilter filter;
 
-  LogScan(LogReader log, LogPosition after, TableFilter filter) {
+  LogScan(LogReader log, EntryTranslator translator, LogPosition after, TableFilter filter) {
+this.translator = translator;
     this.cursor = log.openCursor(after.index() + 1);
     this.shard = after.shard();
     this.filter = filter;
@@ -36,9 +38,9 @@ final class LogScan {
       throw new LogReadException(LogReadException.Reason.PRUNED, cursor.nextIndex());
     }
     SchemaHistory known = history.advanceTo(throughIndex);
-    ByteWriter writer = new ByteWriter(maxBytes);
+    ByteWriter writer = new ByteWriter(maxBytes + maxBytes / 4);
     for (LogEntry entry : entries) {
-      StreamRecord record = EntryTranslator.translate(entry, known);
+      StreamRecord record = translator.translate(entry, known);
       if (record != null) {
         StreamRecord.encodeSelected(record, filter, writer);
       }

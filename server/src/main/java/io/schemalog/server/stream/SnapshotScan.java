@@ -46,7 +46,7 @@ final class SnapshotScan {
 
   /** Reads about {@code maxBytes} of rows. */
   Slice readSlice(int maxBytes) {
-    ByteWriter writer = new ByteWriter(maxBytes);
+    ByteWriter writer = new ByteWriter(maxBytes + maxBytes / 4);
     ByteWriter images = new ByteWriter();
     while (writer.size() < maxBytes && findNextRow()) {
       images.clear();

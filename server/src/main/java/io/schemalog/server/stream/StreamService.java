@@ -43,12 +43,12 @@ public final class StreamService {
       ReplicatedLog log,
       StreamSource source,
       Duration batchDelay) {
-    context =
-        new StreamContext(
+    EntryTranslator translator = new EntryTranslator();
+context = new StreamContext(
             loop,
             log,
             source,
-            new LiveTail(loop, source, batchDelay),
+            translator, new LiveTail(loop, source, translator, batchDelay),
             new BackgroundReads(loop, background));
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * from the log later, so nothing is buffered for it. Owned by the event loop.
  */
 final class Subscription {
-  private static final int MIN_SLICE_BYTES = 16 << 10;
+  private static final int MIN_SLICE_BYTES = 4 << 10;
   private static final int MAX_SLICE_BYTES = 128 << 10;
   private static final int MAX_PASSED_CHANGE_IDS = 1_024;
 
@@ -46,6 +46,10 @@ final class Subscription {
   private long positionTimestampMillis = System.currentTimeMillis();
   private @Nullable SnapshotScan snapshot;
   private @Nullable LogScan logScan;
+  
+  /** Starts small, so that a cold reader decodes little before its first event. */
+  private int maxSliceBytes = MIN_SLICE_BYTES;
+
   private boolean reading;
   private boolean live;
   private long reportedLagMillis;
@@ -89,7 +93,8 @@ final class Subscription {
     if (reading || live || !channel.canSendBatch()) {
       return;
     }
-    int sliceBytes = Math.clamp(channel.getCredit(), MIN_SLICE_BYTES, MAX_SLICE_BYTES);
+    int sliceBytes = Math.clamp(channel.getCredit(), MIN_SLICE_BYTES, maxSliceBytes);
+    maxSliceBytes = Math.min(MAX_SLICE_BYTES, 2 * maxSliceBytes);
     SnapshotScan rows = snapshot;
     if (rows != null) {
       read(() -> rows.readSlice(sliceBytes), this::sendSnapshotSlice);
@@ -98,7 +103,7 @@ final class Subscription {
       logScan = null;
     } else if (!refuseIfPruned()) {
       if (logScan == null) {
-        logScan = new LogScan(context.log().reader(), position, request.filter());
+        logScan = new LogScan(context.log().reader(), context.translator(), position, request.filter());
       }
       LogScan scan = logScan;
       SchemaHistory history = source.getHistory();
