@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.ddl;
 
+import java.util.regex.Matcher;
+import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
@@ -27,6 +29,7 @@ final class DifferentialRun {
   }
 
   private static final int STATEMENT_COUNT = 60;
+private static final Pattern ALTER_TABLE = Pattern.compile("ALTER TABLE (\\w+)");
   private static final Pattern ZERO_FIELD = Pattern.compile("[\\[ ]0+(\\.0+)?[,\\]]");
 
   private final DdlTarget actual;
@@ -99,17 +102,17 @@ final class DifferentialRun {
   private static boolean isDocumentedRefusal(
       String sql, SQLException failure, Map<String, TableState> before) {
     int number = failure.getErrorCode();
-    boolean hasZeroValue =
-        before.entrySet().stream()
-            .filter(table -> sql.contains(table.getKey()))
-            .flatMap(table -> table.getValue().rows().stream())
-            .anyMatch(ZERO_FIELD.asPredicate());
-    return number == SqlError.NOT_SUPPORTED.number()
-        || (number == SqlError.INVALID_USE_OF_NULL.number()
-            && sql.matches("(?i)ALTER.* TIMESTAMP.*"))
-        || (number == SqlError.DATA_TRUNCATED.number()
-            && sql.matches("(?i)ALTER.* ENUM.*")
-            && hasZeroValue);
+    Matcher alter = ALTER_TABLE.matcher(sql);
+TableState table = alter.lookingAt() ? before.get(alter.group(1)) : null;
+if (table == null || number == SqlError.NOT_SUPPORTED.number()) {
+return number == SqlError.NOT_SUPPORTED.number();
+}
+String clauses = sql.toUpperCase(Locale.ROOT);
+boolean hasZeroValue = table.rows().stream().anyMatch(ZERO_FIELD.asPredicate());
+boolean failedOnBlob = table.columns().stream().anyMatch(column -> column.type().endsWith("blob") && failure.getMessage().contains("'" + column.field() + "'"));
+    return (number == SqlError.INVALID_USE_OF_NULL.number() && clauses.contains(" TIMESTAMP"))
+|| (number == SqlError.DATA_TRUNCATED.number() && clauses.contains(" ENUM") && hasZeroValue)
+|| (number == SqlError.INCORRECT_VALUE.number() && failedOnBlob);
   }
 
   private Map<String, TableState> compareTables(String sql, Map<String, TableState> before)

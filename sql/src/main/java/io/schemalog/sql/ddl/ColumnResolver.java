@@ -175,10 +175,11 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
   }
 
   private static ColumnDefault coerceLiteral(Column column, Object value) {
-    // An INSERT may give a label by its number, but a default must spell a label.
+    // Unlike an INSERT, a default cannot give a label by its number or a time as empty text.
     String text = ValueText.format(value);
     List<String> labels = column.type().labels();
-    if (!labels.isEmpty() && text.strip().matches("\\d+") && !labels.contains(text)) {
+    boolean isLabelNumber = !labels.isEmpty() && text.strip().matches("\\d+") && !labels.contains(text);
+if (isLabelNumber || (column.type().kind() == TypeKind.TIME && text.isBlank())) {
       throw DdlErrors.createInvalidDefault(column.name());
     }
     try {
