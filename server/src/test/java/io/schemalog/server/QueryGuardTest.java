@@ -121,12 +121,15 @@ class QueryGuardTest {
 
   @Test
   void scanInSlicesKeepsItsSnapshotAcrossDrop() {
-    router.insertRows("parcel", 5_000, "%1$d, 1, 1");
+    router.insertRows("parcel", 30_000, "%1$d, 1, 1");
     var scan = router.submit("SELECT SUM(sender) FROM parcel");
     var drop = primary.submitDdl("DROP TABLE parcel");
     primary.loop.runIteration();
+    primary.log.commitAndConfirm();
+    assertThat(primary.state.rows().tableCount()).isOne();
+    assertThat(scan).isNotDone();
     assertThat(primary.await(drop)).isInstanceOf(ChangeOutcome.Saved.class);
-    assertThat(router.decodeRows(primary.await(scan))).containsExactly("5000");
+    assertThat(router.decodeRows(primary.await(scan))).containsExactly("30000");
     assertThat(primary.state.rows().sizeBytes()).isZero();
   }
 }

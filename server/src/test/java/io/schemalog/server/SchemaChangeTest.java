@@ -15,6 +15,7 @@ import io.schemalog.protocol.control.ChangeOutcome.Stale;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.query.QueryResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -59,6 +60,7 @@ class SchemaChangeTest {
     long lastIndex = server.log.lastIndex();
     long sizeBytes = server.state.rows().sizeBytes();
     assertThat(server.applyDdl("ALTER TABLE item MODIFY code INT")).isEqualTo(new NoEffect());
+    waitUntilNotBusy();
     var request =
         ControlRequest.ApplySchemaChanges.of(
             0,
@@ -180,6 +182,7 @@ class SchemaChangeTest {
             .mapToObj(
                 number -> server.resolveDdl("CREATE TABLE t" + number + " (id INT PRIMARY KEY)"))
             .toList();
+    waitUntilNotBusy();
     var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
     server.runWithoutCommitting();
     assertThat(server.log.lastIndex() - server.log.commitIndex()).isBetween(1L, 16L);
@@ -207,8 +210,15 @@ class SchemaChangeTest {
     assertRejected(response.outcomes().getFirst(), SqlError.MALFORMED_PACKET);
   }
 
+  private void waitUntilNotBusy() {
+    while (server.context.slices().isBusy()) {
+      server.loop.advanceClock(Duration.ofMillis(100));
+    }
+  }
+
   private CompletableFuture<ChangeOutcome> submitAndScanPartly(String ddl) {
     var outcome = server.submitDdl(ddl);
+    server.loop.runIteration();
     server.loop.runIteration();
     assertThat(server.log.lastIndex()).isEqualTo(server.log.commitIndex());
     return outcome;

@@ -19,8 +19,15 @@ final class SteppedLoop implements EventLoop {
   private long nowNanos;
   private long taskCount;
 
-  /** Runs the tasks that are due now, but not those that they add. Returns whether any was. */
+  /**
+   * Runs the tasks that are due, but not those that they add, and returns whether there was any. If
+   * the next task is due within a millisecond, as paced maintenance is, the clock moves to it
+   * first.
+   */
   boolean runIteration() {
+    if (!tasks.isEmpty() && tasks.peek().deadlineNanos() - nowNanos <= 1_000_000) {
+      nowNanos = Math.max(nowNanos, tasks.peek().deadlineNanos());
+    }
     long lastOrder = taskCount;
     boolean ran = false;
     while (!tasks.isEmpty()

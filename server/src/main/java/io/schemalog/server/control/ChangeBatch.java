@@ -8,6 +8,7 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.server.storage.SliceScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeBatch implements SliceScheduler.Task {
   private static final int MAX_CHANGES_IN_PROGRESS = 4;
+
+  /** Each change leaves some kilobytes for the next collection to copy, on all three servers. */
+  private static final Duration PAUSE_WHILE_BUSY = Duration.ofMillis(2);
 
   private final SchemaChanger changer;
   private final ControlRequest.ApplySchemaChanges request;
@@ -76,6 +80,11 @@ final class ChangeBatch implements SliceScheduler.Task {
       return true;
     }
     startChange(startedCount++);
+    SliceScheduler slices = changer.context().slices();
+    if (startedCount < outcomes.size() && slices.isBusy()) {
+      changer.context().loop().schedule(PAUSE_WHILE_BUSY, () -> slices.add(this));
+      return true;
+    }
     return false;
   }
 

@@ -100,7 +100,7 @@ final class PendingChange {
         validations.add(validation);
       }
     }
-    changer.context().slices().start(this::runValidationStep);
+    changer.context().slices().startMaintenance(this::runValidationStep);
   }
 
   private boolean runValidationStep() {

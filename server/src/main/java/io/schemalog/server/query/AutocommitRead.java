@@ -69,7 +69,7 @@ final class AutocommitRead extends StatementRun {
       requireNonNull(table).awaitBuild(this::read);
     } else {
       term = context.log().term();
-      execute(requireNonNull(table).getView(rows.takeSnapshot()));
+      execute(requireNonNull(table).getView(rows.getCurrentView()));
     }
   }
 

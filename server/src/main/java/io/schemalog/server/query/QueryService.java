@@ -83,6 +83,7 @@ public final class QueryService {
   private void handleRequest(RouterConnection connection, QueryRequest request) {
     if (!(request instanceof QueryRequest.Rollback)) {
       counters.recordRequest();
+      context.slices().recordQuery();
     }
     switch (request) {
       case QueryRequest.Execute execute -> execute(connection, execute);

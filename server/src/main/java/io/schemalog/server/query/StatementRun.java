@@ -54,6 +54,8 @@ abstract class StatementRun implements SliceScheduler.Task {
     if (runStep()) {
       return true;
     }
+    // The execution's view must now outlive the writes between its slices.
+    var _ = service.context().state().rows().takeSnapshot();
     service.context().slices().add(this);
     return false;
   }

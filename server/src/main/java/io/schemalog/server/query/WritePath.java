@@ -57,7 +57,7 @@ final class WritePath {
 
   /** Returns the rows as they will be when everything logged is applied. */
   SortedView getLatestView() {
-    return overlay.overlay(context.state().rows().takeSnapshot());
+    return overlay.overlay(context.state().rows().getCurrentView());
   }
 
   /**

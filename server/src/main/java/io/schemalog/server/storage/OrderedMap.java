@@ -1,35 +1,26 @@
 package io.schemalog.server.storage;
 
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
-import org.h2.mvstore.Cursor;
-import org.h2.mvstore.MVMap;
-import org.h2.mvstore.MVStore;
-import org.h2.mvstore.RootReference;
-import org.h2.mvstore.WriteBuffer;
-import org.h2.mvstore.type.BasicDataType;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one copy-on-write B-tree that holds all of a server's rows and index entries. Owned by one
- * thread; its snapshots take constant time and may be read by any.
+ * The one B+ tree that holds all of a server's rows and index entries. It is changed in place, and
+ * copies a node only when a snapshot may share it. Owned by one thread; its snapshots take constant
+ * time and may be read by any. See journal/row-store.md.
  */
 final class OrderedMap implements KeyValueSink {
-  /** Two array headers with their padding, and two references in a leaf. */
-  private static final int ENTRY_OVERHEAD_BYTES = 48;
+  /** Two array headers with their padding, and two references in a half-full leaf. */
+  private static final int ENTRY_OVERHEAD_BYTES = 56;
 
-  private final MVMap<byte[], byte[]> map;
+  private long generation;
+  private TreeNode root = TreeNode.createEmpty(generation, true);
+  private @Nullable View currentView;
   private int lastKeyspaceId;
   private long sizeBytes;
-
-  OrderedMap() {
-    UnsignedBytesType type = new UnsignedBytesType();
-    map =
-        new MVStore.Builder()
-            .open()
-            .openMap("rows", new MVMap.Builder<byte[], byte[]>().keyType(type).valueType(type));
-  }
 
   Keyspace createKeyspace() {
     return new Keyspace(++lastKeyspaceId);
@@ -42,19 +33,36 @@ final class OrderedMap implements KeyValueSink {
 
   /** Writes like {@link #write} and returns the previous value. */
   byte @Nullable [] replace(byte[] key, byte @Nullable [] value) {
-    byte[] previous = value == null ? map.remove(key) : map.put(key, value);
+    if (currentView != null) {
+      if (currentView.retained) {
+        generation++;
+      } else {
+        currentView.expired = true;
+      }
+      currentView = null;
+    }
+    root = root.prepareRoot(generation);
+    byte[] previous = root.write(key, value);
     sizeBytes += estimateSize(key, value) - estimateSize(key, previous);
     return previous;
+  }
+
+  /** Returns the entries for one step of a sliced task; fewer than a step's worth are the last. */
+  List<SortedView.Entry> readStep(Keyspace keyspace, byte[] from) {
+    List<SortedView.Entry> step = new ArrayList<>(SliceScheduler.ROWS_PER_STEP);
+    Iterator<SortedView.Entry> entries = keyspace.scanFrom(getCurrentView(), from);
+    while (step.size() < SliceScheduler.ROWS_PER_STEP && entries.hasNext()) {
+      step.add(entries.next());
+    }
+    return step;
   }
 
   /** Returns a task that removes every key of {@code keyspace}. */
   SliceScheduler.Task createReclamation(Keyspace keyspace) {
     return () -> {
-      Iterator<SortedView.Entry> entries = keyspace.scanFrom(takeSnapshot(), Keyspace.EMPTY);
-      for (int count = 0; count < SliceScheduler.ROWS_PER_STEP && entries.hasNext(); count++) {
-        write(entries.next().key(), null);
-      }
-      return !entries.hasNext();
+      List<SortedView.Entry> entries = readStep(keyspace, Keyspace.EMPTY);
+      entries.forEach(entry -> write(entry.key(), null));
+      return entries.size() < SliceScheduler.ROWS_PER_STEP;
     };
   }
 
@@ -63,55 +71,79 @@ final class OrderedMap implements KeyValueSink {
     return sizeBytes;
   }
 
+  /** Returns a view that expires at the next write, unless a snapshot is taken before that. */
+  SortedView getCurrentView() {
+    if (currentView == null) {
+      currentView = new View(root);
+    }
+    return currentView;
+  }
+
+  /** Makes the current view permanent, and returns it. */
   SortedView takeSnapshot() {
-    return new Snapshot(map, map.flushAndGetRoot());
+    View view = (View) getCurrentView();
+    view.retained = true;
+    return view;
   }
 
   private static long estimateSize(byte[] key, byte @Nullable [] value) {
     return value == null ? 0 : (long) ENTRY_OVERHEAD_BYTES + key.length + value.length;
   }
 
-  private record Snapshot(MVMap<byte[], byte[]> map, RootReference<byte[], byte[]> root)
-      implements SortedView {
+  private static final class View implements SortedView {
+    private final TreeNode root;
+    private boolean retained;
+    private boolean expired;
+
+    View(TreeNode root) {
+      this.root = root;
+    }
+
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return map.get(root.root, key);
+      requireUnexpired();
+      return root.get(key);
     }
 
     @Override
     public Iterator<Entry> scan(byte[] from, byte[] to, boolean descending) {
-      // Both of a cursor's bounds are inclusive.
-      Cursor<byte[], byte[]> cursor =
-          descending ? map.cursor(root, to, from, true) : map.cursor(root, from, to, false);
-      return LookaheadIterator.<byte[], Entry>mapNonNull(
-          cursor, key -> Arrays.equals(key, to) ? null : new Entry(key, cursor.getValue()));
-    }
-  }
+      return new LookaheadIterator<Entry>(
+          new Supplier<@Nullable Entry>() {
+            private @Nullable TreeNode leaf;
+            private int index;
+            private byte @Nullable [] lastKey;
 
-  private static final class UnsignedBytesType extends BasicDataType<byte[]> {
-    @Override
-    public int compare(byte[] left, byte[] right) {
-      return Arrays.compareUnsigned(left, right);
+            @Override
+            public @Nullable Entry get() {
+              requireUnexpired();
+              if (leaf == null || index < 0 || index == leaf.size()) {
+                // Leaves have no sibling links, which copying one would invalidate.
+                byte[] bound =
+                    lastKey == null
+                        ? (descending ? to : from)
+                        : descending ? lastKey : Keyspace.computeSuccessor(lastKey);
+                leaf = root.findLeaf(bound, descending);
+                if (leaf == null) {
+                  return null;
+                }
+                index = leaf.findLowerBound(bound) - (descending ? 1 : 0);
+              }
+              Entry entry = leaf.getEntry(index);
+              index += descending ? -1 : 1;
+              lastKey = entry.key();
+              boolean inRange =
+                  descending
+                      ? Arrays.compareUnsigned(lastKey, from) >= 0
+                      : Arrays.compareUnsigned(lastKey, to) < 0;
+              return inRange ? entry : null;
+            }
+          });
     }
 
-    @Override
-    public int getMemory(byte[] value) {
-      return value.length;
-    }
-
-    @Override
-    public void write(WriteBuffer buffer, byte[] value) {
-      throw new UnsupportedOperationException("the map has no file");
-    }
-
-    @Override
-    public byte[] read(ByteBuffer buffer) {
-      throw new UnsupportedOperationException("the map has no file");
-    }
-
-    @Override
-    public byte[][] createStorage(int size) {
-      return new byte[size][];
+    private void requireUnexpired() {
+      if (expired) {
+        throw new IllegalStateException("the map was written after this view was taken");
+      }
     }
   }
 }

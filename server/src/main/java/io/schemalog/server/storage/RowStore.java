@@ -51,7 +51,14 @@ public final class RowStore {
     return layoutEpoch;
   }
 
-  /** Returns the current rows of all tables, in constant time. */
+  /**
+   * Returns the rows of all tables, readable until the next write unless a snapshot precedes it.
+   */
+  public SortedView getCurrentView() {
+    return map.getCurrentView();
+  }
+
+  /** Makes the current view permanent and readable by any thread, in constant time. */
   public SortedView takeSnapshot() {
     return map.takeSnapshot();
   }
@@ -193,9 +200,9 @@ public final class RowStore {
             indexes,
             rekeying));
     if (needsBuild) {
-      TableBuild build = new TableBuild(map, table, () -> finishBuild(table));
+      TableBuild build = new TableBuild(map, slices, table, () -> finishBuild(table));
       table.setBuild(build);
-      slices.start(build);
+      slices.startMaintenance(build);
     }
   }
 
@@ -232,6 +239,6 @@ public final class RowStore {
   }
 
   private void reclaim(Keyspace keyspace) {
-    slices.start(map.createReclamation(keyspace));
+    slices.startMaintenance(map.createReclamation(keyspace));
   }
 }

@@ -6,13 +6,18 @@ import java.util.ArrayDeque;
 
 /**
  * Runs long tasks on the event loop in short slices, round-robin, so that a query waits for at most
- * one slice. Owned by the event loop.
+ * one slice. While the server has queries, maintenance gets only about a tenth of the time, because
+ * the collections that it causes pause queries too. Owned by the event loop.
  */
 public final class SliceScheduler {
   /** The number of rows that a task should process in one step. */
   public static final int ROWS_PER_STEP = 16;
 
-  private static final long SLICE_NANOS = 50_000;
+  /** The time between slices of maintenance while the server has queries. */
+  private static final Duration MAINTENANCE_PAUSE = Duration.ofMillis(1);
+
+  private static final long SLICE_NANOS = 100_000;
+  private static final long BUSY_NANOS = 100_000_000;
 
   /** Ends a slice under a simulated clock, which does not advance while a task runs. */
   private static final int MAX_STEPS_PER_SLICE = 64;
@@ -24,49 +29,81 @@ public final class SliceScheduler {
   }
 
   private final EventLoop loop;
-  private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-  private boolean scheduled;
+  private final TaskQueue awaitedTasks = new TaskQueue(false);
+  private final TaskQueue maintenanceTasks = new TaskQueue(true);
+  private boolean queried;
+  private long busyUntilNanos;
 
   public SliceScheduler(EventLoop loop) {
     this.loop = loop;
+    this.busyUntilNanos = loop.nanoTime();
   }
 
+  /** Adds a task that a statement waits for. */
   public void add(Task task) {
-    tasks.add(task);
-    scheduleSlice();
+    awaitedTasks.add(task);
   }
 
   /** Runs the first step now, which finishes a task on a small table, and the others in slices. */
-  public void start(Task task) {
+  public void startMaintenance(Task task) {
     if (!task.runStep()) {
-      add(task);
+      maintenanceTasks.add(task);
     }
+  }
+
+  public void recordQuery() {
+    queried = true;
+  }
+
+  /** Returns whether the server has had a query recently. */
+  public boolean isBusy() {
+    long nowNanos = loop.nanoTime();
+    if (queried) {
+      queried = false;
+      busyUntilNanos = nowNanos + BUSY_NANOS;
+    }
+    return nowNanos - busyUntilNanos < 0;
   }
 
   public int taskCount() {
-    return tasks.size();
+    return awaitedTasks.tasks.size() + maintenanceTasks.tasks.size();
   }
 
-  private void scheduleSlice() {
-    if (!scheduled && !tasks.isEmpty()) {
-      scheduled = true;
-      // The loop polls its sockets before it runs a timer, but not between tasks from execute().
-      loop.schedule(Duration.ZERO, this::runSlice);
-    }
-  }
+  private final class TaskQueue {
+    private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+    private final boolean paced;
+    private boolean scheduled;
 
-  private void runSlice() {
-    long deadline = loop.nanoTime() + SLICE_NANOS;
-    for (int step = 0; step < MAX_STEPS_PER_SLICE && !tasks.isEmpty(); step++) {
-      Task task = tasks.remove();
-      if (!task.runStep()) {
-        tasks.add(task);
-      }
-      if (loop.nanoTime() - deadline >= 0) {
-        break;
+    TaskQueue(boolean paced) {
+      this.paced = paced;
+    }
+
+    void add(Task task) {
+      tasks.add(task);
+      scheduleSlice();
+    }
+
+    private void scheduleSlice() {
+      if (!scheduled && !tasks.isEmpty()) {
+        scheduled = true;
+        // The loop polls its sockets before it runs a timer, but not between tasks from execute().
+        loop.schedule(paced && isBusy() ? MAINTENANCE_PAUSE : Duration.ZERO, this::runSlice);
       }
     }
-    scheduled = false;
-    scheduleSlice();
+
+    private void runSlice() {
+      long deadline = loop.nanoTime() + SLICE_NANOS;
+      for (int step = 0; step < MAX_STEPS_PER_SLICE && !tasks.isEmpty(); step++) {
+        Task task = tasks.remove();
+        if (!task.runStep()) {
+          tasks.add(task);
+        }
+        if (loop.nanoTime() - deadline >= 0) {
+          break;
+        }
+      }
+      scheduled = false;
+      scheduleSlice();
+    }
   }
 }

@@ -3,7 +3,7 @@ package io.schemalog.server.storage;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable map of byte strings in unsigned byte order. Any thread may read it. */
+/** A map of byte strings in unsigned byte order, as it was at one moment. */
 public interface SortedView {
   /** One key with its value. */
   record Entry(byte[] key, byte[] value) {}

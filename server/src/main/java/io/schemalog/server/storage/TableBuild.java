@@ -1,7 +1,6 @@
 package io.schemalog.server.storage;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -12,19 +11,25 @@ import java.util.concurrent.Executor;
  */
 final class TableBuild implements SliceScheduler.Task {
   private final OrderedMap map;
+  private final SliceScheduler slices;
   private final StoredTable table;
   private final Runnable onFinished;
   private final List<Runnable> waiters = new ArrayList<>();
   private byte[] nextKey = Keyspace.EMPTY;
   private boolean ended;
 
-  TableBuild(OrderedMap map, StoredTable table, Runnable onFinished) {
+  TableBuild(OrderedMap map, SliceScheduler slices, StoredTable table, Runnable onFinished) {
     this.map = map;
+    this.slices = slices;
     this.table = table;
     this.onFinished = onFinished;
   }
 
+  /** Adds a waiter, for which the build runs at full speed from now on. */
   void addWaiter(Runnable waiter) {
+    if (waiters.isEmpty()) {
+      slices.add(this);
+    }
     waiters.add(waiter);
   }
 
@@ -42,11 +47,9 @@ final class TableBuild implements SliceScheduler.Task {
     }
     TableLayout layout = table.layout();
     TableLayout.Rekeying rekeying = layout.rekeying();
-    SortedView snapshot = map.takeSnapshot();
-    Iterator<SortedView.Entry> entries =
-        (rekeying == null ? layout.rows() : rekeying.source()).scanFrom(snapshot, nextKey);
-    for (int count = 0; count < SliceScheduler.ROWS_PER_STEP && entries.hasNext(); count++) {
-      SortedView.Entry entry = entries.next();
+    List<SortedView.Entry> entries =
+        map.readStep(rekeying == null ? layout.rows() : rekeying.source(), nextKey);
+    for (SortedView.Entry entry : entries) {
       byte[] key = Keyspace.removePrefix(entry.key());
       byte[] row = layout.formats().decode(entry.value());
       if (rekeying == null) {
@@ -55,13 +58,13 @@ final class TableBuild implements SliceScheduler.Task {
         map.write(entry.key(), null);
         layout.formats().countRow(entry.value(), -1);
         byte[] newKey = layout.encodePrimaryKey(row);
-        if (snapshot.get(rekeying.superseded().addPrefix(newKey)) == null) {
+        if (map.getCurrentView().get(rekeying.superseded().addPrefix(newKey)) == null) {
           table.writeRow(newKey, null, row);
         }
       }
       nextKey = Keyspace.computeSuccessor(key);
     }
-    if (!entries.hasNext()) {
+    if (entries.size() < SliceScheduler.ROWS_PER_STEP) {
       onFinished.run();
     }
     return ended;

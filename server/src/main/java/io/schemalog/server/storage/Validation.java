@@ -12,7 +12,6 @@ import io.schemalog.catalog.value.ValueText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -73,14 +72,13 @@ public final class Validation {
   public boolean runStep() {
     byte[] from = nextKey;
     if (from != null && violation == null) {
-      Iterator<SortedView.Entry> entries = plan.source().rows().scanFrom(map.takeSnapshot(), from);
-      for (int count = 0; count < SliceScheduler.ROWS_PER_STEP && entries.hasNext(); count++) {
-        SortedView.Entry entry = entries.next();
+      List<SortedView.Entry> entries = map.readStep(plan.source().rows(), from);
+      for (SortedView.Entry entry : entries) {
         byte[] key = Keyspace.removePrefix(entry.key());
         checkRow(key, null, plan.source().formats().decode(entry.value()));
         from = Keyspace.computeSuccessor(key);
       }
-      nextKey = entries.hasNext() ? from : null;
+      nextKey = entries.size() < SliceScheduler.ROWS_PER_STEP ? null : from;
     }
     return nextKey == null || violation != null;
   }
@@ -129,7 +127,7 @@ public final class Validation {
         index.update(key, oldRow, newRow, map);
         if (newRow != null
             && index.definition().isUnique()
-            && index.hasDuplicate(map.takeSnapshot(), key, newRow)) {
+            && index.hasDuplicate(map.getCurrentView(), key, newRow)) {
           throw createDuplicateError(index.definition(), newRow);
         }
       }

@@ -1,0 +1,79 @@
+package io.schemalog.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class OrderedMapTest {
+  private record Snapshot(SortedView view, NavigableMap<byte[], byte[]> expected) {}
+
+  @Property(tries = 20)
+  void mapAndItsSnapshotsMatchModelWhileItGrowsAndShrinks(@ForAll long seed) {
+    Random random = new Random(seed);
+    OrderedMap map = new OrderedMap();
+    NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (int round = 0; round < 20; round++) {
+      for (int count = random.nextInt(3_000); count > 0; count--) {
+        byte[] key = createKey(random);
+        byte[] value = random.nextInt(5) == 0 ? null : new byte[] {(byte) round};
+        assertThat(map.replace(key, value))
+            .isSameAs(value == null ? model.remove(key) : model.put(key, value));
+      }
+      snapshots.add(new Snapshot(map.takeSnapshot(), new TreeMap<>(model)));
+      byte[] bound = createKey(random);
+      for (byte[] key :
+          List.copyOf(
+              (round % 7 == 6
+                      ? model
+                      : round % 2 == 0 ? model.headMap(bound) : model.tailMap(bound))
+                  .keySet())) {
+        assertThat(map.replace(key, null)).isSameAs(model.remove(key));
+      }
+      assertMatchesModel(new Snapshot(map.getCurrentView(), model), random);
+    }
+    snapshots.forEach(snapshot -> assertMatchesModel(snapshot, random));
+  }
+
+  @Test
+  void viewThatIsNoSnapshotRefusesReadsAfterWrite() {
+    OrderedMap map = new OrderedMap();
+    SortedView view = map.getCurrentView();
+    map.write(new byte[1], new byte[1]);
+    assertThatThrownBy(() -> view.get(new byte[1])).isInstanceOf(IllegalStateException.class);
+  }
+
+  private static void assertMatchesModel(Snapshot snapshot, Random random) {
+    for (int count = 0; count < 10; count++) {
+      byte[] from = createKey(random);
+      byte[] to = createKey(random);
+      boolean descending = random.nextBoolean();
+      List<byte[]> expected =
+          Arrays.compareUnsigned(from, to) > 0
+              ? List.of()
+              : List.copyOf(snapshot.expected().subMap(from, to).values());
+      List<byte[]> actual = new ArrayList<>();
+      snapshot
+          .view()
+          .scan(from, to, descending)
+          .forEachRemaining(entry -> actual.add(entry.value()));
+      // Arrays are compared by identity, and each write has its own.
+      assertThat(actual).isEqualTo(descending ? expected.reversed() : expected);
+      assertThat(snapshot.view().get(from)).isSameAs(snapshot.expected().get(from));
+    }
+  }
+
+  private static byte[] createKey(Random random) {
+    return Arrays.copyOf(
+        new byte[] {(byte) random.nextInt(256), (byte) random.nextInt(16)}, 1 + random.nextInt(3));
+  }
+}
