@@ -139,6 +139,22 @@ class TransactionTest {
   }
 
   @Test
+  void transactionWhoseFirstStatementIsRefusedHasNotBegun() {
+    var stale = first.begin().plan(createIncrement(1));
+    server.applyDdl("ALTER TABLE account ADD note INT");
+    assertThat(server.await(first.submit(stale))).isInstanceOf(QueryResponse.RouterBehind.class);
+    assertThat(server.machine.queries().getOpenTransactionCount()).isZero();
+  }
+
+  @Test
+  void snapshotOlderThanTableVersionRollsBack() {
+    server.applyDdl("CREATE TABLE other (id INT PRIMARY KEY)");
+    first.begin().queryRows("SELECT * FROM other");
+    server.applyDdl("ALTER TABLE account ADD INDEX (owner, balance)");
+    assertRolledBack(first.call("SELECT * FROM account"), "'account' changed");
+  }
+
+  @Test
   void secondCommitOfOneUniqueValueIsRolledBack() {
     first.begin().write("INSERT INTO account VALUES (3, 0, 9)");
     second.begin().write("INSERT INTO account VALUES (4, 0, 9)");

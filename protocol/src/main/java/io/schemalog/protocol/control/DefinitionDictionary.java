@@ -15,11 +15,11 @@ import java.util.Map;
  * Encodes or decodes a sequence of table versions in which each distinct definition appears once,
  * at its first use, and later uses name its ordinal. One instance serves one sequence.
  */
-public final class DefinitionDictionary {
+final class DefinitionDictionary {
   private final Map<TableDefinition, Integer> ordinals = new HashMap<>();
   private final List<TableDefinition> definitions = new ArrayList<>();
 
-  public void encode(TableVersion version, ByteWriter writer) {
+  void encode(TableVersion version, ByteWriter writer) {
     writer.writeVarLong(version.tableId());
     version.position().encode(writer);
     writer.writeVarInt(version.nextColumnId());
@@ -30,7 +30,7 @@ public final class DefinitionDictionary {
     }
   }
 
-  public TableVersion decode(ByteReader reader) {
+  TableVersion decode(ByteReader reader) {
     return new TableVersion(
         reader.readVarLong(),
         LogPosition.decode(reader),
