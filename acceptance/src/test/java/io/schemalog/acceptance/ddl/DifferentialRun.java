@@ -1,15 +1,15 @@
 package io.schemalog.acceptance.ddl;
 
-import java.util.regex.Matcher;
-import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -29,7 +29,7 @@ final class DifferentialRun {
   }
 
   private static final int STATEMENT_COUNT = 60;
-private static final Pattern ALTER_TABLE = Pattern.compile("ALTER TABLE (\\w+)");
+  private static final Pattern ALTER_TABLE = Pattern.compile("ALTER TABLE (\\w+)");
   private static final Pattern ZERO_FIELD = Pattern.compile("[\\[ ]0+(\\.0+)?[,\\]]");
 
   private final DdlTarget actual;
@@ -103,16 +103,20 @@ private static final Pattern ALTER_TABLE = Pattern.compile("ALTER TABLE (\\w+)")
       String sql, SQLException failure, Map<String, TableState> before) {
     int number = failure.getErrorCode();
     Matcher alter = ALTER_TABLE.matcher(sql);
-TableState table = alter.lookingAt() ? before.get(alter.group(1)) : null;
-if (table == null || number == SqlError.NOT_SUPPORTED.number()) {
-return number == SqlError.NOT_SUPPORTED.number();
-}
-String clauses = sql.toUpperCase(Locale.ROOT);
-boolean hasZeroValue = table.rows().stream().anyMatch(ZERO_FIELD.asPredicate());
-boolean failedOnBlob = table.columns().stream().anyMatch(column -> column.type().endsWith("blob") && failure.getMessage().contains("'" + column.field() + "'"));
+    TableState table = alter.lookingAt() ? before.get(alter.group(1)) : null;
+    if (table == null || number == SqlError.NOT_SUPPORTED.number()) {
+      return number == SqlError.NOT_SUPPORTED.number();
+    }
+    String clauses = sql.toUpperCase(Locale.ROOT);
+    boolean hasZeroValue = table.rows().stream().anyMatch(ZERO_FIELD.asPredicate());
+    boolean failedOnBlob =
+        table.columns().stream()
+            .anyMatch(column ->
+                column.type().endsWith("blob")
+                    && failure.getMessage().contains("'" + column.field() + "'"));
     return (number == SqlError.INVALID_USE_OF_NULL.number() && clauses.contains(" TIMESTAMP"))
-|| (number == SqlError.DATA_TRUNCATED.number() && clauses.contains(" ENUM") && hasZeroValue)
-|| (number == SqlError.INCORRECT_VALUE.number() && failedOnBlob);
+        || (number == SqlError.DATA_TRUNCATED.number() && clauses.contains(" ENUM") && hasZeroValue)
+        || (number == SqlError.INCORRECT_VALUE.number() && failedOnBlob);
   }
 
   private Map<String, TableState> compareTables(String sql, Map<String, TableState> before)

@@ -178,8 +178,9 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     // Unlike an INSERT, a default cannot give a label by its number or a time as empty text.
     String text = ValueText.format(value);
     List<String> labels = column.type().labels();
-    boolean isLabelNumber = !labels.isEmpty() && text.strip().matches("\\d+") && !labels.contains(text);
-if (isLabelNumber || (column.type().kind() == TypeKind.TIME && text.isBlank())) {
+    boolean isLabelNumber =
+        !labels.isEmpty() && text.strip().matches("\\d+") && !labels.contains(text);
+    if (isLabelNumber || (column.type().kind() == TypeKind.TIME && text.isBlank())) {
       throw DdlErrors.createInvalidDefault(column.name());
     }
     try {
