@@ -2,7 +2,9 @@ package io.schemalog.mysql.server;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
@@ -113,6 +115,10 @@ public final class ClientConnection {
       transcoder.writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
     } catch (SqlException e) {
       sendError(e);
+      return;
+    } catch (MalformedDataException e) {
+      sendError(
+          new SqlException(SqlError.INTERNAL_ERROR, "Malformed result row: " + e.getMessage(), e));
       return;
     }
     StatusPackets.writeEndOfRows(writer, deprecateEof, status);

@@ -7,6 +7,7 @@ import io.schemalog.catalog.row.FieldText;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class RowTranscoder {
         writeTextRow(types, characterSet);
       }
       if (cursor.hasNext()) {
-        throw new IllegalStateException("row has more than " + types.size() + " fields");
+        throw new MalformedDataException("row has more than " + types.size() + " fields");
       }
       writer.endPacket();
     }

@@ -84,8 +84,9 @@ final class ReadGatherer {
     MergedResult merged;
     try {
       merged = ResultMerger.merge(query, List.of(results));
-    } catch (SqlException e) {
-      finish(new Outcome.Failed(e));
+    } catch (RuntimeException e) {
+      // Every part has finished, so no deadline would end a statement that got no outcome here.
+      finish(new Outcome.Failed(RoutingErrors.toSqlException(e)));
       return;
     }
     if (!merged.mayHideRename()) {

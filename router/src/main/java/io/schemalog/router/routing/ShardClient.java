@@ -2,6 +2,7 @@ package io.schemalog.router.routing;
 
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.tracker.ServerStatus;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ final class ShardClient {
   static final int MAX_CALL_COUNT = 4096;
 
   private static final long AVAILABLE = Long.MIN_VALUE;
+
+  /** An outage is over once no call has noticed it for this long. */
+  private static final long OUTAGE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final RoutingContext context;
   private final int number;
@@ -28,6 +32,7 @@ final class ShardClient {
 
   private @Nullable ServerLink primary;
   private long unavailableSinceNanos = AVAILABLE;
+  private long lastUnavailableNanos;
 
   ShardClient(RoutingContext context, int number, long sessionId) {
     this.context = context;
@@ -96,9 +101,10 @@ final class ShardClient {
    */
   boolean markUnavailable() {
     long now = context.loop().nanoTime();
-    if (unavailableSinceNanos == AVAILABLE) {
+    if (unavailableSinceNanos == AVAILABLE || now - lastUnavailableNanos > OUTAGE_GAP_NANOS) {
       unavailableSinceNanos = now;
     }
+    lastUnavailableNanos = now;
     return now - unavailableSinceNanos < context.settings().queryTimeout().toNanos();
   }
 

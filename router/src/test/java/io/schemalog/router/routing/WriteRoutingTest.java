@@ -6,6 +6,7 @@ import static io.schemalog.router.routing.RoutingFixture.assertFailed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
@@ -82,7 +83,7 @@ class WriteRoutingTest {
     var held = fixture.execute(PRIMARY, UPDATE);
     fixture.loop.advance(QUERY_TIMEOUT.minusSeconds(2));
     assertThat(held).isNotDone();
-    fixture.loop.advance(Duration.ofSeconds(3));
+    fixture.loop.advance(Duration.ofMillis(2_100));
     assertThat(primary.requests).hasSize(1);
     assertFailed(sent, SqlError.OUTCOME_UNKNOWN);
     assertFailed(held, SqlError.NO_PRIMARY);
@@ -91,6 +92,22 @@ class WriteRoutingTest {
     successor.promote(2);
     fixture.execute(PRIMARY, UPDATE);
     assertThat(successor.takeExecute().requestId().firstTerm()).isZero();
+  }
+
+  @Test
+  void anEarlierOutageDoesNotShortenTheNextHold() {
+    fixture.execute(PRIMARY, UPDATE);
+    primary.respond(
+        new QueryResponse.NotPrimary(primary.takeExecute().correlationId(), 1, -1, false));
+    fixture.loop.advance(QueryRouter.TICK);
+    SqlException duplicate = new SqlException(SqlError.DUPLICATE_ENTRY, "duplicate");
+    primary.respond(new QueryResponse.Failed(primary.takeExecute().correlationId(), duplicate));
+    fixture.loop.advance(QUERY_TIMEOUT.multipliedBy(2));
+
+    var held = fixture.execute(PRIMARY, UPDATE);
+    primary.respond(
+        new QueryResponse.NotPrimary(primary.takeExecute().correlationId(), 1, -1, false));
+    assertThat(held).isNotDone();
   }
 
   @Test
