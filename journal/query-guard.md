@@ -1,38 +1,69 @@
-# The query guard
+# The router's side of the query guard
 
 ## Problem
 
-Rows are positional. A plan built for `(id, sender, receiver)` and run on `(id, receiver, sender)`
-returns well-formed, wrong answers. A router's view is always somewhat old, a replica may be 90 s
-older still, and the primary's log may hold a change that nobody has applied.
+A router's view is always a little old, shards differ for the length of a rollout, and a replica can be
+minutes behind. A query must still run only on the structure it was planned for, a write must apply
+once through a failover, and none of this may cost the common case a thread switch or a timer.
 
-## Options
+## Structure
 
-These were decided by counterexample, not by measurement: the check is one map look-up and four
-comparisons in every variant.
+A statement becomes one call per shard (`ShardCall`), which is held, in flight, suspended on the
+tracker, or finished. Each attempt plans against the view again, at the cost of one catalog look-up and
+one cache hit, so plan and stamp always come from the same view and there is nothing to invalidate.
+One 25 ms tick per loop, running only while calls are open, enforces deadlines and retries held calls.
+Role changes and reopened connections wake them at once.
 
-| Option | Outcome |
+## Decisions
+
+**A write of unknown outcome is not replanned.** If its table was dropped meanwhile, replanning would
+report 1146 for a write that may have been applied. The old plan is resent until a primary has looked
+the request id up. `Overloaded` and `NotPrimary` are given without that look-up, so they resolve nothing.
+
+**Silence is detected with a ping, not a timeout per query.** A timeout cannot tell a paused replica from
+a long scan. After two silent ticks a link asks for the server's term; after four, reads move to another
+server and new writes are held rather than sent, which keeps their outcome known. Ticks are counted
+instead of time, so a paused router blames no server.
+
+**Holding stops after `query_timeout` of outage.** Bounded queues per shard are not enough: the scarce
+resource is the application's connection pool, which held statements fill. The first version kept the
+outage's start until a later success, so a blip followed by only failing or replica statements made the
+next failover fail everything at once. An outage now also ends when no call has noticed it for a second.
+
+**"Yet to receive" or "dropped".** An error from the view is confirmed with the shard's primary, and the
+other shards' views are refreshed before the router says that no shard has something. That refresh waits
+half a second for stragglers, so a dead shard does not hold every typo for the full timeout.
+
+| Test for a missing table | Failure |
 |---|---|
-| Compare the shard's schema index | Any DDL refuses queries on every table until each router catches up, which breaks the promise about unchanged tables. |
-| Compare the fingerprint only | Shapes recur. After `TRUNCATE`, or a swap of two equal shapes, a lagging replica has the same fingerprint and the other table's rows. It also cannot say who is behind. |
-| Compare the table's version index only | Routers would need an index for every table of every shard, 1.28 million at Kiwano's size, and shards could no longer share one catalog. |
-| **Fingerprint, the view's schema index and a minimum schema index** | Chosen. The server knows the table's version index and compares it with the view's, so the router holds nothing more per table. The minimum index keeps replaced tables off lagging replicas. |
+| This shard has ever dropped the name | Re-creating a dropped table gives 1146 on shards yet to receive it |
+| This shard once had the other shard's definition | The same if the definition is equal; and 40001 for ever if the shards diverged before one dropped it |
+| **This shard has removed the name more often than the other** | Kept. Can misjudge while one shard has pruned a removal and the other has not. |
 
-## Writes and logged changes
+Columns are compared by id and name. A column renamed and then renamed back gives 1054 rather than
+40001 on a shard that is yet to receive the second rename.
 
-The guard sees applied state. If an `ALTER` is at index 10, uncommitted, and a write planned for the
-old version is logged at 11, it passes the guard and leaves old-format images after the change.
+**Reads in a transaction stay on its shard.** The first version let a multi-shard read run outside a
+transaction that was still empty, because PyMySQL opens one by default. The servers detect a lost update
+from what a transaction has read, and that read would have escaped them. It is refused instead.
 
-- Checking again when the entry is applied would be deterministic, but the log would hold entries
-  without effect, which every stream would have to recognize, and the overlay would be wrong meanwhile.
-- Refusing at once as "router behind" names a change that may never commit, and that no router can learn.
-- **Waiting** (chosen): the change holds a gate on its tables from its proposal to its application.
-  A write waits for at most that commit, and then meets the ordinary guard. Applying a row batch whose
-  version is not current stops the server, so an ordering defect cannot pass silently.
+## Measured
 
-## Which refusals need a confirmed primary
+Longest latency of one client updating one row while its primary is lost; 4 shards on one machine with
+a load average of about 60 on 32 cores. No statement failed.
 
-"Router behind" reports a committed change, which is true even from a deposed primary, so it is sent at
-once. "Server behind" from a primary means either that it is deposed or that a replica announced a commit
-first; it takes a read barrier and checks again. A term witness vouches for rows only, so errors also take
-the barrier. `QueryGuardTest` has a case for each.
+| Fault | Three runs, ms |
+|---|---|
+| SIGKILL | 136, 81, 69 |
+| SIGTERM | 70, 94, 51 |
+| SIGSTOP (election timeout 1.5 s) | 1,973, 1,694, 1,738 |
+
+One failure of `FailoverTest` was the test's: it stopped a primary while the server killed by the
+previous case had not yet started listening, and a shard rightly waits then. The test now begins each
+case with all three servers recovered.
+
+## Memory
+
+A 14 MB `IN` list, within the packet limit, ran a 1 GB router out of memory after 20 s of collection;
+parsing multiplied its size by more than 70. Statements now have a limit on values and tokens, and large
+commands, unread results and prepared statements share router-wide budgets (`MemoryBudget`).

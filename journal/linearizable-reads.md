@@ -1,0 +1,43 @@
+# Linearizable reads without a clock
+
+## Problem
+
+A paused or cut-off primary does not know that it has been replaced. A lease would tell it by a clock,
+and a paused machine's clock may stop. So each read needs evidence, gathered after the read arrived,
+that a majority is still in the primary's term.
+
+## Options
+
+Both are built; the setting `primary_read_mode` chooses.
+
+- **`read_index`.** The primary asks its replicas and then answers. Reads that arrive together share a
+  round. Two round trips in sequence.
+- **`term_witness`.** The router sends the read to the primary and, in parallel, asks one replica for its
+  term. Equal terms mean that two of three servers were in that term after the read arrived. One round
+  trip. The reads of one loop iteration share a request, which is sent after the last of them, so an
+  answer is never older than a read it vouches for. Anything else (another term, a recovering or
+  silent witness) repeats the read with `read_index`.
+
+## Measurement
+
+Two routers, one in each mode, on the same 4 shards; `sysbench oltp_point_select`, 5 s runs, alternately.
+One machine with a load average of 60 to 70 on 32 cores, so latencies are noisy and the round trip is
+that of loopback. CPU is per query, without compiler threads, and for servers the sum of all twelve.
+
+| Connections | Mode | p50, ms | Router CPU, µs | Server CPU, µs |
+|---|---|---|---|---|
+| 1 | `term_witness` | 0.52, 0.42, 0.18 | 155, 152, 86 | 389, 360, 225 |
+| 1 | `read_index` | 0.92, 0.30, 0.77 | 151, 97, 116 | 631, 313, 556 |
+| 32 | `term_witness` | 1.42, 1.39, 1.27 | 42, 41, 40 | 58, 56, 48 |
+| 32 | `read_index` | 1.32, 1.21, 1.08 | 38, 37, 34 | 76, 64, 62 |
+
+The witness was expected to win everywhere. With a saturated router on loopback it is 5 to 8% slower,
+because the extra send and receive land on the one thread that is the bottleneck. It saves the servers
+more than it costs the router in all three pairs at 32 connections.
+
+## Choice
+
+`term_witness` is the default. A shard at Kiwano's load sees about one read per millisecond, spread over
+40 routers, so there is little to batch, and a round trip between machines takes over a millisecond of a
+5 ms budget. `read_index` suits a cluster whose routers are short of CPU and close to the servers. This
+entry has no measurement on separate machines.

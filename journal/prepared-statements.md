@@ -1,0 +1,49 @@
+# What a prepare declares
+
+## Problem
+
+`COM_STMT_PREPARE` is answered with a statement's result columns, but here they can change before any
+execution, and differ from shard to shard. Drivers keep parts of that answer. Connector/J keeps the
+flags and applies them by position, so after a reorder it reads 4000000000 as a negative number.
+
+## First design: declare no columns to anyone
+
+Every execution sends its real columns. `PreparedStatementTest` runs twelve steps (add in the middle,
+reorder, drop, make unsigned, swap two names, change types, swap tables) on one of two shards with
+statement caches on. Connector/J 26.10.0, MariaDB Connector/J 3.5.6 and mysql2 3.27.0 were right at
+every step. sysbench loaded and ran in the first acceptance test, so the design looked complete.
+
+It was wrong for the C libraries, in two ways.
+
+1. The first profile used `--tables=2`, and sysbench stopped at once with 2014, "Commands out of
+   sync". The test had used one table. The symptom fits sysbench deciding from the prepare whether to
+   read a result: an unread result is tolerated when the same statement runs again, but not when
+   another one does. Declaring the columns fixed it.
+2. Driving libmariadb 3.3.20 directly showed something worse. After `MODIFY b INT AFTER id`, `SELECT *`
+   succeeded and the library still labelled the result `id, a, b`. It keeps the first names it gets,
+   from the prepare or the first execution. An added column at least gave a client-side error.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Declare columns to every client | Brings back Connector/J's wrong numbers. Not built. |
+| Declare none to any | sysbench fails with two tables; libmariadb mislabels. |
+| **Choose by `_client_name`** | Kept. |
+
+A client that calls itself `libmysql` or `libmariadb` gets the columns of the current views. The router
+remembers the names that client holds, and refuses a result with other names as retryable, with the
+advice to prepare again. While shards would name the columns differently it declares none and pins
+the first result instead; otherwise preparing again could return the other shard's columns for a whole
+rollout. libmysqlclient was not available to test, and is treated like libmariadb.
+
+## Parameters
+
+Comparing every type with MySQL 8.4 through Connector/J found three differences.
+
+- `TEXT` was reported as `MEDIUMTEXT`: its length is already in bytes and must not be multiplied by four.
+- Connector/J sends no parameter types while every parameter is NULL. We called that malformed.
+- `setObject(i, BigInteger)` above 2^63 - 1 arrives negative. The first guess was a driver bug that
+  MySQL would show too; it does not. The driver sends it unsigned if the prepare flagged that parameter
+  unsigned. Flagging all of them would wrap negative numbers, and flagging by the current definition
+  would do so after a change of sign. This remains, and `docs/connecting.md` gives the workaround.
