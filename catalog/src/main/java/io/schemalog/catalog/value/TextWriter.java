@@ -16,7 +16,7 @@ public final class TextWriter {
   private static final long MICROS_PER_DAY = 86_400 * Values.MICROS_PER_SECOND;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(19).toArray();
-  private static final byte[] ZEROS = "0".repeat(19).getBytes(US_ASCII);
+  private static final long DIGIT_GROUP_LIMIT = 100_000_000;
 
   private TextWriter() {}
 
@@ -78,15 +78,29 @@ public final class TextWriter {
     writeTime(Math.floorMod(epochMicros, MICROS_PER_DAY), scale, writer);
   }
 
+  /** Writes a non-negative {@code value}, padded with zeros to {@code minDigitCount}. */
   private static void writeDigits(long value, int minDigitCount, ByteWriter writer) {
-    int digitCount = minDigitCount;
-    while (digitCount < POWERS_OF_TEN.length && value >= POWERS_OF_TEN[digitCount]) {
-      digitCount++;
+    if (value < DIGIT_GROUP_LIMIT && minDigitCount <= Long.BYTES) {
+      writeDigitGroup(value, minDigitCount, writer);
+    } else {
+      writeDigits(value / DIGIT_GROUP_LIMIT, Math.max(1, minDigitCount - Long.BYTES), writer);
+      writeDigitGroup(value % DIGIT_GROUP_LIMIT, Long.BYTES, writer);
     }
-    writer.writeRaw(ZEROS, 0, digitCount);
-    byte[] array = writer.array();
-    for (int offset = writer.size() - 1; value > 0; value /= 10) {
-      array[offset--] = (byte) ('0' + value % 10);
-    }
+  }
+
+  /**
+   * Writes up to eight digits with one store. The value is split into lanes of four, two and one
+   * digits, and each multiplication with a shift divides all lanes by 100 or by 10 at once.
+   */
+  private static void writeDigitGroup(long value, int minDigitCount, ByteWriter writer) {
+    long lanes = ((value / 10_000) << 32) | (value % 10_000);
+    long hundreds = ((lanes * 10_486) >>> 20) & 0x0000007F_0000007FL;
+    lanes = (hundreds << 16) | (lanes - hundreds * 100);
+    long tens = ((lanes * 103) >>> 10) & 0x000F000F_000F000FL;
+    lanes = (tens << 8) | (lanes - tens * 10);
+    int omittedCount =
+        Math.min(Long.numberOfLeadingZeros(lanes) / Byte.SIZE, Long.BYTES - minDigitCount);
+    writer.writeLong((lanes | 0x30303030_30303030L) << (omittedCount * Byte.SIZE));
+    writer.truncate(writer.size() - omittedCount);
   }
 }
