@@ -11,7 +11,7 @@ import java.time.Duration;
  *     asks both at once
  * @param segmentBytes the size at which a log segment is sealed
  * @param indexIntervalBytes the distance between the points of a segment's sparse index
- * @param cacheBytes the memory for the most recent entries
+ * @param cacheBytes the limit on entries kept in memory until they are applied and sent
  * @param batchBytes the target size of a message that carries entries or checkpoint bytes
  * @param checkpointIntervalBytes a checkpoint is written after this many bytes of entries, or after
  *     the previous checkpoint's size if that is larger

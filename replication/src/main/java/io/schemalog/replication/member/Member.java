@@ -229,11 +229,6 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
-  public @Nullable LogEntry findRecentEntry(long index) {
-    return index <= consensus.raft().commitIndex() ? log.findCachedEntry(index) : null;
-  }
-
-  @Override
   public LogReader reader() {
     return log.reader();
   }
@@ -269,6 +264,7 @@ public final class Member implements ReplicatedLog {
           applier.applySlice(stateMachine, raft.commitIndex(), delayed ? applyDelayMillis : 0);
     }
     updateRole(stateMachine);
+    log.evictThrough(Math.min(applier.appliedIndex(), raft.sentIndex()));
     checkpointer.advance(stateMachine, raft.commitIndex());
     deadlineMillis = Math.min(deadlineMillis, requests.advance(raft, applier.appliedIndex()));
     deadlineMillis = Math.min(deadlineMillis, transfer.advance(raft.leaderMember()));

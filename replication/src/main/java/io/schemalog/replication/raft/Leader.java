@@ -137,6 +137,16 @@ public final class Leader {
     return hasQuorum;
   }
 
+  long sentIndex() {
+    long index = log.lastIndex();
+    for (int peer : context.peers) {
+      if (followers[peer].pipelining) {
+        index = Math.min(index, followers[peer].nextIndex - 1);
+      }
+    }
+    return index;
+  }
+
   long nextDeadlineMillis() {
     return Math.min(
         Math.min(heartbeatDeadlineMillis, hedgeTimer.nextDeadlineMillis()),

@@ -100,6 +100,11 @@ public final class RaftNode {
     return Math.max(context.commitIndex, follower == null ? 0 : follower.leaderCommitIndex());
   }
 
+  /** Returns the index through which no follower is waiting for entries from this node. */
+  public long sentIndex() {
+    return leader == null ? context.log.lastIndex() : leader.sentIndex();
+  }
+
   public long millisWithoutLeader() {
     return leaderMember() == NO_MEMBER ? context.nowMillis() - lastLeaderContactMillis : 0;
   }

@@ -48,9 +48,9 @@ final class EntryCache {
     sizeBytes += entry.footprintBytes();
   }
 
-  /** Evicts the oldest entries until at most {@code maxBytes} remain. */
-  void evictDownTo(long maxBytes) {
-    while (sizeBytes > maxBytes) {
+  /** Evicts the oldest entries through {@code index}, and until at most {@code maxBytes} remain. */
+  void evict(long index, long maxBytes) {
+    while (firstIndex <= index || sizeBytes > maxBytes) {
       sizeBytes -= get(firstIndex).footprintBytes();
       ring[getSlot(firstIndex++, ring.length)] = null;
     }

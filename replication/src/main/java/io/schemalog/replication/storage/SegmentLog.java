@@ -146,7 +146,12 @@ public final class SegmentLog implements RaftLog {
       writer.append(entry);
     }
     writer.write();
-    cache.evictDownTo(settings.cacheBytes());
+    cache.evict(0, settings.cacheBytes());
+  }
+
+  /** Frees the written entries through {@code index}, so that they die in the young generation. */
+  public void evictThrough(long index) {
+    cache.evict(Math.min(index, writer.lastIndex()), Long.MAX_VALUE);
   }
 
   /** Returns a sync of all written entries, or null if none is needed or one is running. */
