@@ -53,4 +53,6 @@ and a well-timed partition together. We added an invariant on the rule itself
 messages of any age to a member that has just restarted raised it to 7 in 2,000. That version also found the
 gap above.
 
-The three fencing cases have no planted fault, because they cannot be switched off by rewriting one field.
+The three fencing rules were each removed from the source by hand, for 15,000 seeds. A leader that keeps
+leading was caught by 4 seeds, as a stale witness read. The other two were caught by none, so random faults
+do not cover them; a scripted case in `AvailabilityTest` checks that fencing ends a replica's vouching.

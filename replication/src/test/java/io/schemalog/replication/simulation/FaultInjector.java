@@ -84,7 +84,12 @@ final class FaultInjector {
     }
   }
 
-  Machine getMachine(int memberIndex) {
+  static Generations incrementGeneration(Generations generations, int index) {
+int next = generations.get(index) + 1;
+return generations.merge(new Generations(index == 0 ? next : 0, index == 1 ? next : 0, index == 2 ? next : 0));
+}
+
+Machine getMachine(int memberIndex) {
     return machines.get(memberIndex);
   }
 
@@ -225,11 +230,7 @@ final class FaultInjector {
 
   /** The replaced process keeps running, as it would if the operator was wrong about it. */
   private void replaceMachine(Machine machine) {
-    int index = machine.memberIndex;
-    int next = machine.generations.get(index) + 1;
-    machine.generations =
-        machine.generations.merge(
-            new Generations(index == 0 ? next : 0, index == 1 ? next : 0, index == 2 ? next : 0));
+    machine.generations = incrementGeneration(machine.generations, machine.memberIndex);
     SimulatedProcess former = machine.process;
     if (former != null) {
       former.markReplaced();
