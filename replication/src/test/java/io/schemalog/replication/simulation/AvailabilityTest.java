@@ -1,16 +1,15 @@
 package io.schemalog.replication.simulation;
 
-import io.schemalog.replication.message.Envelope;
-import io.schemalog.replication.message.Generations;
-import io.schemalog.replication.message.PeerMessage;
-import static io.schemalog.replication.ReplicatedLog.NO_TERM;
-
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
+import static io.schemalog.replication.ReplicatedLog.NO_TERM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
+import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.message.Generations;
+import io.schemalog.replication.message.PeerMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,17 +99,24 @@ final class AvailabilityTest {
   }
 
   @Test
-void replicaStopsVouchingForAPrimaryThatItHasFenced() {
-runScenario(() -> {
-Member replica = replicas.getFirst().member();
-assertThat(replica.witnessTerm()).isEqualTo(primary.member().term());
-int replaced = primary.memberIndex();
-replica.receive(new Envelope(replica.createHello().logId(), replaced, 1, FaultInjector.incrementGeneration(Generations.INITIAL, replaced), new PeerMessage.Hello()));
-assertThat(replica.witnessTerm()).isEqualTo(NO_TERM);
-});
-}
+  void replicaStopsVouchingForAPrimaryThatItHasFenced() {
+    runScenario(() -> {
+      Member replica = replicas.getFirst().member();
+      assertThat(replica.witnessTerm()).isEqualTo(primary.member().term());
+      int replaced = primary.memberIndex();
+      replica.receive(
+          new Envelope(
+              replica.createHello().logId(),
+              replaced,
+              1,
+              FaultInjector.incrementGeneration(Generations.INITIAL, replaced),
+              new PeerMessage.Hello()));
+      assertThat(replica.witnessTerm()).isEqualTo(NO_TERM);
+    });
+  }
 
-@Test void delayedReplicaStoresEntriesAndAppliesThemWhenPromoted() {
+  @Test
+  void delayedReplicaStoresEntriesAndAppliesThemWhenPromoted() {
     runScenario(() -> {
       Member delayed = replicas.getFirst().member();
       delayed.setApplyDelay(Duration.ofHours(1));

@@ -85,11 +85,12 @@ final class FaultInjector {
   }
 
   static Generations incrementGeneration(Generations generations, int index) {
-int next = generations.get(index) + 1;
-return generations.merge(new Generations(index == 0 ? next : 0, index == 1 ? next : 0, index == 2 ? next : 0));
-}
+    int next = generations.get(index) + 1;
+    return generations.merge(
+        new Generations(index == 0 ? next : 0, index == 1 ? next : 0, index == 2 ? next : 0));
+  }
 
-Machine getMachine(int memberIndex) {
+  Machine getMachine(int memberIndex) {
     return machines.get(memberIndex);
   }
 
