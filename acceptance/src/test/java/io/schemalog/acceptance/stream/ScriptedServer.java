@@ -27,6 +27,7 @@ final class ScriptedServer implements StreamSource, LogReader {
   Role role;
   long lagMillis;
   boolean damaged;
+  boolean diskHangs;
 
   private final ScriptedShard shard;
   private long appliedIndex;
@@ -55,7 +56,11 @@ final class ScriptedServer implements StreamSource, LogReader {
     service =
         new StreamService(
             loop,
-            loop,
+            task -> {
+              if (!diskHangs) {
+                loop.execute(task);
+              }
+            },
             (ReplicatedLog)
                 Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {ReplicatedLog.class}, log),

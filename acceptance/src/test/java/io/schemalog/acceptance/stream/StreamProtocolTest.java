@@ -137,6 +137,14 @@ class StreamProtocolTest {
   }
 
   @Test
+  void leavesServersWhoseDisksHang() throws Exception {
+    insertRows(50, "sale");
+    cluster.servers.subList(1, 3).forEach(server -> server.diskHangs = true);
+
+    assertThat(cluster.readAll(options)).isEqualTo(shard.getEvents(0));
+  }
+
+  @Test
   void detectsALostBatchAndFetchesItAgain() throws Exception {
     insertRows(50, "sale");
     AtomicInteger batchCount = new AtomicInteger();

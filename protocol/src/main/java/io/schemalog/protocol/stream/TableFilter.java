@@ -2,18 +2,29 @@ package io.schemalog.protocol.stream;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects tables by name. In a glob, {@code *} matches any sequence of characters and {@code ?} any
- * one character. Matching is case-sensitive, as table names are.
+ * one character. Matching is case-sensitive, as table names are. Immutable.
  */
-public record TableFilter(List<String> globs) {
-  public static final int MAX_GLOB_COUNT = 10_000;
+public final class TableFilter {
+  public static final int MAX_GLOB_COUNT = 20_000;
   public static final int MAX_GLOB_LENGTH = 256;
+
+  /** Globs with wildcards are tried in turn on a server's event loop; plain names are hashed. */
+  public static final int MAX_WILDCARD_GLOB_COUNT = 256;
+
   public static final TableFilter ALL = new TableFilter(List.of("*"));
 
-  public TableFilter {
+  private final Set<String> globs;
+  private final List<String> wildcardGlobs;
+  private final int hashCode;
+
+  public TableFilter(List<String> globs) {
     if (globs.isEmpty() || globs.size() > MAX_GLOB_COUNT) {
       throw new IllegalArgumentException(
           "a table filter needs 1 to " + MAX_GLOB_COUNT + " globs, found " + globs.size());
@@ -24,16 +35,25 @@ public record TableFilter(List<String> globs) {
             "a table glob needs 1 to " + MAX_GLOB_LENGTH + " characters, found '" + glob + "'");
       }
     }
-    globs = List.copyOf(globs);
+    this.globs = new HashSet<>(globs);
+    this.wildcardGlobs =
+        this.globs.stream().filter(glob -> glob.contains("*") || glob.contains("?")).toList();
+    this.hashCode = this.globs.hashCode();
+    if (wildcardGlobs.size() > MAX_WILDCARD_GLOB_COUNT) {
+      throw new IllegalArgumentException(
+          wildcardGlobs.size()
+              + " globs with wildcards exceed the limit of "
+              + MAX_WILDCARD_GLOB_COUNT);
+    }
   }
 
   public boolean matches(String table) {
-    for (String glob : globs) {
+    for (String glob : wildcardGlobs) {
       if (matchesGlob(glob, table)) {
         return true;
       }
     }
-    return false;
+    return globs.contains(table);
   }
 
   /** Backtracks only to the last star, so the cost is quadratic at worst, unlike a regex's. */
@@ -71,6 +91,19 @@ public record TableFilter(List<String> globs) {
   }
 
   static TableFilter decode(ByteReader reader) {
-    return new TableFilter(reader.readList(ByteReader::readString));
+    TableFilter filter = new TableFilter(reader.readList(ByteReader::readString));
+    return filter.equals(ALL) ? ALL : filter;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof TableFilter filter
+        && hashCode == filter.hashCode
+        && globs.equals(filter.globs);
+  }
+
+  @Override
+  public int hashCode() {
+    return hashCode;
   }
 }

@@ -6,7 +6,6 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
-import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.replication.LogEntry;
@@ -48,7 +47,9 @@ final class EntryTranslator {
     for (RowBatch batch : batches) {
       TableVersion version = versions.getVersion(batch, position, history);
       if (batch.rowCount() > 0) {
- tables.add(new StreamRecord.TableRows(version.fingerprint(), rowNumber, batch)); rowNumber += batch.rowCount(); }
+        tables.add(new StreamRecord.TableRows(version.fingerprint(), rowNumber, batch));
+        rowNumber += batch.rowCount();
+      }
     }
     return tables;
   }

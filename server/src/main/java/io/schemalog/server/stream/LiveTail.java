@@ -30,7 +30,7 @@ final class LiveTail {
   private final EventLoop loop;
   private final StreamSource source;
   private final EntryTranslator translator;
-private final long batchDelayNanos;
+  private final long batchDelayNanos;
   private final List<Subscription> readers = new ArrayList<>();
   private final List<StreamRecord> pending = new ArrayList<>();
 
@@ -44,7 +44,7 @@ private final long batchDelayNanos;
   private EventLoop.@Nullable Timer timer;
 
   LiveTail(EventLoop loop, StreamSource source, EntryTranslator translator, Duration batchDelay) {
-this.translator = translator;
+    this.translator = translator;
     this.loop = loop;
     this.source = source;
     this.batchDelayNanos = batchDelay.toNanos();
@@ -79,8 +79,7 @@ this.translator = translator;
     }
     lastPosition = new LogPosition(lastPosition.shard(), entry.term(), entry.index());
     lastTimestampMillis = entry.timestampMillis();
-    StreamRecord record =
-        translator.translate(entry, source.getHistory().advanceTo(entry.index()));
+    StreamRecord record = translator.translate(entry, source.getHistory().advanceTo(entry.index()));
     if (record != null) {
       pending.add(record);
     }

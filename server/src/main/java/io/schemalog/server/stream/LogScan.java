@@ -15,11 +15,11 @@ import java.util.List;
 final class LogScan {
   private final LogCursor cursor;
   private final EntryTranslator translator;
-private final int shard;
+  private final int shard;
   private final TableFilter filter;
 
   LogScan(LogReader log, EntryTranslator translator, LogPosition after, TableFilter filter) {
-this.translator = translator;
+    this.translator = translator;
     this.cursor = log.openCursor(after.index() + 1);
     this.shard = after.shard();
     this.filter = filter;

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one server share. Owned by the event loop. */
 record StreamContext(
-    EventLoop loop, ReplicatedLog log, StreamSource source, EntryTranslator translator, LiveTail tail, BackgroundReads reads) {
+    EventLoop loop,
+    ReplicatedLog log,
+    StreamSource source,
+    EntryTranslator translator,
+    LiveTail tail,
+    BackgroundReads reads) {
   /** Above the election timeout, so that an ordinary failover moves no reader. */
   private static final long MAX_LAG_MILLIS = 2_000;
 

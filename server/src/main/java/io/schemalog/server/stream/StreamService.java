@@ -44,11 +44,13 @@ public final class StreamService {
       StreamSource source,
       Duration batchDelay) {
     EntryTranslator translator = new EntryTranslator();
-context = new StreamContext(
+    context =
+        new StreamContext(
             loop,
             log,
             source,
-            translator, new LiveTail(loop, source, translator, batchDelay),
+            translator,
+            new LiveTail(loop, source, translator, batchDelay),
             new BackgroundReads(loop, background));
   }
 

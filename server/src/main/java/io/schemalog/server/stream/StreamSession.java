@@ -3,6 +3,7 @@ package io.schemalog.server.stream;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ReaderLag;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
@@ -39,6 +40,9 @@ final class StreamSession {
   /** Readers send credit every 5 seconds. */
   private static final long SILENCE_TIMEOUT_TICKS =
       Duration.ofMinutes(2).dividedBy(StreamService.TICK_INTERVAL);
+
+  /** The reader asks again for the definitions that a response leaves out. */
+  private static final int MAX_DEFINITIONS_BYTES = 64 << 10;
 
   private final StreamContext context;
   private final StreamSource source;
@@ -191,6 +195,7 @@ final class StreamSession {
 
   private void sendDefinitions(List<Fingerprint> fingerprints) {
     List<TableDefinition> definitions = new ArrayList<>();
+    ByteWriter encoded = new ByteWriter();
     for (Fingerprint fingerprint : fingerprints) {
       TableDefinition definition = source.getHistory().findDefinition(fingerprint);
       if (definition == null) {
@@ -199,6 +204,10 @@ final class StreamSession {
         return;
       }
       definitions.add(definition);
+      definition.encode(encoded);
+      if (encoded.size() > MAX_DEFINITIONS_BYTES) {
+        break;
+      }
     }
     channel.reply(new Definitions(definitions));
   }

@@ -38,6 +38,10 @@ final class Subscription {
   private static final long PRIMARY_SERVICE_TICKS =
       Duration.ofMinutes(1).dividedBy(StreamService.TICK_INTERVAL);
 
+  /** Heartbeats would otherwise keep a reader on a server whose disk hangs. */
+  private static final long READ_TIMEOUT_TICKS =
+      Duration.ofSeconds(15).dividedBy(StreamService.TICK_INTERVAL);
+
   private final StreamContext context;
   private final StreamSource source;
   private final ReaderChannel channel;
@@ -46,14 +50,14 @@ final class Subscription {
   private long positionTimestampMillis = System.currentTimeMillis();
   private @Nullable SnapshotScan snapshot;
   private @Nullable LogScan logScan;
-  
+
   /** Starts small, so that a cold reader decodes little before its first event. */
   private int maxSliceBytes = MIN_SLICE_BYTES;
 
   private boolean reading;
   private boolean live;
   private long reportedLagMillis;
-  private int ticksSinceBatch;
+  private int ticksSinceProgress;
   private int ticksOnPrimary;
 
   Subscription(
@@ -103,7 +107,8 @@ final class Subscription {
       logScan = null;
     } else if (!refuseIfPruned()) {
       if (logScan == null) {
-        logScan = new LogScan(context.log().reader(), context.translator(), position, request.filter());
+        logScan =
+            new LogScan(context.log().reader(), context.translator(), position, request.filter());
       }
       LogScan scan = logScan;
       SchemaHistory history = source.getHistory();
@@ -122,7 +127,7 @@ final class Subscription {
     channel.send(new Batch(position.index(), slice.position(), slice.records()));
     position = slice.position();
     positionTimestampMillis = slice.timestampMillis();
-    ticksSinceBatch = 0;
+    ticksSinceProgress = 0;
   }
 
   boolean isClosed() {
@@ -134,7 +139,7 @@ final class Subscription {
   }
 
   void onTick() {
-    ticksSinceBatch++;
+    ticksSinceProgress++;
     if (live) {
       // A reader that is catching up loses nothing on a stale server, so only a live one moves.
       String staleness = context.findStaleness();
@@ -143,9 +148,11 @@ final class Subscription {
       } else if (context.isPrimary() && ++ticksOnPrimary > PRIMARY_SERVICE_TICKS) {
         channel.decline("the primary returns its readers to the replicas");
       }
+    } else if (reading && ticksSinceProgress > READ_TIMEOUT_TICKS) {
+      channel.decline("a background read has timed out");
     } else if (!refuseIfPruned()
         && snapshot != null
-        && ticksSinceBatch > SNAPSHOT_STALL_TICKS
+        && ticksSinceProgress > SNAPSHOT_STALL_TICKS
         && source.getAppliedPosition().index() - index() > MAX_ENTRIES_BEHIND_STALLED_SNAPSHOT) {
       channel.decline("the snapshot is stalled");
     }
@@ -176,6 +183,7 @@ final class Subscription {
 
   private <T> void read(Supplier<T> task, Consumer<T> sender) {
     reading = true;
+    ticksSinceProgress = 0;
     context
         .reads()
         .submit(

@@ -23,11 +23,14 @@ final class VersionCache {
   TableVersion getVersion(RowBatch batch, LogPosition position, SchemaHistory history) {
     int slotIndex = batch.table().hashCode() & (SLOT_COUNT - 1);
     Slot slot = slots[slotIndex];
-    if (slot != null && slot.versionIndex() == batch.versionIndex() && slot.table().equals(batch.table())) {
+    if (slot != null
+        && slot.versionIndex() == batch.versionIndex()
+        && slot.table().equals(batch.table())) {
       return slot.version();
     }
     VersionLookup lookup = history.findVersion(batch.table(), position.index());
-    if (!(lookup instanceof VersionLookup.Found(TableVersion version)) || version.index() != batch.versionIndex()) {
+    if (!(lookup instanceof VersionLookup.Found(TableVersion version))
+        || version.index() != batch.versionIndex()) {
       throw new IllegalStateException(
           "entry %s names version %d of %s, but the history has %s"
               .formatted(position, batch.versionIndex(), batch.table(), lookup));
