@@ -31,8 +31,8 @@ that of loopback. CPU is per query, without compiler threads, and for servers th
 | 32 | `term_witness` | 1.42, 1.39, 1.27 | 42, 41, 40 | 58, 56, 48 |
 | 32 | `read_index` | 1.32, 1.21, 1.08 | 38, 37, 34 | 76, 64, 62 |
 
-The witness was expected to win everywhere. With a saturated router on loopback it is 5 to 8% slower,
-because the extra send and receive land on the one thread that is the bottleneck. It saves the servers
+The witness was expected to win everywhere. With a saturated router on loopback it served 18,500 to 21,300
+queries/s against 19,400 to 23,000, because the extra send and receive land on the one thread that is the bottleneck. It saves the servers
 more than it costs the router in all three pairs at 32 connections.
 
 ## Choice

@@ -20,11 +20,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients of a router see no error, no repeated write and no stale read when a server is lost. */
 class FailoverTest {
@@ -55,25 +58,16 @@ class FailoverTest {
     cluster.close();
   }
 
-  @Test
-  void thePrimaryIsKilled() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"SIGKILL", "SIGTERM"})
+  void thePrimaryEnds(String signal) throws Exception {
+    Consumer<NodeName> endProcess =
+        signal.equals("SIGKILL") ? cluster.getNodes()::kill : cluster.getNodes()::stop;
     runCounters(
-        "killed",
+        "after_" + signal,
         waitForProgress -> {
           NodeName primary = cluster.findPrimary(0);
-          cluster.getNodes().kill(primary);
-          waitForProgress.run();
-          cluster.getNodes().start(primary);
-        });
-  }
-
-  @Test
-  void thePrimaryIsStopped() throws Exception {
-    runCounters(
-        "stopped",
-        waitForProgress -> {
-          NodeName primary = cluster.findPrimary(0);
-          cluster.getNodes().stop(primary);
+          endProcess.accept(primary);
           waitForProgress.run();
           cluster.getNodes().start(primary);
         });

@@ -1,18 +1,15 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.query.QueryRequest;
-import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
 import java.util.function.Consumer;
 
 /** A write outside a transaction. Every attempt has the same request id, so it applies once. */
 final class AutocommitWrite extends PlannedCall {
-  private final WriteSequence.Ticket ticket;
 
   AutocommitWrite(
       ShardClient shard, QueryPart part, long deadlineNanos, Consumer<CallOutcome> listener) {
     super(shard, part, deadlineNanos, listener);
-    this.ticket = shard.getWrites().issueTicket();
   }
 
   @Override
@@ -22,30 +19,9 @@ final class AutocommitWrite extends PlannedCall {
     if (isOutcomeUnknown() || updatePlan()) {
       ServerLink primary = findWritablePrimary();
       if (primary != null) {
-        RequestId requestId = ticket.createRequestId(shard.getTerm());
+        RequestId requestId = createRequestId();
         sendToPrimary(primary, requestId, QueryRequest.AUTOCOMMIT, /* beginsTransaction= */ false);
       }
     }
-  }
-
-  @Override
-  void handleResponse(ServerLink source, QueryResponse response) {
-    ticket.onResponse(response);
-    super.handleResponse(source, response);
-  }
-
-  @Override
-  boolean isOutcomeUnknown() {
-    return ticket.isOutcomeUnknown();
-  }
-
-  @Override
-  void onAttemptLost() {
-    ticket.onAttemptLost();
-  }
-
-  @Override
-  void onFinished() {
-    ticket.release();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.RequestId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   final ShardClient shard;
   private final long deadlineNanos;
   private final Consumer<CallOutcome> listener;
+  private WriteSequence.@Nullable Ticket ticket;
   private State state = State.HELD;
   private @Nullable ServerLink link;
   private long correlationId;
@@ -48,15 +50,20 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   /** Handles the response to the latest attempt. The call is held again by then. */
   abstract void handleResponse(ServerLink source, QueryResponse response);
 
-  /** Called when an attempt will get no response, although the server may have executed it. */
-  void onAttemptLost() {}
-
   /** Called once, before the listener. */
   void onFinished() {}
 
   /** Returns whether an earlier attempt may have had an effect, so that 40001 would be wrong. */
-  boolean isOutcomeUnknown() {
-    return false;
+  final boolean isOutcomeUnknown() {
+    return ticket != null && ticket.isOutcomeUnknown();
+  }
+
+  /** Returns the id for an attempt that can take effect. All attempts of a call are one request. */
+  final RequestId createRequestId() {
+    if (ticket == null) {
+      ticket = shard.getWrites().issueTicket();
+    }
+    return ticket.createRequestId(shard.getTerm());
   }
 
   /** Returns whether to stop waiting for the attempt on {@code current}. */
@@ -104,6 +111,9 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   @Override
   public final void onResponse(ServerLink source, QueryResponse response) {
     state = State.HELD;
+    if (ticket != null) {
+      ticket.onResponse(response);
+    }
     handleResponse(source, response);
   }
 
@@ -126,6 +136,9 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     }
     state = State.FINISHED;
     shard.getCalls().remove(this);
+    if (ticket != null) {
+      ticket.release();
+    }
     onFinished();
   }
 
@@ -214,6 +227,13 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
           }
         },
         shard.getContext().loop());
+  }
+
+  /** An attempt will get no response, although the server may have executed it. */
+  private void onAttemptLost() {
+    if (ticket != null) {
+      ticket.onAttemptLost();
+    }
   }
 
   private void followRedirect(QueryResponse.NotPrimary redirect) {
