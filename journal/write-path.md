@@ -50,5 +50,5 @@ neither the history nor a checkpoint has to keep the versions that old rows were
 
 An update that leaves an index key alone skips that index. While a replica moves rows to a new primary key, an
 update of a row that has not moved yet supersedes the move, so neither of the two wrote the row's index entry, and
-index reads on that replica missed it. `RandomHistoryTest` found it after about 20 histories; `SchemaChangeTest` has
+index reads on that replica missed it. `RandomHistoryTest` found it, having passed its first run of 12 histories; `SchemaChangeTest` has
 the case now.
