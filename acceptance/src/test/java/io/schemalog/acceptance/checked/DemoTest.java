@@ -45,7 +45,7 @@ final class DemoTest {
   @Test
   void failsWhenEventsAreDecodedWithCurrentDefinition() throws IOException {
     String currentFingerprint =
-        "((VersionLookup.Found) history.findVersion(batch.table(), Math.max(position.index(), history.schemaPosition().index()))).version().fingerprint()";
+        "((io.schemalog.catalog.history.VersionLookup.Found) history.findVersion(batch.table(), Math.max(position.index(), history.schemaPosition().index()))).version().fingerprint()";
     CommandResult result =
         runDemo(
             new PatchedClasses(directory)

@@ -3,9 +3,11 @@ package io.schemalog.cli.bench;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.FaultHarness;
+import io.schemalog.workload.history.FaultKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -50,6 +52,13 @@ final class FaultsCommand implements Callable<Integer> {
   private int concurrentFaultCount = 2;
 
   @Option(
+      names = "--kinds",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Injects only these of ${COMPLETION-CANDIDATES}.")
+  private List<FaultKind> faultKinds = FaultHarness.DEFAULT_FAULT_KINDS;
+
+  @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "A setting of the temporary cluster.")
@@ -65,7 +74,7 @@ final class FaultsCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Consumer<String> progress = text -> System.err.println(Instant.now() + " " + text);
     if (externalCluster != null) {
-      FaultHarness.Options options = new FaultHarness.Options(duration, rate, 0, seed);
+      FaultHarness.Options options = new FaultHarness.Options(duration, rate, 0, List.of(), seed);
       return ReportCommand.printReport(
           new FaultHarness(ClusterDirectory.open(externalCluster), options, progress).run());
     }
@@ -74,7 +83,7 @@ final class FaultsCommand implements Callable<Integer> {
       settings = settings.with(override.getKey(), override.getValue());
     }
     FaultHarness.Options options =
-        new FaultHarness.Options(duration, rate, concurrentFaultCount, seed);
+        new FaultHarness.Options(duration, rate, concurrentFaultCount, faultKinds, seed);
     return DemoCommand.runOnTemporaryCluster(
         shardCount,
         settings,

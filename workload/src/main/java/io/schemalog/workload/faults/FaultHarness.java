@@ -4,6 +4,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.workload.client.ParallelTasks;
 import io.schemalog.workload.dataset.SchemaChangeKind;
@@ -11,6 +12,7 @@ import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.history.FaultKind;
 import io.schemalog.workload.load.Workload;
 import io.schemalog.workload.result.Report;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,11 +30,13 @@ import java.util.stream.Stream;
  */
 public final class FaultHarness {
   private static final int READER_COUNT = 2;
+  private static final int DELAYED_SHARD = 0;
+  private static final Duration APPLY_DELAY = Duration.ofSeconds(4);
   private static final int REMEMBERED_CHECKPOINT_COUNT = 8;
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
   /** Primary losses are listed several times, since they are the likeliest to break a guarantee. */
-  private static final List<FaultKind> FAULT_KINDS =
+  public static final List<FaultKind> DEFAULT_FAULT_KINDS =
       Stream.concat(
               Stream.of(FaultKind.values()),
               Stream.of(FaultKind.KILL_PRIMARY, FaultKind.KILL_PRIMARY, FaultKind.PAUSE_PRIMARY))
@@ -54,7 +58,11 @@ public final class FaultHarness {
    *     come from outside
    */
   public record Options(
-      Duration duration, double requestsPerSecond, int concurrentFaultCount, long seed) {}
+      Duration duration,
+      double requestsPerSecond,
+      int concurrentFaultCount,
+      List<FaultKind> faultKinds,
+      long seed) {}
 
   /** {@code progress} is called from several threads. */
   public FaultHarness(ClusterDirectory cluster, Options options, Consumer<String> progress) {
@@ -71,6 +79,7 @@ public final class FaultHarness {
       List<Consumer<SplittableRandom>> activities = new ArrayList<>();
       activities.add(random -> changeSchemas(run, random, end));
       activities.add(_ -> reportProgress(run, end));
+      activities.add(_ -> keepShardDelayed(run, end));
       IntStream.range(0, READER_COUNT)
           .forEach(index ->
               activities.add(random -> restartReaders(run, "reader" + index, random, end)));
@@ -148,7 +157,7 @@ public final class FaultHarness {
   private void injectFaults(CheckedRun run, SplittableRandom random, Deadline end) {
     FaultInjector injector = new FaultInjector(new LocalCluster(cluster), run);
     while (!end.hasPassed()) {
-      FaultKind kind = FAULT_KINDS.get(random.nextInt(FAULT_KINDS.size()));
+      FaultKind kind = options.faultKinds.get(random.nextInt(options.faultKinds.size()));
       boolean onRouter = kind == FaultKind.KILL_ROUTER || kind == FaultKind.PAUSE_ROUTER;
       int number =
           random.nextInt(onRouter ? cluster.config().routerCount() : cluster.config().shardCount());
@@ -166,6 +175,24 @@ public final class FaultHarness {
         busyTargets.remove(target);
       }
       Futures.sleep(drawDuration(random, 1, 5));
+    }
+  }
+
+  /** Routers prefer current replicas, so reads meet old structures only where all are delayed. */
+  private static void keepShardDelayed(CheckedRun run, Deadline end) {
+    for (; !end.hasPassed(); Futures.sleep(Duration.ofSeconds(1))) {
+      run.getControl()
+          .getStatuses(NodeName.serversOf(DELAYED_SHARD))
+          .forEach((server, status) -> {
+            try {
+              if (status.applyDelayMillis() == 0) {
+                run.getControl()
+                    .call(server, new ControlRequest.SetApplyDelay(APPLY_DELAY.toMillis()));
+              }
+            } catch (UncheckedIOException _) {
+              // The server has a fault, and gets its delay once it answers again.
+            }
+          });
     }
   }
 

@@ -28,6 +28,7 @@ public final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration REPLICA_DELAY = Duration.ofSeconds(90);
 
+  private static final Duration SHORT_DELAY = Duration.ofSeconds(2);
   private static final int MAX_REBUILD_MILLIS = 800;
 
   private final LocalCluster cluster;
@@ -95,7 +96,8 @@ public final class FaultInjector {
     int any = random.nextInt(NodeName.MEMBER_COUNT);
     return switch (kind) {
       case KILL_ROUTER, PAUSE_ROUTER -> List.of(NodeName.router(number));
-      case KILL_PRIMARY, PAUSE_PRIMARY, STOP_PRIMARY -> pickServers(number, 0);
+      case KILL_PRIMARY, PAUSE_PRIMARY, STOP_PRIMARY, EMPTY_DISK_WITHOUT_PRIMARY ->
+          pickServers(number, 0);
       case KILL_REPLICA, PAUSE_REPLICA, PROMOTE_REPLICA -> pickServers(number, replica);
       case OLD_DISK, EMPTY_DISK, KILL_DURING_REBUILD, DAMAGED_FILE -> pickServers(number, any);
       case KILL_TWO_SERVERS, PAUSE_TWO_SERVERS ->
@@ -124,6 +126,7 @@ public final class FaultInjector {
         Directories.deleteTree(data);
       }
       case PROMOTE_REPLICA -> promote(node);
+      case EMPTY_DISK_WITHOUT_PRIMARY -> leaveLatestWritesOnKilledPrimary(node, random);
       case DAMAGED_FILE -> {
         cluster.kill(node);
         Directories.damageOneFile(data, random);
@@ -152,6 +155,24 @@ public final class FaultInjector {
     }
   }
 
+  private void leaveLatestWritesOnKilledPrimary(NodeName primary, SplittableRandom random) {
+    List<NodeName> replicas =
+        NodeName.serversOf(primary.shard()).stream()
+            .filter(server -> !server.equals(primary))
+            .toList();
+    int laggingIndex = random.nextInt(2);
+    NodeName lagging = replicas.get(laggingIndex);
+    NodeName emptied = replicas.get(1 - laggingIndex);
+    FaultKind lagKind = random.nextBoolean() ? FaultKind.PAUSE_REPLICA : FaultKind.KILL_REPLICA;
+    applyFault(lagKind, lagging, Duration.ZERO, random);
+    Futures.sleep(SHORT_DELAY);
+    cluster.kill(primary);
+    applyFault(FaultKind.EMPTY_DISK, emptied, Duration.ZERO, random);
+    repairFault(lagKind, lagging);
+    cluster.startNodes(replicas, _ -> {});
+    Futures.sleep(SHORT_DELAY);
+  }
+
   private void promote(NodeName replica) {
     try {
       run.getControl()
@@ -168,8 +189,7 @@ public final class FaultInjector {
     switch (kind) {
       case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.resume(node);
       case PROMOTE_REPLICA, KILL_DURING_REBUILD -> {}
-      // The delay stays, so that later faults meet delayed replicas, until a restart clears it.
-      case DELAY_REPLICAS -> setApplyDelay(node, Duration.ofSeconds(2));
+      case DELAY_REPLICAS -> setApplyDelay(node, Duration.ZERO);
       case KILL_PRIMARY,
           STOP_PRIMARY,
           KILL_REPLICA,
@@ -178,6 +198,7 @@ public final class FaultInjector {
           KILL_ROUTER,
           OLD_DISK,
           EMPTY_DISK,
+          EMPTY_DISK_WITHOUT_PRIMARY,
           DAMAGED_FILE ->
           cluster.start(node);
     }

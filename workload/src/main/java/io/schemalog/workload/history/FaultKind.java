@@ -16,6 +16,11 @@ public enum FaultKind {
   /** A server restarts with an earlier copy of its data directory. */
   OLD_DISK,
   EMPTY_DISK,
+  /**
+   * One replica falls behind; then the primary is killed and the other replica loses its disk. The
+   * two replicas are a majority, but only the primary has the latest writes.
+   */
+  EMPTY_DISK_WITHOUT_PRIMARY,
   /** A server starts with an empty disk, and any server of its shard is killed meanwhile. */
   KILL_DURING_REBUILD,
   /** A server restarts with one byte of one of its files changed. */
