@@ -90,6 +90,11 @@ public final class EventChecker {
     return true;
   }
 
+  /** Allows any position next, since a snapshot may restart on another server. */
+  void restartShard(int shard) {
+    lastIndexes[shard] = 0;
+  }
+
   private void checkOrder(ChangeEvent.RowChanged event) {
     int shard = event.position().shard();
     long index = event.position().index();

@@ -9,6 +9,7 @@ import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
 import io.schemalog.workload.history.ReaderSession;
 import io.schemalog.workload.history.SeenEvent;
@@ -30,7 +31,7 @@ public final class RecordingReader implements AutoCloseable {
   private final List<LogPosition> start;
   private long rowEventCount;
 
-  /** {@code start} has the position of every shard, in shard order. */
+  /** {@code start} has the position of every shard, in shard order, or is empty for a snapshot. */
   public RecordingReader(
       ClusterDirectory cluster,
       String name,
@@ -42,10 +43,12 @@ public final class RecordingReader implements AutoCloseable {
     this.session =
         new ReaderSession(
             name, start.stream().collect(Collectors.toMap(LogPosition::shard, LogPosition::index)));
-    this.checker = new EventChecker(start.size(), violations);
+    this.checker = new EventChecker(cluster.config().shardCount(), violations);
+    ReaderOptions options = new ReaderOptions(name).untilNow(untilNow);
     this.reader =
         ChangeStreamReader.open(
-            cluster.path(), new ReaderOptions(name).fromPositions(start).untilNow(untilNow));
+            cluster.path(),
+            start.isEmpty() ? options.from(StartPoint.SNAPSHOT) : options.fromPositions(start));
   }
 
   /** Reads until {@code stopCondition} holds or the stream ends, and returns whether it ended. */
@@ -87,6 +90,11 @@ public final class RecordingReader implements AutoCloseable {
               checker.getId(),
               checker.getRevision()),
           System.nanoTime());
+    } else if (event instanceof ChangeEvent.SnapshotStarted started) {
+      checker.restartShard(started.position().shard());
+      session.discardEvents(started.position().shard());
+    } else if (event instanceof ChangeEvent.SnapshotCompleted completed) {
+      session.completeSnapshot(completed.position());
     } else if (event instanceof ChangeEvent.SchemaChanged change) {
       for (ChangeEvent.ChangedTable table : change.tables()) {
         Fingerprint fingerprint = table.after() == null ? null : table.after().fingerprint();

@@ -112,7 +112,7 @@ public final class CheckedRun implements AutoCloseable {
 
   /**
    * Runs one reader from {@code start} until {@code stopCondition} holds, and returns its
-   * checkpoint.
+   * checkpoint. An empty {@code start} takes a snapshot.
    */
   public List<LogPosition> readStream(
       String name, List<LogPosition> start, BooleanSupplier stopCondition) {

@@ -79,6 +79,7 @@ public final class FaultHarness {
       List<Consumer<SplittableRandom>> activities = new ArrayList<>();
       activities.add(random -> changeSchemas(run, random, end));
       activities.add(_ -> reportProgress(run, end));
+      activities.add(random -> takeSnapshots(run, random, end));
       activities.add(_ -> keepShardDelayed(run, end));
       IntStream.range(0, READER_COUNT)
           .forEach(index ->
@@ -151,6 +152,13 @@ public final class FaultHarness {
       if (checkpoints.size() > REMEMBERED_CHECKPOINT_COUNT) {
         checkpoints.removeFirst();
       }
+    }
+  }
+
+  private static void takeSnapshots(CheckedRun run, SplittableRandom random, Deadline end) {
+    while (!end.hasPassed()) {
+      Deadline restart = Deadline.after(drawDuration(random, 2, 15));
+      run.readStream("snapshot", List.of(), () -> restart.hasPassed() || end.hasPassed());
     }
   }
 

@@ -13,11 +13,12 @@ public final class ReaderSession {
   final Map<Integer, Long> resumeIndexes;
   final Map<Integer, List<SeenEvent>> eventsByShard = new TreeMap<>();
   final Map<LogPosition, Long> schemaEventNanos = new HashMap<>();
+  final Map<LogPosition, List<SeenEvent>> snapshots = new HashMap<>();
 
   /** {@code resumeIndexes} has, for each shard, the last log index that counts as consumed. */
   public ReaderSession(String name, Map<Integer, Long> resumeIndexes) {
     this.name = name;
-    this.resumeIndexes = Map.copyOf(resumeIndexes);
+    this.resumeIndexes = new HashMap<>(resumeIndexes);
   }
 
   public void addEvent(SeenEvent event, long nanos) {
@@ -25,6 +26,18 @@ public final class ReaderSession {
     if (event.operation() == null) {
       schemaEventNanos.putIfAbsent(event.position(), nanos);
     }
+  }
+
+  /** Discards the rows of an incomplete snapshot of {@code shard}. */
+  public void discardEvents(int shard) {
+    eventsByShard.remove(shard);
+  }
+
+  /** Takes the shard's events so far as its snapshot, after which its stream resumes. */
+  public void completeSnapshot(LogPosition position) {
+    snapshots.put(position, getEvents(position.shard()));
+    discardEvents(position.shard());
+    resumeIndexes.put(position.shard(), position.index());
   }
 
   public List<SeenEvent> getEvents(int shard) {

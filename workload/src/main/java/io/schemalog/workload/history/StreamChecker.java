@@ -32,28 +32,32 @@ final class StreamChecker {
       int readOnlyTableCount,
       Measurements target) {
     for (int shard = 0; shard < dataset.getShardCount(); shard++) {
-      checkDefinitions(state, shard, target.getViolations());
+      checkDefinitions(
+          state.getHistory(shard), state.fullStream().getEvents(shard), target.getViolations());
+      checkSchemaEvents(state, shard, target.getViolations());
       checkFinalRevisions(state, dataset, readOnlyTableCount, shard, target.getViolations());
       for (ReaderSession session : history.readerSessions) {
         checkSession(session, state.fullStream().getEvents(shard), shard, target.getViolations());
       }
     }
+    SnapshotChecker.check(
+        history,
+        state,
+        dataset,
+        dataset.getTables().subList(0, dataset.getTables().size() - readOnlyTableCount),
+        target);
     target.addToCounter("reader sessions checked", history.readerSessions.size());
   }
 
-  private static void checkDefinitions(FinalState state, int shard, Violations violations) {
-    long startIndex = state.fullStream().resumeIndexes.getOrDefault(shard, 0L);
+  /** Checks that each of one shard's {@code events} has the definition of its position. */
+  static void checkDefinitions(
+      List<HistoryItem> items, List<SeenEvent> events, Violations violations) {
     Map<String, NavigableMap<Long, HistoryItem>> itemsByTable = new HashMap<>();
-    Set<HistoryItem> undeliveredItems = new HashSet<>();
-    for (HistoryItem item : state.getHistory(shard)) {
-      itemsByTable
-          .computeIfAbsent(item.table(), _ -> new TreeMap<>())
-          .put(item.position().index(), item);
-      if (item.position().index() > startIndex) {
-        undeliveredItems.add(item);
-      }
-    }
-    for (SeenEvent event : state.fullStream().getEvents(shard)) {
+    items.forEach(item ->
+        itemsByTable
+            .computeIfAbsent(item.table(), _ -> new TreeMap<>())
+            .put(item.position().index(), item));
+    for (SeenEvent event : events) {
       Map.Entry<Long, HistoryItem> inEffect =
           itemsByTable
               .getOrDefault(event.table(), new TreeMap<>())
@@ -62,12 +66,25 @@ final class StreamChecker {
           || !Objects.equals(inEffect.getValue().fingerprint(), event.fingerprint())) {
         violations.add(
             ViolationKind.WRONG_EVENT, event + " does not have the definition of " + inEffect);
-      } else if (event.operation() == null && !undeliveredItems.remove(inEffect.getValue())) {
-        violations.add(ViolationKind.STREAM_GAP, "the full stream repeats " + event);
       }
     }
-    undeliveredItems.forEach(
-        item -> violations.add(ViolationKind.STREAM_GAP, "the full stream lacks " + item));
+  }
+
+  private static void checkSchemaEvents(FinalState state, int shard, Violations violations) {
+    long startIndex = state.fullStream().resumeIndexes.getOrDefault(shard, 0L);
+    Set<List<Object>> undelivered =
+        state.getHistory(shard).stream()
+            .filter(item -> item.position().index() > startIndex)
+            .map(item -> List.<Object>of(item.position(), item.table()))
+            .collect(Collectors.toCollection(HashSet::new));
+    for (SeenEvent event : state.fullStream().getEvents(shard)) {
+      if (event.operation() == null
+          && !undelivered.remove(List.of(event.position(), event.table()))) {
+        violations.add(ViolationKind.STREAM_GAP, "the full stream repeats or invents " + event);
+      }
+    }
+    undelivered.forEach(change ->
+        violations.add(ViolationKind.STREAM_GAP, "the full stream lacks the change " + change));
   }
 
   private static void checkFinalRevisions(
@@ -96,7 +113,10 @@ final class StreamChecker {
 
   private static void checkSession(
       ReaderSession session, List<SeenEvent> fullStream, int shard, Violations violations) {
-    long resumeIndex = session.resumeIndexes.getOrDefault(shard, 0L);
+    Long resumeIndex = session.resumeIndexes.get(shard);
+    if (resumeIndex == null) {
+      return; // The reader ended during this shard's snapshot.
+    }
     int offset =
         (int)
             fullStream.stream().takeWhile(event -> event.position().index() <= resumeIndex).count();

@@ -20,10 +20,12 @@ import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -139,6 +141,14 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsSnapshotThatIsNotAtItsPosition() {
+    addSnapshot(5);
+    assertThat(findViolations()).isEmpty();
+    addSnapshot(4);
+    assertThat(findViolations()).containsOnly(ViolationKind.WRONG_EVENT);
+  }
+
+  @Test
   void detectsUpdateMissingFromStream() {
     revisions[DATASET.getRowIndex(1, 0, 0)] = 1;
     assertThat(findViolations()).containsOnly(ViolationKind.STREAM_GAP);
@@ -232,6 +242,22 @@ final class HistoryCheckerTest {
             0,
             0,
             errorNumber));
+  }
+
+  /** Adds a snapshot with the loaded rows and the row that is inserted at index 5. */
+  private void addSnapshot(long index) {
+    ReaderSession session = new ReaderSession("snapshot", Map.of());
+    BiConsumer<String, Long> addRow =
+        (table, id) ->
+            session.addEvent(
+                new SeenEvent(at(index), 0, table, ChangeEvent.Operation.SNAPSHOT, OLD, id, 0), 0);
+    for (Table table : DATASET.getTables()) {
+      Arrays.stream(DATASET.getIds(0, 0, DATASET.getRowCount(table.index())))
+          .forEach(id -> addRow.accept(table.name(), id));
+    }
+    addRow.accept(ALTERED, 99L);
+    session.completeSnapshot(at(index));
+    history.addReaderSession(session);
   }
 
   private void addViewSample(long second, long index, boolean connected) {
