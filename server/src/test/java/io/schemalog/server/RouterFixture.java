@@ -46,6 +46,7 @@ final class RouterFixture implements Connection<QueryMessage> {
   private long transactionId = QueryRequest.AUTOCOMMIT;
   private boolean beginsTransaction;
   private boolean closed;
+  private long sendCapacity = Long.MAX_VALUE;
   private QueryPlan lastPlan;
 
   RouterFixture(ServerFixture server) {
@@ -184,6 +185,12 @@ final class RouterFixture implements Connection<QueryMessage> {
     handler.onClose(this, null);
   }
 
+  /** Lets the connection take {@code messageCount} more messages before it is congested. */
+  void setSendCapacity(long messageCount) {
+    sendCapacity = messageCount;
+    handler.onWritable(this);
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -196,12 +203,13 @@ final class RouterFixture implements Connection<QueryMessage> {
   public void send(QueryMessage message) {
     QueryResponse response =
         (QueryResponse) QueryMessage.CODEC.fromBytes(QueryMessage.CODEC.toBytes(message));
+    sendCapacity--;
     responses.remove(response.correlationId()).complete(response);
   }
 
   @Override
   public boolean isWritable() {
-    return true;
+    return sendCapacity > 0;
   }
 
   @Override

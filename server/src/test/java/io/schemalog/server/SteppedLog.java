@@ -150,11 +150,6 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   }
 
   @Override
-  public LogEntry findRecentEntry(long index) {
-    return entries.get((int) index - 1);
-  }
-
-  @Override
   public LogReader reader() {
     return this;
   }

@@ -130,6 +130,26 @@ class WritePathTest {
   }
 
   @Test
+  void congestedConnectionDefersItsReadsAndScansButNoOtherConnection() {
+    router.insertRows("account", 3_000, "%1$d + 1, 0, NULL");
+    var scans = Stream.generate(() -> router.submit("SELECT * FROM account")).limit(10).toList();
+    router.setSendCapacity(1);
+    var reads = Stream.generate(() -> router.submit(GET_BALANCE)).limit(10).toList();
+    assertThat(new RouterFixture(server).queryRows("SELECT COUNT(*) FROM account"))
+        .containsExactly("3001");
+    assertThat(reads).filteredOn(CompletableFuture::isDone).hasSize(1);
+    assertThat(scans).noneMatch(CompletableFuture::isDone);
+
+    router.setSendCapacity(12);
+    server.runUntilIdle();
+    assertThat(reads).allMatch(CompletableFuture::isDone);
+    assertThat(scans).filteredOn(CompletableFuture::isDone).hasSize(3);
+    router.disconnect();
+    server.runUntilIdle();
+    assertThat(server.machine.queries().counters().pendingCount()).isZero();
+  }
+
+  @Test
   void shedsWritesWhileLogIsOverloaded() {
     server.log.overloaded = true;
     assertThat(router.call(INCREMENT)).isInstanceOf(Overloaded.class);

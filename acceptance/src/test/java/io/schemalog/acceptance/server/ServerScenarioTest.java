@@ -22,6 +22,7 @@ import java.sql.SQLIntegrityConstraintViolationException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -222,6 +223,26 @@ class ServerScenarioTest {
     assertThat(commitCount).hasPositiveValue();
     assertThat(cluster.queryRows(SHARD, "SELECT code FROM account ORDER BY id"))
         .containsExactly("" + (1 + commitCount.get()), "" + (2 - commitCount.get()));
+  }
+
+  @Test
+  void concurrentReadsOfLargeValueAllSucceed() throws Exception {
+    int length = 8 << 20;
+    cluster.execute(
+        SHARD,
+        "CREATE TABLE document (id BIGINT PRIMARY KEY, body LONGTEXT)",
+        "INSERT INTO document VALUES ("
+            + findKeys(1).getFirst()
+            + ", '"
+            + "x".repeat(length)
+            + "')");
+    Callable<Integer> read =
+        () -> cluster.queryRows(SHARD, "SELECT body FROM document").getFirst().length();
+    try (ExecutorService executor = Executors.newFixedThreadPool(30)) {
+      for (Future<Integer> result : executor.invokeAll(Collections.nCopies(30, read))) {
+        assertThat(result.get()).isEqualTo(length);
+      }
+    }
   }
 
   @Test

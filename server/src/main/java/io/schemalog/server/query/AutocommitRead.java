@@ -47,6 +47,9 @@ final class AutocommitRead extends StatementRun {
   }
 
   private void read() {
+    if (connection.waitIfCongested(this::read)) {
+      return;
+    }
     ServerContext context = service.context();
     boolean replicaRead = request.readMode() == ReadMode.REPLICA;
     if (!replicaRead && service.findWritePath() == null) {

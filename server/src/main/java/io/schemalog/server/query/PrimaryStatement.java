@@ -55,6 +55,9 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
         || !joinTransaction()) {
       return;
     }
+    if (!kind.isWrite() && connection.waitIfCongested(this)) {
+      return;
+    }
     boolean locking = kind != PlanKind.SELECT;
     if (locking
         && (path.term().writeGates().waitIfHeld(request.table(), this)

@@ -165,6 +165,9 @@ public final class QueryService {
     @Override
     public void onWritable(Connection<QueryMessage> connection) {
       connection.setReading(true);
+      if (router != null) {
+        router.resumeReads();
+      }
     }
 
     @Override

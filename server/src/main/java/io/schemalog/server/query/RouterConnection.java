@@ -3,12 +3,27 @@ package io.schemalog.server.query;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.transport.Connection;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One router's query connection and its transactions. Owned by the event loop. */
+/**
+ * One router's query connection and its transactions. Reads wait here while their results could not
+ * be sent, which bounds the memory of results. Owned by the event loop.
+ */
 final class RouterConnection {
+  /** The limit on results that are computed but await the primary's confirmation. */
+  private static final long MAX_WITHHELD_BYTES = 8 << 20;
+
+  /** Each long scan may accumulate a result of the maximum size. */
+  private static final int MAX_LONG_SCANS = 4;
+
+  private final ArrayDeque<Runnable> deferredReads = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> deferredScans = new ArrayDeque<>();
+  private int longScanCount;
+  private long withheldBytes;
+
   private final Connection<QueryMessage> connection;
   private final long openOrder;
   private final QueryCounters counters;
@@ -45,11 +60,52 @@ final class RouterConnection {
     }
   }
 
+  /** If the connection is congested, runs {@code retry} once it is not, and returns true. */
+  boolean waitIfCongested(Runnable retry) {
+    return isCongested() && deferredReads.add(retry);
+  }
+
+  void resumeReads() {
+    while (!deferredReads.isEmpty() && !isCongested()) {
+      deferredReads.remove().run();
+    }
+  }
+
+  void addWithheldBytes(long byteCount) {
+    withheldBytes += byteCount;
+    if (byteCount < 0) {
+      resumeReads();
+    }
+  }
+
+  /**
+   * Runs {@code scan} as soon as few enough others are between this and {@link #finishLongScan}.
+   */
+  void startLongScan(Runnable scan) {
+    if (++longScanCount <= MAX_LONG_SCANS) {
+      scan.run();
+    } else {
+      deferredScans.add(scan);
+    }
+  }
+
+  void finishLongScan() {
+    longScanCount--;
+    if (!deferredScans.isEmpty()) {
+      deferredScans.remove().run();
+    }
+  }
+
+  private boolean isCongested() {
+    return !closed && (withheldBytes > MAX_WITHHELD_BYTES || !connection.isWritable());
+  }
+
   void close() {
     if (!closed) {
       closed = true;
       connection.close();
       List.copyOf(transactions.values()).forEach(OpenTransaction::close);
+      resumeReads();
     }
   }
 }

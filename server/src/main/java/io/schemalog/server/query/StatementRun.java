@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.PlanKind;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.server.execution.Execution;
@@ -22,10 +23,13 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Large enough for a typical range read or batch insert to finish in its first step. */
   private static final int ROWS_PER_STEP = 128;
 
+  private static final int LONG_SCAN_STEPS = 16;
+
   final QueryService service;
   final RouterConnection connection;
   final QueryRequest.Execute request;
   private @Nullable Execution execution;
+  private int stepCount;
 
   StatementRun(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
     this.service = service;
@@ -51,7 +55,7 @@ abstract class StatementRun implements SliceScheduler.Task {
       onError(toInternalError(e));
       return true;
     }
-    if (runStep()) {
+    if (resumeExecution()) {
       return true;
     }
     // The execution's view must now outlive the writes between its slices.
@@ -62,6 +66,26 @@ abstract class StatementRun implements SliceScheduler.Task {
 
   @Override
   public final boolean runStep() {
+    // A locking statement holds its table's gate, so it must not wait for one router.
+    if (requireNonNull(execution).kind() != PlanKind.SELECT) {
+      return resumeExecution();
+    }
+    SliceScheduler slices = service.context().slices();
+    if (connection.waitIfCongested(() -> slices.add(this))) {
+      return true;
+    }
+    if (++stepCount == LONG_SCAN_STEPS) {
+      connection.startLongScan(() -> slices.add(this));
+      return true;
+    }
+    boolean finished = resumeExecution();
+    if (finished && stepCount > LONG_SCAN_STEPS) {
+      connection.finishLongScan();
+    }
+    return finished;
+  }
+
+  private boolean resumeExecution() {
     if (connection.isClosed()) {
       onError(new SqlException(SqlError.CONFLICT, "The router's connection closed"));
       return true;

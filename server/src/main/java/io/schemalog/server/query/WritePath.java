@@ -132,6 +132,8 @@ final class WritePath {
    * committed and the term is confirmed.
    */
   void respondWhenStable(RouterConnection connection, QueryResponse response) {
+    long rowBytes = response instanceof QueryResponse.Rows rows ? rows.rows().length : 0;
+    connection.addWithheldBytes(rowBytes);
     var barrier =
         new ReplicatedLog.Completion() {
           int remaining = overlay.isEmpty() ? 1 : 2;
@@ -146,6 +148,7 @@ final class WritePath {
                       ? response
                       : QueryService.createNotPrimary(
                           context.log(), response.correlationId(), false));
+              connection.addWithheldBytes(-rowBytes);
             }
           }
         };
