@@ -14,7 +14,6 @@ final class NodeCommand {
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
-          "-XX:+UseSerialGC",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
@@ -29,6 +28,7 @@ final class NodeCommand {
    */
   private static final List<String> SERVER_OPTIONS =
       List.of(
+          "-XX:+UseSerialGC",
           "-Xms24m",
           "-Xmn8m",
           "-XX:TieredStopAtLevel=1",
@@ -37,7 +37,9 @@ final class NodeCommand {
           "-XX:MaxHeapFreeRatio=20",
           "-XX:-ShrinkHeapInSteps");
 
-  private static final List<String> ROUTER_OPTIONS = List.of("-Xms96m", "-Xmn32m");
+  /** Every query passes through a router, so its collector must not pause it. */
+  private static final List<String> ROUTER_OPTIONS =
+      List.of("-XX:+UseZGC", "-Xms64m", "-XX:-ZUncommit");
 
   private NodeCommand() {}
 
