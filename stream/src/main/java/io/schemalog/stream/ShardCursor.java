@@ -92,12 +92,12 @@ final class ShardCursor {
   }
 
   /** Discards what the last connection left undelivered, and returns the new one's request. */
-  Request startConnection(boolean acceptsPrimary) {
+  Request startConnection(boolean acceptsPrimary, long creditLimit) {
     waiting.clear();
     fetching = false;
     advanced = false;
     subscription = null;
-    window.startConnection();
+
     if (needsPrimary()) {
       return new Locate(next instanceof StartPoint.Time time ? time.time().toEpochMilli() : null);
     }
@@ -112,7 +112,7 @@ final class ShardCursor {
         origin,
         position,
         options.filter(),
-        window.getCreditLimit(),
+        creditLimit,
         acceptsPrimary,
         listsPassedChanges);
   }

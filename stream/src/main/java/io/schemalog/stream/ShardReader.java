@@ -20,7 +20,6 @@ import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +37,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private static final int CREDIT_INTERVAL_TICKS = 5_000 / TICK_MILLIS;
   private static final int WARNING_INTERVAL_TICKS = 10_000 / TICK_MILLIS;
 
+  private final ShardReaderGroup group;
   private final EventLoop loop;
   private final int shard;
-  private final Consumer<Delivery> sink;
+
   private final ReceiveWindow window;
   private final ShardCursor cursor;
   private final ServerRotation rotation;
@@ -54,19 +54,14 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private int ticksSinceCredit;
   private int unsubscribedTicks;
 
-  ShardReader(
-      EventLoop loop,
-      int shard,
-      StartPoint start,
-      ReaderOptions.Subscription options,
-      EventDecoder decoder,
-      Consumer<Delivery> sink) {
-    this.loop = loop;
+  ShardReader(ShardReaderGroup group, int shard, StartPoint start) {
+    this.group = group;
+    this.loop = group.loop;
     this.shard = shard;
-    this.sink = sink;
+
     this.window =
-        new ReceiveWindow(shard, options.windowBytes(), () -> loop.execute(this::sendCredit));
-    this.cursor = new ShardCursor(start, options, window, decoder, sink);
+        new ReceiveWindow(shard, group.options.windowBytes(), () -> loop.execute(this::sendCredit));
+    this.cursor = new ShardCursor(start, group.options, window, group.decoder, group.sink);
     this.rotation = new ServerRotation(shard);
     this.attempt = rotation.nextAttempt();
   }
@@ -76,8 +71,9 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       return;
     }
     silentTicks = 0;
+    window.startConnection();
     connection = loop.connect(attempt.server(), StreamMessage.PROTOCOL, this);
-    connection.send(cursor.startConnection(attempt.acceptsPrimary()));
+    connection.send(cursor.startConnection(attempt.acceptsPrimary(), group.getCreditLimit(window)));
   }
 
   void stop() {
@@ -126,6 +122,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case Subscribed accepted -> {
           subscribed = true;
           cursor.onSubscribed(accepted);
+          group.onSubscribed(shard);
         }
         case Batch batch -> cursor.onBatch(batch, source);
         case SnapshotEnd _ -> cursor.onSnapshotEnd(source);
@@ -186,13 +183,13 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void finish(Delivery last) {
     stop();
-    sink.accept(last);
+    group.sink.accept(last);
   }
 
-  private void sendCredit() {
+  void sendCredit() {
     ticksSinceCredit = 0;
     if (connection != null && !cursor.needsPrimary()) {
-      connection.send(new Credit(window.getCreditLimit(), window.getLagMillis()));
+      connection.send(new Credit(group.getCreditLimit(window), window.getLagMillis()));
     }
   }
 

@@ -3,16 +3,30 @@ package io.schemalog.stream;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** The event loop's half of a reader: its shards and their common timer. */
+/**
+ * The event loop's half of a reader: its shards, what they share, and their common timer.
+ *
+ * <p>While shards are still connecting, each may send one batch only. Otherwise the backlog of the
+ * first shards competes with the handshakes of the last for this one thread.
+ */
 final class ShardReaderGroup {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(ShardReader.TICK_MILLIS);
 
-  private final EventLoop loop;
+  final EventLoop loop;
+  final ReaderOptions.Subscription options;
+  final Consumer<Delivery> sink;
+  final EventDecoder decoder = new EventDecoder();
+
   private final List<ShardReader> readers = new ArrayList<>();
+  private final Set<Integer> connectedShards = new HashSet<>();
+  private int connectedCountAtLastTick;
+  private boolean connecting = true;
   private volatile boolean closed;
 
   ShardReaderGroup(
@@ -21,18 +35,16 @@ final class ShardReaderGroup {
       ReaderOptions.Subscription options,
       Consumer<Delivery> sink) {
     this.loop = loop;
-    EventDecoder decoder = new EventDecoder();
-    start
-        .shards()
-        .forEach((shard, from) ->
-            readers.add(new ShardReader(loop, shard, from, options, decoder, sink)));
+    this.options = options;
+    this.sink = sink;
+    start.shards().forEach((shard, from) -> readers.add(new ShardReader(this, shard, from)));
   }
 
   /** May be called from any thread. */
   void start() {
     loop.execute(() -> {
       readers.forEach(ShardReader::connect);
-      tick();
+      loop.schedule(TICK_INTERVAL, this::tick);
     });
   }
 
@@ -42,10 +54,33 @@ final class ShardReaderGroup {
     return CompletableFuture.runAsync(() -> readers.forEach(ShardReader::stop), loop);
   }
 
-  private void tick() {
-    if (!closed) {
-      readers.forEach(ShardReader::onTick);
-      loop.schedule(TICK_INTERVAL, this::tick);
+  long getCreditLimit(ReceiveWindow window) {
+    return connecting ? Math.min(1, window.getCreditLimit()) : window.getCreditLimit();
+  }
+
+  void onSubscribed(int shard) {
+    if (connecting && connectedShards.add(shard) && connectedShards.size() == readers.size()) {
+      finishConnecting();
     }
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    // A shard that is down must not hold back the others.
+    if (connecting
+        && !connectedShards.isEmpty()
+        && connectedShards.size() == connectedCountAtLastTick) {
+      finishConnecting();
+    }
+    connectedCountAtLastTick = connectedShards.size();
+    readers.forEach(ShardReader::onTick);
+    loop.schedule(TICK_INTERVAL, this::tick);
+  }
+
+  private void finishConnecting() {
+    connecting = false;
+    readers.forEach(ShardReader::sendCredit);
   }
 }
