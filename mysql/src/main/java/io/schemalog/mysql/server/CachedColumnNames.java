@@ -19,12 +19,17 @@ final class CachedColumnNames {
 
   /** Throws a retryable error unless the client would label {@code result} correctly. */
   void checkResult(ResultLayout result) {
-    if (layout != null && !layout.equals(result) && !layout.getNames().equals(result.getNames())) {
+    if (result.equals(layout)) {
+      return;
+    }
+    if (layout != null && !layout.getNames().equals(result.getNames())) {
       throw new SqlException(
           SqlError.SCHEMA_MISMATCH,
           "The result's columns changed from %s to %s; prepare the statement again"
               .formatted(layout.getNames(), result.getNames()));
     }
-    layout = result;
+    if (layout == null) {
+      layout = result;
+    }
   }
 }

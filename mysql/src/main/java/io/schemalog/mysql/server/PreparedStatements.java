@@ -7,7 +7,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.PacketReader;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's prepared statements and their commands. Owned by the channel's event loop. */
@@ -27,7 +27,9 @@ final class PreparedStatements {
     final boolean transcoded;
 
     /** Clients send the types only when they change. */
-    int @Nullable [] parameterTypes;
+    final int[] parameterTypes;
+
+    boolean hasTypes;
 
     @Nullable CachedColumnNames cachedNames;
     @Nullable IntObjectMap<ByteWriter> longData;
@@ -39,11 +41,12 @@ final class PreparedStatements {
       this.statement = statement;
       this.sqlLength = sqlLength;
       this.transcoded = transcoded;
+      this.parameterTypes = new int[statement.getParameterCount()];
     }
 
     /** Not for a NULL: Connector/J sends no types until some parameter has a value. */
     int getParameterType(int index) {
-      if (parameterTypes == null) {
+      if (!hasTypes) {
         throw new MalformedDataException("parameter " + index + " has a value but no type");
       }
       return parameterTypes[index];
@@ -54,8 +57,7 @@ final class PreparedStatements {
   private final ServerLimits limits;
   private final MemoryBudget statementBudget;
   private final MemoryBudget bufferBudget;
-  private final IntObjectMap<Entry> entries = new IntObjectHashMap<>();
-  private int lastId;
+  private final HandleTable<Entry> entries = new HandleTable<>();
 
   private long totalLongDataLength;
 
@@ -86,14 +88,11 @@ final class PreparedStatements {
           "A connection can hold %d prepared statements, and all connections %d bytes of them"
               .formatted(limits.maxPreparedStatements(), limits.maxPreparedBytes()));
     }
-    do {
-      lastId = lastId % Integer.MAX_VALUE + 1;
-    } while (entries.containsKey(lastId));
+
     Entry entry = new Entry(statement, sqlLength, connection.isStatementTranscoded());
     entry.cachedNames = connection.cachesColumnNames() ? new CachedColumnNames(columns) : null;
-    entries.put(lastId, entry);
 
-    connection.sendPrepared(lastId, statement.getParameterCount(), columns);
+    connection.sendPrepared(entries.add(entry), statement.getParameterCount(), columns);
   }
 
   void execute(PacketReader packet) {
@@ -167,7 +166,7 @@ final class PreparedStatements {
   }
 
   void clear() {
-    List.copyOf(entries.keySet()).forEach(this::remove);
+    Arrays.stream(entries.listHandles()).forEach(this::remove);
   }
 
   /** Reads up to the values, and returns the offset of the NULL bitmap. */
@@ -177,12 +176,11 @@ final class PreparedStatements {
     int nullBitmapOffset = packet.skip((count + 7) / 8);
     if (count > 0 && packet.readInt1() != 0) {
       // If the new types are cut short, the old ones must not be applied to later values.
-      entry.parameterTypes = null;
-      int[] newTypes = new int[count];
+      entry.hasTypes = false;
       for (int index = 0; index < count; index++) {
-        newTypes[index] = packet.readInt2();
+        entry.parameterTypes[index] = packet.readInt2();
       }
-      entry.parameterTypes = newTypes;
+      entry.hasTypes = true;
     }
     return nullBitmapOffset;
   }
@@ -208,7 +206,11 @@ final class PreparedStatements {
     return arguments;
   }
 
+  /** Stores nothing in the usual case: each store into an old entry lengthens the next young GC. */
   private void discardLongData(Entry entry) {
+    if (entry.longData == null && entry.longDataError == null) {
+      return;
+    }
     if (entry.longData != null) {
       for (ByteWriter data : entry.longData.values()) {
         totalLongDataLength -= data.size();

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param maxConnections open connections, authenticated or not
  * @param maxPacketLength bytes of one command, and of one connection's pending long data
- * @param maxPreparedStatements open prepared statements of one connection
+ * @param maxPreparedStatements open prepared statements of one connection, at most 65,536
  * @param maxBufferedBytes memory for the large commands and unread results of all connections
  * @param maxPreparedBytes memory for the prepared statements of all connections
  * @param handshakeTimeout time from accepting a connection to authenticating it
@@ -23,7 +23,7 @@ public record ServerLimits(
       new ServerLimits(
           10_000,
           16 * 1024 * 1024,
-          65_536,
+          HandleTable.MAX_SIZE,
           Runtime.getRuntime().maxMemory() / 2,
           Runtime.getRuntime().maxMemory() / 4,
           Duration.ofSeconds(10));

@@ -27,7 +27,6 @@ import io.schemalog.sql.query.StatementClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,23 +34,39 @@ import org.jspecify.annotations.Nullable;
  * runs the first two. Owned by the connection's event loop.
  */
 final class Session implements SessionHandler {
-  private record Prepared(
-      int parameterCount,
-      Consumer<@Nullable Object[]> action,
-      Supplier<@Nullable ResultLayout> predictor)
-      implements Statement {
-    Prepared(int parameterCount, Consumer<@Nullable Object[]> action) {
-      this(parameterCount, action, () -> null);
-    }
+  private final class QueryStatement implements Statement {
+    private final PreparedQuery query;
 
-    @Override
-    public @Nullable ResultLayout predictColumns() {
-      return predictor.get();
+    QueryStatement(PreparedQuery query) {
+      this.query = query;
     }
 
     @Override
     public int getParameterCount() {
+      return query.parameterCount();
+    }
+
+    @Override
+    public @Nullable ResultLayout predictColumns() {
+      return predictQueryColumns(query);
+    }
+
+    @Override
+    public void execute(@Nullable Object[] arguments) {
+      executeQuery(query.bind(arguments));
+    }
+  }
+
+  private record OtherStatement(int parameterCount, Consumer<@Nullable Object[]> action)
+      implements Statement {
+    @Override
+    public int getParameterCount() {
       return parameterCount;
+    }
+
+    @Override
+    public @Nullable ResultLayout predictColumns() {
+      return null;
     }
 
     @Override
@@ -77,7 +92,7 @@ final class Session implements SessionHandler {
       executeQuery(query);
       return;
     }
-    Prepared statement = prepareOther(sql, offset, length);
+    OtherStatement statement = prepareOther(sql, offset, length);
     if (statement.parameterCount() > 0) {
       throw new SqlException(SqlError.SYNTAX_ERROR, "Only a prepared statement can contain '?'");
     }
@@ -86,13 +101,8 @@ final class Session implements SessionHandler {
 
   @Override
   public Statement prepare(byte[] sql, int offset, int length) {
-    PreparedQuery query = context.getParser().prepare(sql, offset, length);
-    return query == null
-        ? prepareOther(sql, offset, length)
-        : new Prepared(
-            query.parameterCount(),
-            arguments -> executeQuery(query.bind(arguments)),
-            () -> predictColumns(query));
+    PreparedQuery query = context.prepareQuery(sql, offset, length);
+    return query == null ? prepareOther(sql, offset, length) : new QueryStatement(query);
   }
 
   @Override
@@ -123,20 +133,20 @@ final class Session implements SessionHandler {
     state.rollBack();
   }
 
-  private Prepared prepareOther(byte[] sql, int offset, int length) {
+  private OtherStatement prepareOther(byte[] sql, int offset, int length) {
     String text = decodeUtf8(sql, offset, length);
     if (QueryParser.classify(sql, offset, length) == StatementClass.SCHEMA_CHANGE) {
-      return new Prepared(0, _ -> executeSchemaChange(text));
+      return new OtherStatement(0, _ -> executeSchemaChange(text));
     }
     SessionStatementParser parser = new SessionStatementParser(text);
     SessionStatement statement = parser.parseStatement();
-    return new Prepared(
+    return new OtherStatement(
         parser.getParameterCount(),
         arguments -> new SessionStatementExecutor(context, state, arguments).execute(statement));
   }
 
   /** Predicts nothing while the shards would name the columns differently. */
-  private @Nullable ResultLayout predictColumns(PreparedQuery prepared) {
+  private @Nullable ResultLayout predictQueryColumns(PreparedQuery prepared) {
     ResultLayout predicted = null;
     Query query;
     try {

@@ -1,5 +1,9 @@
 package io.schemalog.router.session;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.server.ClientConnection;
@@ -8,6 +12,7 @@ import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.SessionHandler;
 import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.QueryParser;
 import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.sql.query.ResultColumn;
@@ -17,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one event loop share. Owned by that loop. */
 public final class SessionContext {
@@ -27,6 +33,10 @@ public final class SessionContext {
 
   /** Weak keys, so that the plan cache's bound holds here too. */
   private final Map<QueryPlan, ResultLayout> layouts = new WeakHashMap<>();
+
+  /** Pooled connections prepare the same statements; one copy of each stays in the CPU's caches. */
+  private final Cache<String, PreparedQuery> preparedQueries =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   public SessionContext(QueryRouter router, SchemaChangeService schemaChanges) {
     this.router = router;
@@ -44,6 +54,13 @@ public final class SessionContext {
 
   QueryParser getParser() {
     return parser;
+  }
+
+  /** Returns null if the statement is not a query on a table. */
+  @Nullable PreparedQuery prepareQuery(byte[] sql, int offset, int length) {
+    // One character per byte, so that the key is lossless even where the text is not valid UTF-8.
+    String text = new String(sql, offset, length, ISO_8859_1);
+    return preparedQueries.asMap().computeIfAbsent(text, _ -> parser.prepare(sql, offset, length));
   }
 
   SchemaChangeService getSchemaChanges() {
