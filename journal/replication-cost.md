@@ -61,6 +61,19 @@ longest statement around each fault. No statement failed, and 20 faults took 20 
 Both replicas see a killed primary's connections close at the same moment. They start pre-votes at once, and
 the one with the shorter log or the higher member number yields, which avoids a split vote without a random wait.
 
+## Rebuilding a member
+
+A six-hour log that has never been pruned: 2.5 million entries, 5,000 tables, 683 MB. The time is from
+`cluster replace` until the member is a replica, for each of the three in turn, on loopback.
+
+| | Seconds |
+|---|---|
+| Applying the whole log | 36.1, 35.3, 37.0 |
+| Downloading a checkpoint when more than 262,144 entries behind at the start | 15.4, 17.7, 15.6 |
+
+The log is copied either way. Its 51 segments take 3 KB of heap in `Segment` objects. The first version of this
+rule also made a delayed replica jump ahead, which `AvailabilityTest` caught; it now applies only during recovery.
+
 ## Elections under overload
 
 48 server JVMs were pinned to 2 cores of the busy machine, the ratio of 768 to 32. Starting, idling and 16

@@ -61,6 +61,11 @@ public record ReplicationSettings(
     return Math.min(60, heartbeatMillis());
   }
 
+  /** Returns how far behind a starting member may be before it downloads a checkpoint. */
+  public int maxReplayEntryCount() {
+    return checkpointIntervalBytes / 64;
+  }
+
   /** Returns how many unacknowledged bytes a leader sends to one follower. */
   public int maxInFlightBytes() {
     return 8 * batchBytes;

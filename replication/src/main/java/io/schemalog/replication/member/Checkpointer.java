@@ -24,6 +24,7 @@ final class Checkpointer {
   private boolean busy;
   private long requiredIndex;
   private long requestedIndex;
+  private long preferredIndex;
   private long pruneIndex;
   private long appliedBytesAtCheckpoint;
 
@@ -51,6 +52,11 @@ final class Checkpointer {
     return current.index() >= index;
   }
 
+  /** Downloads a checkpoint that covers {@code index}, unless applying the log gets there first. */
+  void preferDownloadThrough(long index) {
+    preferredIndex = index;
+  }
+
   /** Writes a checkpoint once {@code index} is applied, unless the current one covers it. */
   void requestCheckpoint(long index) {
     requestedIndex = Math.max(requestedIndex, index);
@@ -65,11 +71,9 @@ final class Checkpointer {
     return current.index() > applier.appliedIndex();
   }
 
-  /**
-   * Returns the lowest index of a checkpoint that only a peer can supply, or 0 if none is needed.
-   */
+  /** Returns the lowest index of the checkpoint to download, or 0 if none is needed. */
   long getMissingIndex() {
-    long index = Math.max(requiredIndex, log.baseIndex());
+    long index = Math.max(Math.max(requiredIndex, preferredIndex), log.baseIndex());
     return index > Math.max(current.index(), applier.appliedIndex()) ? index : 0;
   }
 

@@ -24,6 +24,7 @@ final class Consensus implements RaftHost, Peers {
   private final SegmentLog log;
   private final Checkpointer checkpointer;
   private RaftNode raft;
+  private boolean replayLimited;
 
   /** The last index when Raft's recovery ended. Clients are answered once it is applied. */
   private long recoveredIndex = UNKNOWN;
@@ -52,6 +53,12 @@ final class Consensus implements RaftHost, Peers {
     raft.advance();
     log.write();
     log.publishCommitIndex(raft.commitIndex());
+    if (!replayLimited && raft.isRecovering() && raft.leaderCommitIndex() > raft.commitIndex()) {
+      // Once per start: a limit that kept moving could outrun every download.
+      replayLimited = true;
+      checkpointer.preferDownloadThrough(
+          raft.leaderCommitIndex() - config.settings().maxReplayEntryCount());
+    }
     if (raft.commitIndex() > 0 && memberFile.hasCreationFlag()) {
       memberFile.deleteCreationFlag();
     }
