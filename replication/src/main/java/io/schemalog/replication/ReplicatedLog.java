@@ -1,7 +1,6 @@
 package io.schemalog.replication;
 
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One member's interface to its shard's log. Owned by the event loop; only {@link #reader} may be
@@ -90,11 +89,6 @@ public interface ReplicatedLog {
    * fails, and accepts proposals again, after an election timeout.
    */
   void transferLeadership(int target, Completion completion);
-
-  /** Has no callers, and is about to be removed. */
-  default @Nullable LogEntry findRecentEntry(long index) {
-    return null;
-  }
 
   LogReader reader();
 
