@@ -35,7 +35,8 @@ A client that calls itself `libmysql` or `libmariadb` gets the columns of the cu
 remembers the names that client holds, and refuses a result with other names as retryable, with the
 advice to prepare again. While shards would name the columns differently it declares none and pins
 the first result instead; otherwise preparing again could return the other shard's columns for a whole
-rollout. libmysqlclient was not available to test, and is treated like libmariadb.
+rollout. libmysqlclient 8.4.2 is treated like libmariadb; one manual run showed it getting the
+same refusal.
 
 ## Parameters
 

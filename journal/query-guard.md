@@ -66,4 +66,9 @@ case with all three servers recovered.
 
 A 14 MB `IN` list, within the packet limit, ran a 1 GB router out of memory after 20 s of collection;
 parsing multiplied its size by more than 70. Statements now have a limit on values and tokens, and large
-commands, unread results and prepared statements share router-wide budgets (`MemoryBudget`).
+commands, unread results and prepared statements share router-wide budgets (`MemoryBudget`). With
+those, that statement is refused in 0.2 s, and of 60 concurrent 15 MB inserts 11 ran and 49 were shed.
+
+Sixty concurrent reads of one 15 MB value then livelocked the shard: the server queued every result,
+closed the connection at its limit, and the router resent them all. Servers now hold reads while a
+connection is congested, and all 60 succeed.
