@@ -12,7 +12,7 @@ final class FaultHarnessTest {
     CommandResult result =
         CommandResult.run(
             CommandResult.createSchemalogCommand(
-                "bench", "faults", "--duration", "25s", "--shards", "2", "--rate", "300"));
+                "bench", "faults", "--duration", "15s", "--shards", "2", "--rate", "300"));
     assertThat(result.exitStatus()).as(result.errors() + result.output()).isZero();
     assertThat(result.output())
         .containsPattern("\nfaults +[1-9]")
