@@ -21,6 +21,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.HandshakeException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,30 +36,40 @@ import picocli.CommandLine.TypeConversionException;
     version = "schemalog 0.1.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    sortOptions = false,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      NodeCommands.Server.class,
-      NodeCommands.Router.class,
-      StatusCommand.class,
-      ReplicaCommand.class,
-      RolloutCommand.class,
-      HistoryCommand.class,
-      SchemaCommand.class,
-      PruneCommand.class,
-      StreamCommand.class,
-      BenchCommand.class,
-    })
+    sortOptions = false)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommands.Server.class,
+          NodeCommands.Router.class,
+          StatusCommand.class,
+          ReplicaCommand.class,
+          RolloutCommand.class,
+          HistoryCommand.class,
+          SchemaCommand.class,
+          PruneCommand.class,
+          StreamCommand.class,
+          BenchCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+  /** Registers only the command that {@code arguments} name, if any: reflection is slow. */
+  static CommandLine createCommandLine(String... arguments) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(command ->
+                arguments.length > 0
+                    && command.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    CommandLine commandLine = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(commandLine::addSubcommand);
+    return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, createConverter(Durations::parse))

@@ -48,6 +48,7 @@ public sealed interface ControlRequest {
               (request, writer) -> writer.writeVarInt(request.member() + 1),
               reader -> new TransferLeadership(reader.readVarInt() - 1))
           .add(13, ListTables.class, (_, _) -> {}, _ -> new ListTables())
+          .add(14, WriteRecords.class, WriteRecords::encode, WriteRecords::decode)
           .build();
 
   RpcProtocol<ControlRequest, ControlResponse> PROTOCOL =
@@ -87,7 +88,7 @@ public sealed interface ControlRequest {
       return new ApplySchemaChanges(epoch, true, encodedChanges);
     }
 
-    private static byte[] encodeChange(SchemaChange change) {
+    public static byte[] encodeChange(SchemaChange change) {
       ByteWriter writer = new ByteWriter(1024);
       change.encode(writer);
       return writer.toByteArray();
@@ -152,6 +153,21 @@ public sealed interface ControlRequest {
     public static WriteRecord decode(ByteReader reader) {
       return new WriteRecord(
           reader.readString(), reader.readVarLong(), reader.readNullable(ByteReader::readBytes));
+    }
+  }
+
+  /**
+   * Primary. Like {@code guard} alone, but if that succeeds, the same log entry also makes the
+   * {@code updates}, whatever the versions of their records.
+   */
+  record WriteRecords(WriteRecord guard, List<RecordUpdate> updates) implements ControlRequest {
+    public void encode(ByteWriter writer) {
+      guard.encode(writer);
+      writer.writeList(updates, RecordUpdate::encode);
+    }
+
+    public static WriteRecords decode(ByteReader reader) {
+      return new WriteRecords(WriteRecord.decode(reader), reader.readList(RecordUpdate::decode));
     }
   }
 

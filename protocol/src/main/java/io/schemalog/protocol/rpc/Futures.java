@@ -9,6 +9,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -28,6 +30,18 @@ public final class Futures {
         case IOException cause -> new UncheckedIOException(cause.getMessage(), cause);
         case null, default -> new CompletionException(e.getCause());
       };
+    }
+  }
+
+  /** Returns whether {@code future} completes, normally or not, within {@code timeout}. */
+  public static boolean awaitCompletion(Future<?> future, Duration timeout) {
+    try {
+      future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (InterruptedException e) {
+      throw toCancellation(e);
+    } catch (ExecutionException | TimeoutException _) {
+      return future.isDone();
     }
   }
 

@@ -34,6 +34,9 @@ record RolloutCheck(
     List<String> notes, List<UndoScript> undoScripts, ColumnIdFloors columnIdFloors) {
   private static final int MAX_LISTED_CHANGES = 50;
 
+  /** Bounds the heap that the shards' responses take together. */
+  private static final int MAX_CONCURRENT_TABLES = 20_000;
+
   /** Equal for shards on which a script resolves alike. */
   private record Group(ParsedScript script, Map<String, Fingerprint> fingerprints) {
     @Override
@@ -58,7 +61,10 @@ record RolloutCheck(
     var _ =
         Futures.mapConcurrently(
             plan.scriptsByShard().keySet(),
-            RolloutPlan.MAX_CONCURRENT_SHARDS,
+            Math.clamp(
+                MAX_CONCURRENT_TABLES / plan.spec().tables().size(),
+                2,
+                RolloutPlan.MAX_CONCURRENT_SHARDS),
             shard -> {
               Map<String, TableVersion> tables = inspectShard(control, plan, shard);
               floors.addShard(tables);

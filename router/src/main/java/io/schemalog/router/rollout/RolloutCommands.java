@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** What operators and sessions can do to rollouts. Every method blocks. */
@@ -67,7 +66,9 @@ final class RolloutCommands {
     }
     RouterResponse.Rollouts submitted =
         controller.submit(
-            plan, (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql());
+            plan,
+            (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql(),
+            null);
     notes.addAll(submitted.notes());
     return new RouterResponse.Rollouts(submitted.rollouts(), notes);
   }
@@ -81,9 +82,8 @@ final class RolloutCommands {
             Duration.ZERO,
             0,
             true);
-    String id = controller.submit(plan, sql).rollouts().getFirst().id();
-    Rollout rollout =
-        controller.waitUntil(id, status -> status.isFinal() || status == RolloutStatus.FAILED);
+    Rollout rollout = controller.run(plan, sql);
+    String id = rollout.id();
     if (rollout.status() == RolloutStatus.DONE) {
       return;
     }
@@ -150,12 +150,7 @@ final class RolloutCommands {
 
   /** Pauses first and cancels last, so that no queued rollout starts in between. */
   RouterResponse.Rollouts revert(String id, Duration duration) {
-    Optional<Rollout> earlierRevert =
-        store.findRevertId(id).flatMap(store::find).map(RolloutStore.Stored::rollout);
-    if (earlierRevert.filter(revert -> revert.status() != RolloutStatus.REJECTED).isPresent()) {
-      throw new RolloutException(
-          "rollout " + id + " is already reverted by " + earlierRevert.get().id());
-    }
+    store.requireNotReverted(id);
     new RolloutQueue(store, store.getSpec(id).tables())
         .findStarted(id)
         .ifPresent(other -> {
@@ -182,9 +177,9 @@ final class RolloutCommands {
               .submit(
                   RolloutPlan.create(
                       RolloutSpec.Origin.REVERT, revert.scripts(), duration, 0, true, shardCount),
-                  "revert of " + id + ": " + stopped.summary())
+                  "revert of " + id + ": " + stopped.summary(),
+                  id)
               .rollouts();
-      store.putRevertId(id, started.getFirst().id());
     }
     if (!stopped.status().isFinal()) {
       cancel(id);

@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,7 @@ final class RolloutController {
   private final String routerName;
   private final int shardCount;
   private final Map<String, RolloutDriver> drivers = new ConcurrentHashMap<>();
+  private final AtomicLong createdCount = new AtomicLong();
 
   RolloutController(ControlClient control, RolloutStore store, NodeName router, int shardCount) {
     this.control = control;
@@ -50,33 +53,53 @@ final class RolloutController {
    *
    * @throws SqlException if it is rejected, which leaves nothing behind
    */
-  RouterResponse.Rollouts submit(RolloutPlan plan, String description) {
-    long number = store.allocateNumber();
-    String id = "r" + number;
+  RouterResponse.Rollouts submit(
+      RolloutPlan plan, String description, @Nullable String revertedId) {
+    return admit(createDriver(plan, description, revertedId));
+  }
+
+  /** Like {@link #submit}, but returns the state in which the rollout ends or fails. */
+  Rollout run(RolloutPlan plan, String description) {
+    RolloutDriver driver = createDriver(plan, description, null);
+    String id = admit(driver).rollouts().getFirst().id();
+    Rollout last = Futures.await(driver.getExit());
+    return last.status().isFinal()
+        ? last
+        : waitUntil(id, status -> status.isFinal() || status == RolloutStatus.FAILED);
+  }
+
+  private RolloutDriver createDriver(
+      RolloutPlan plan, String description, @Nullable String revertedId) {
     List<ShardProgress> shards =
         plan.scriptsByShard().keySet().stream()
             .map(shard -> new ShardProgress(shard, ShardProgress.State.QUEUED, 0, null, null))
             .toList();
     RolloutStore.Stored stored =
         store.create(
-            new Rollout(
-                id,
-                summarize(description),
-                RolloutStatus.QUEUED,
-                false,
-                routerName,
-                1,
-                shards,
-                null),
-            plan.spec());
-    if (number % CLEANUP_PERIOD == 0) {
+            id ->
+                new Rollout(
+                    id,
+                    summarize(description),
+                    RolloutStatus.QUEUED,
+                    false,
+                    routerName,
+                    1,
+                    shards,
+                    null),
+            plan.spec(),
+            revertedId);
+    if (createdCount.getAndIncrement() % CLEANUP_PERIOD == 0) {
       Thread.ofVirtual().start(store::deleteOldRollouts);
     }
+    return startDriver(stored, plan);
+  }
+
+  private RouterResponse.Rollouts admit(RolloutDriver driver) {
+    Rollout created = driver.getInitialState();
     try {
-      return new RouterResponse.Rollouts(
-          List.of(stored.rollout()), Futures.await(startDriver(stored, plan).getAdmission()));
+      return new RouterResponse.Rollouts(List.of(created), Futures.await(driver.getAdmission()));
     } catch (SqlException e) {
-      store.delete(id);
+      store.delete(created.id());
       throw e;
     }
   }
@@ -87,6 +110,7 @@ final class RolloutController {
    * @param transition gives the next status from the current state; the same one changes nothing
    */
   Rollout changeStatus(String id, Function<Rollout, RolloutStatus> transition) {
+    RolloutPlan plan = loadPlan(id);
     while (true) {
       RolloutStore.Stored stored = store.get(id);
       Rollout rollout = stored.rollout();
@@ -94,7 +118,7 @@ final class RolloutController {
       if (status == rollout.status()) {
         return rollout;
       }
-      Optional<Rollout> updated = takeOver(stored, rollout.withStatus(status, null));
+      Optional<Rollout> updated = takeOver(stored, rollout.withStatus(status, null), plan);
       if (updated.isPresent()) {
         return updated.get();
       }
@@ -105,14 +129,15 @@ final class RolloutController {
   Rollout waitUntil(String id, Predicate<RolloutStatus> condition) {
     while (true) {
       RolloutDriver driver = drivers.get(id);
-      if (driver != null) {
-        Futures.await(driver.getExit());
-      }
       Rollout rollout = store.get(id).rollout();
       if (condition.test(rollout.status())) {
         return rollout;
       }
-      Futures.sleep(POLL_INTERVAL);
+      if (driver == null) {
+        Futures.sleep(POLL_INTERVAL);
+      } else {
+        Futures.awaitCompletion(driver.getExit(), POLL_INTERVAL);
+      }
     }
   }
 
@@ -122,7 +147,8 @@ final class RolloutController {
     while (true) {
       Futures.sleep(WATCH_INTERVAL);
       try {
-        List<String> activeIds = store.listActiveIds();
+        List<String> activeIds =
+            store.listQueue().stream().map(RolloutStore.QueueEntry::id).toList();
         observations.keySet().retainAll(activeIds);
         activeIds.forEach(id -> checkLease(id, observations));
       } catch (UncheckedIOException | HandshakeException | RolloutException | SqlException e) {
@@ -133,8 +159,7 @@ final class RolloutController {
 
   private void checkLease(String id, Map<String, Observation> observations) {
     RolloutStore.Stored stored = store.find(id).orElse(null);
-    if (stored == null || stored.rollout().status().isFinal()) {
-      store.leaveQueue(id);
+    if (stored == null) {
       return;
     }
     Observation last = observations.get(id);
@@ -142,16 +167,21 @@ final class RolloutController {
       observations.put(id, new Observation(stored.version(), System.nanoTime()));
     } else if (stored.rollout().status().needsDriver()
         && System.nanoTime() - last.nanoTime() > RolloutLease.EXPIRY.toNanos()) {
-      takeOver(stored, stored.rollout())
+      takeOver(stored, stored.rollout(), loadPlan(id))
           .ifPresent(_ -> LOG.info("took over rollout {} from {}", id, stored.rollout().driver()));
     }
   }
 
-  private Optional<Rollout> takeOver(RolloutStore.Stored expected, Rollout next) {
+  /** Precedes a takeover, since parsing a long script could outlast the new lease. */
+  private RolloutPlan loadPlan(String id) {
+    return RolloutPlan.parse(store.getSpec(id), shardCount);
+  }
+
+  private Optional<Rollout> takeOver(RolloutStore.Stored expected, Rollout next, RolloutPlan plan) {
     return store
         .update(expected, next.withDriver(routerName))
         .map(stored -> {
-          startDriver(stored, RolloutPlan.parse(store.getSpec(next.id()), shardCount));
+          startDriver(stored, plan);
           return stored.rollout();
         });
   }

@@ -30,6 +30,7 @@ final class RolloutDriver {
   private final RolloutStore store;
   private final RolloutLease lease;
   private final RolloutPlan plan;
+  private final Rollout initialState;
   private final String id;
   private final long epoch;
   private final CompletableFuture<List<String>> admission = new CompletableFuture<>();
@@ -44,8 +45,13 @@ final class RolloutDriver {
     this.store = store;
     this.lease = new RolloutLease(store, stored);
     this.plan = plan;
+    this.initialState = stored.rollout();
     this.id = stored.rollout().id();
     this.epoch = stored.rollout().epoch();
+  }
+
+  Rollout getInitialState() {
+    return initialState;
   }
 
   /** Completes with notes once the rollout has started or must wait; fails if it is rejected. */
@@ -53,7 +59,7 @@ final class RolloutDriver {
     return admission;
   }
 
-  /** Completes when this driver stops, with the state as it last knew it. */
+  /** Completes when this driver stops, with the state as it last stored it. */
   CompletableFuture<Rollout> getExit() {
     return exit;
   }
@@ -62,8 +68,7 @@ final class RolloutDriver {
     Thread.ofVirtual()
         .name("rollout-" + id)
         .start(() -> {
-          Thread driver = Thread.currentThread();
-          Thread renewer = Thread.ofVirtual().start(() -> renewLease(driver));
+          Thread.startVirtualThread(this::renewLease);
           try {
             drive();
           } catch (SupersededException | CancellationException e) {
@@ -71,21 +76,21 @@ final class RolloutDriver {
           } catch (RuntimeException e) {
             LOG.warn("stopped driving rollout {}; a router will take it over", id, e);
           } finally {
-            renewer.interrupt();
+            lease.release();
             admission.complete(List.of());
-            exit.complete(lease.getRollout());
+            exit.complete(lease.getStoredRollout());
           }
         });
   }
 
-  private void renewLease(Thread driver) {
+  private void renewLease() {
     try {
-      while (!exit.isDone()) {
-        Futures.sleep(RolloutLease.RENEWAL_INTERVAL);
+      while (true) {
+        lease.sleep(RolloutLease.RENEWAL_INTERVAL);
         lease.renew();
       }
     } catch (RuntimeException e) {
-      driver.interrupt();
+      lease.release();
     }
   }
 
@@ -99,19 +104,14 @@ final class RolloutDriver {
         case PAUSED, FAILED, CANCELLED, REJECTED, DONE -> throw new AssertionError();
       }
     }
-    if (lease.getRollout().status().isFinal()) {
-      store.leaveQueue(id);
-    }
   }
 
   private void admit() {
     try {
       waitForTurn();
       RolloutCheck check = RolloutCheck.run(control, plan);
-      store.putUndoScripts(id, check.undoScripts());
       columnIdFloors = check.columnIdFloors();
-      store.putColumnIdFloors(id, columnIdFloors);
-      lease.setStatus(RolloutStatus.RUNNING, null);
+      lease.start(check);
       admission.complete(check.notes());
     } catch (SqlException e) {
       lease.setStatus(RolloutStatus.REJECTED, e);
@@ -139,7 +139,7 @@ final class RolloutDriver {
               "queued behind "
                   + blocker.id()
                   + ", which changes the same table; it is checked when its turn comes"));
-      Futures.sleep(QUEUE_POLL_INTERVAL);
+      lease.sleep(QUEUE_POLL_INTERVAL);
     }
   }
 
@@ -150,23 +150,21 @@ final class RolloutDriver {
     }
     List<ShardProgress> shards = lease.getRollout().shards();
     int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
-    List<ShardProgress> remaining = listUnsaved(shards.subList(0, canaryCount));
-    if (remaining.isEmpty()) {
-      remaining = listUnsaved(shards);
-    }
+    int endIndex =
+        listUnsaved(shards.subList(0, canaryCount)).isEmpty() ? shards.size() : canaryCount;
+    List<ShardProgress> targets = listUnsaved(shards.subList(0, endIndex));
     boolean isPaced = !plan.spec().duration().isZero();
     Duration interval = plan.spec().duration().dividedBy(shards.size());
     AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
     long start = System.nanoTime();
-    List<ShardProgress> targets = remaining;
     var _ =
         Futures.mapConcurrently(
             IntStream.range(0, targets.size()).boxed().toList(),
             isPaced ? 1 : RolloutPlan.MAX_CONCURRENT_SHARDS,
             index -> {
               if (failure.get() == null) {
-                Futures.sleep(interval.multipliedBy(index).minusNanos(System.nanoTime() - start));
-                migrateShard(targets.get(index), isPaced)
+                lease.sleep(interval.multipliedBy(index).minusNanos(System.nanoTime() - start));
+                migrateShard(targets.get(index), isPaced, endIndex)
                     .ifPresent(error -> failure.compareAndSet(null, error));
               }
               return index;
@@ -182,7 +180,8 @@ final class RolloutDriver {
     }
   }
 
-  private Optional<SqlException> migrateShard(ShardProgress known, boolean storesProgress) {
+  private Optional<SqlException> migrateShard(
+      ShardProgress known, boolean storesProgress, int endIndex) {
     int shard = known.shard();
     ShardMigration migration = new ShardMigration(control, shard, plan.getScript(shard), id, epoch);
     lease.setProgress(known.withState(ShardProgress.State.PENDING));
@@ -206,8 +205,22 @@ final class RolloutDriver {
               e.getMessage()));
       return Optional.of(RolloutPlan.addShard(shard, e));
     }
-    lease.setProgress(migration.getProgress());
+    lease.updateRollout(
+        rollout -> stopIfSaved(rollout.withProgress(migration.getProgress()), endIndex));
     return Optional.empty();
+  }
+
+  /**
+   * Ends the run once the shards before {@code endIndex} are saved. A stored state that is RUNNING
+   * with a saved canary means "resumed", so the last shard and the status change together.
+   */
+  private static Rollout stopIfSaved(Rollout rollout, int endIndex) {
+    if (listUnsaved(rollout.shards()).isEmpty()) {
+      return rollout.withStatus(RolloutStatus.DONE, null);
+    }
+    return listUnsaved(rollout.shards().subList(0, endIndex)).isEmpty()
+        ? rollout.withStatus(RolloutStatus.PAUSED, null)
+        : rollout;
   }
 
   /** Fences every unfinished shard, and only then reports the rollout as stopped. */
@@ -238,7 +251,7 @@ final class RolloutDriver {
         return;
       } catch (UncheckedIOException e) {
         LOG.warn("rollout {} waits: {}", id, e.getMessage());
-        Futures.sleep(SHARD_RETRY_DELAY);
+        lease.sleep(SHARD_RETRY_DELAY);
       }
     }
   }

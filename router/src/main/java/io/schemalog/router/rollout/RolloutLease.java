@@ -6,9 +6,12 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.rpc.Futures;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,8 @@ final class RolloutLease {
   private final RolloutStore store;
   private final AtomicReference<Rollout> rollout;
   private final ReentrantLock writeLock = new ReentrantLock();
-  private RolloutStore.Stored stored;
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private volatile RolloutStore.Stored stored;
 
   RolloutLease(RolloutStore store, RolloutStore.Stored stored) {
     this.store = store;
@@ -34,13 +38,52 @@ final class RolloutLease {
     return requireNonNull(rollout.get());
   }
 
-  /** Notes a shard's progress, which the next write stores. */
+  /** Returns the state as this driver last stored it. */
+  Rollout getStoredRollout() {
+    return stored.rollout();
+  }
+
+  /** Changes the state atomically; the next write stores it. */
+  void updateRollout(UnaryOperator<Rollout> change) {
+    rollout.updateAndGet(current -> change.apply(requireNonNull(current)));
+  }
+
   void setProgress(ShardProgress progress) {
-    rollout.updateAndGet(current -> requireNonNull(current).withProgress(progress));
+    updateRollout(current -> current.withProgress(progress));
+  }
+
+  /** Stores the status RUNNING together with the results of {@code check}. */
+  void start(RolloutCheck check) {
+    writeLock.lock();
+    try {
+      stored =
+          store
+              .start(stored, getRollout().withStatus(RolloutStatus.RUNNING, null), check)
+              .orElseThrow(this::createSupersededError);
+      rollout.set(stored.rollout());
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Gives the lease up, which ends every {@link #sleep}. */
+  void release() {
+    release.complete(null);
+  }
+
+  /** Sleeps, and throws {@link SupersededException} as soon as the lease is released. */
+  void sleep(Duration duration) {
+    if (Futures.awaitCompletion(release, duration)) {
+      throw createSupersededError();
+    }
+  }
+
+  private SupersededException createSupersededError() {
+    return new SupersededException(getRollout().id());
   }
 
   void setStatus(RolloutStatus status, @Nullable SqlException error) {
-    rollout.updateAndGet(current -> requireNonNull(current).withStatus(status, error));
+    updateRollout(current -> current.withStatus(status, error));
     renew();
   }
 
@@ -49,10 +92,7 @@ final class RolloutLease {
     writeLock.lock();
     try {
       if (stored.rollout().status().needsDriver()) {
-        stored =
-            store
-                .update(stored, getRollout())
-                .orElseThrow(() -> new SupersededException(getRollout().id()));
+        stored = store.update(stored, getRollout()).orElseThrow(this::createSupersededError);
       }
     } finally {
       writeLock.unlock();

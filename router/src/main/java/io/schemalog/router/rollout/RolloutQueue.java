@@ -23,10 +23,11 @@ final class RolloutQueue {
    * Returns a rollout that {@code id} must wait for: an earlier one, or a revert, on its tables.
    */
   Optional<Rollout> findBlocker(String id) {
-    List<String> activeIds = store.listActiveIds();
+    List<RolloutStore.QueueEntry> queue = store.listQueue();
+    List<String> activeIds = queue.stream().map(RolloutStore.QueueEntry::id).toList();
     int ownIndex = activeIds.indexOf(id);
     return findFirst(
-        activeIds,
+        queue,
         id,
         (other, origin) ->
             activeIds.indexOf(other.id()) < ownIndex || origin == RolloutSpec.Origin.REVERT);
@@ -36,14 +37,17 @@ final class RolloutQueue {
    * Returns an unfinished rollout, other than {@code id}, that has begun to change these tables.
    */
   Optional<Rollout> findStarted(String id) {
-    return findFirst(store.listActiveIds(), id, (other, _) -> other.started());
+    return findFirst(store.listQueue(), id, (other, _) -> other.started());
   }
 
   private Optional<Rollout> findFirst(
-      List<String> activeIds,
+      List<RolloutStore.QueueEntry> queue,
       String excludedId,
       BiPredicate<Rollout, RolloutSpec.Origin> condition) {
-    return activeIds.stream()
+    return queue.stream()
+        .filter(
+            entry -> entry.tables().isEmpty() || entry.tables().stream().anyMatch(tables::contains))
+        .map(RolloutStore.QueueEntry::id)
         .filter(id -> !id.equals(excludedId))
         .flatMap(id ->
             findOverlap(id)

@@ -69,14 +69,18 @@ public final class RolloutService implements SchemaChangeService {
 
   @Override
   public CompletableFuture<Void> applyToShard(int shard, String sql) {
-    return runStatement(() ->
-        new ShardMigration(
-                control,
-                shard,
-                ParsedScript.parse(List.of(new RolloutSpec.Statement(0, sql)), shardCount),
-                null,
-                0)
-            .apply(ColumnIdFloors.NONE));
+    return runStatement(() -> {
+      ParsedScript script =
+          ParsedScript.parse(List.of(new RolloutSpec.Statement(0, sql)), shardCount);
+      ShardMigration migration = new ShardMigration(control, shard, script, null, 0);
+      try {
+        migration.apply(ColumnIdFloors.NONE);
+      } catch (UncheckedIOException e) {
+        throw migration.hasSentChange()
+            ? e
+            : new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
+      }
+    });
   }
 
   @Override

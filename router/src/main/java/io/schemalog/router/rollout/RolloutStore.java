@@ -10,27 +10,34 @@ import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.RecordUpdate;
 import io.schemalog.protocol.control.SystemRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of all rollouts, in shard 0's log. Every write is a compare-and-set.
+ * The records of all rollouts, in shard 0's log. Each step of a rollout is one log entry: a
+ * compare-and-set, with the other records that depend on it.
  *
  * <p>A rollout has a {@code spec}, a {@code state}, an {@code undo} record once it has started, and
- * an empty {@code active} record until it is final. The versions of the {@code active} records are
- * log indexes, so they order the queue. Thread-safe.
+ * an {@code active} record until it is final. The versions of the {@code active} records are log
+ * indexes, so they order the queue. Thread-safe.
  */
 final class RolloutStore {
   private static final int SHARD = 0;
   private static final int FORMAT_VERSION = 1;
   private static final int RETAINED_FINAL_ROLLOUTS = 200;
+  private static final int MAX_QUEUE_ENTRY_TABLES = 16;
   private static final String COUNTER_KEY = "rollout/counter";
 
   private enum Kind {
@@ -45,47 +52,106 @@ final class RolloutStore {
   /** A rollout's state, with the version that the next write must name. */
   record Stored(Rollout rollout, long version) {}
 
+  /**
+   * A rollout that is not final.
+   *
+   * @param tables the tables that it touches, or none if only its spec lists them
+   */
+  record QueueEntry(String id, List<String> tables) {}
+
   private final ControlClient control;
-  private volatile SystemRecord knownCounter =
+
+  /** Guards {@link #knownCounter}: concurrent creations would only conflict with each other. */
+  private final ReentrantLock creationLock = new ReentrantLock(true);
+
+  private SystemRecord knownCounter =
       new SystemRecord(COUNTER_KEY, SystemRecord.ABSENT, encode(writer -> writer.writeVarLong(0)));
 
   RolloutStore(ControlClient control) {
     this.control = control;
   }
 
-  /** Returns a number that no rollout has had. A lost response skips one. */
-  long allocateNumber() {
-    while (true) {
-      SystemRecord counter = knownCounter;
-      long number = decode(counter, ByteReader::readVarLong) + 1;
-      byte[] value = encode(writer -> writer.writeVarLong(number));
-      ControlResponse response =
-          control.callPrimary(
-              SHARD, new ControlRequest.WriteRecord(COUNTER_KEY, counter.version(), value));
-      if (response instanceof ControlResponse.RecordWritten written) {
-        knownCounter = new SystemRecord(COUNTER_KEY, written.version(), value);
-        return number;
+  /**
+   * Stores and queues a new rollout, under an id that no rollout has had. Creations are serialized
+   * by the counter, so at most one revert of a rollout is created.
+   *
+   * @param revertedId the rollout that the new one reverts, or null
+   */
+  Stored create(Function<String, Rollout> factory, RolloutSpec spec, @Nullable String revertedId) {
+    // The random suffix tells this creation from another router's with the same statements.
+    byte[] specValue =
+        encode(writer -> {
+          spec.encode(writer);
+          writer.writeString(UUID.randomUUID().toString());
+        });
+    List<String> queueTables =
+        spec.tables().size() <= MAX_QUEUE_ENTRY_TABLES ? spec.tables() : List.of();
+    byte[] queueValue =
+        encode(
+            writer -> writer.writeList(queueTables, (table, output) -> output.writeString(table)));
+    creationLock.lock();
+    try {
+      while (true) {
+        long number = decode(knownCounter, ByteReader::readVarLong) + 1;
+        String id = "r" + number;
+        Rollout rollout = factory.apply(id);
+        List<RecordUpdate> updates = new ArrayList<>();
+        updates.add(createUpdate(Kind.SPEC, id, specValue));
+        updates.add(createUpdate(Kind.STATE, id, encode(rollout::encode)));
+        updates.add(createUpdate(Kind.ACTIVE, id, queueValue));
+        if (revertedId != null) {
+          requireNotReverted(revertedId);
+          updates.add(
+              createUpdate(Kind.REVERTED, revertedId, encode(writer -> writer.writeString(id))));
+        }
+        byte[] counter = encode(writer -> writer.writeVarLong(number));
+        ControlResponse response = write(COUNTER_KEY, knownCounter.version(), counter, updates);
+        if (response instanceof ControlResponse.RecordWritten written) {
+          knownCounter = new SystemRecord(COUNTER_KEY, written.version(), counter);
+          return new Stored(rollout, written.version());
+        }
+        knownCounter = requireNonNull(((ControlResponse.RecordConflict) response).current());
+        // A write that was resent after a failover conflicts with itself.
+        SystemRecord existing = findRecord(Kind.SPEC, id).orElse(null);
+        if (existing != null && Arrays.equals(existing.value(), specValue)) {
+          return new Stored(rollout, existing.version());
+        }
       }
-      knownCounter = requireNonNull(((ControlResponse.RecordConflict) response).current());
+    } finally {
+      creationLock.unlock();
     }
   }
 
-  /** Stores a new rollout. It enters the queue last, when its other records exist. */
-  Stored create(Rollout rollout, RolloutSpec spec) {
-    put(Kind.SPEC, rollout.id(), encode(spec::encode));
-    Stored stored = new Stored(rollout, put(Kind.STATE, rollout.id(), encode(rollout::encode)));
-    put(Kind.ACTIVE, rollout.id(), encode(_ -> {}));
-    return stored;
+  /**
+   * Replaces the state, unless another write has done so since {@code expected} was read. A final
+   * state also leaves the queue.
+   */
+  Optional<Stored> update(Stored expected, Rollout rollout) {
+    return update(
+        expected,
+        rollout,
+        rollout.status().isFinal()
+            ? List.of(createUpdate(Kind.ACTIVE, rollout.id(), null))
+            : List.of());
   }
 
-  /** Replaces the state, unless another write has done so since {@code expected} was read. */
-  Optional<Stored> update(Stored expected, Rollout rollout) {
+  /** Like {@link #update}, and stores the check's results, which a superseded driver cannot. */
+  Optional<Stored> start(Stored expected, Rollout rollout, RolloutCheck check) {
+    return update(
+        expected,
+        rollout,
+        List.of(
+            createUpdate(
+                Kind.UNDO,
+                rollout.id(),
+                encode(writer -> writer.writeList(check.undoScripts(), UndoScript::encode))),
+            createUpdate(Kind.FLOORS, rollout.id(), encode(check.columnIdFloors()::encode))));
+  }
+
+  private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> updates) {
     byte[] value = encode(rollout::encode);
     ControlResponse response =
-        control.callPrimary(
-            SHARD,
-            new ControlRequest.WriteRecord(
-                getKey(Kind.STATE, rollout.id()), expected.version(), value));
+        write(getKey(Kind.STATE, rollout.id()), expected.version(), value, updates);
     if (response instanceof ControlResponse.RecordWritten written) {
       return Optional.of(new Stored(rollout, written.version()));
     }
@@ -112,28 +178,23 @@ final class RolloutStore {
     return findRecord(Kind.SPEC, id).map(record -> decode(record, RolloutSpec::decode));
   }
 
-  /** Returns the ids of the rollouts that are not final, in queue order. */
-  List<String> listActiveIds() {
+  /** Returns the rollouts that are not final, in queue order. */
+  List<QueueEntry> listQueue() {
     return readRecords(getPrefix(Kind.ACTIVE)).stream()
         .sorted(Comparator.comparingLong(SystemRecord::version))
         .map(record ->
-            record.key().substring(getPrefix(Kind.ACTIVE).length(), record.key().length() - 1))
+            new QueueEntry(
+                parseId(Kind.ACTIVE, record),
+                decode(record, reader -> reader.readList(ByteReader::readString))))
         .toList();
   }
 
-  /** Returns all rollouts, oldest first, except those whose creator failed before queueing them. */
+  /** Returns all rollouts, oldest first. */
   List<Rollout> list() {
-    List<String> activeIds = listActiveIds();
     return readRecords(getPrefix(Kind.STATE)).stream()
         .map(record -> decode(record, Rollout::decode))
-        .filter(
-            rollout -> rollout.status() != RolloutStatus.QUEUED || activeIds.contains(rollout.id()))
         .sorted(Comparator.comparingLong(rollout -> Long.parseLong(rollout.id().substring(1))))
         .toList();
-  }
-
-  void putUndoScripts(String id, List<UndoScript> scripts) {
-    put(Kind.UNDO, id, encode(writer -> writer.writeList(scripts, UndoScript::encode)));
   }
 
   List<UndoScript> getUndoScripts(String id) {
@@ -142,61 +203,67 @@ final class RolloutStore {
         reader -> reader.readList(UndoScript::decode));
   }
 
-  /** Most rollouts have no floors, and then no record. */
-  void putColumnIdFloors(String id, ColumnIdFloors floors) {
-    if (!floors.equals(ColumnIdFloors.NONE)) {
-      put(Kind.FLOORS, id, encode(floors::encode));
-    }
-  }
-
   ColumnIdFloors getColumnIdFloors(String id) {
     return findRecord(Kind.FLOORS, id)
         .map(record -> decode(record, ColumnIdFloors::decode))
         .orElse(ColumnIdFloors.NONE);
   }
 
-  void putRevertId(String id, String revertId) {
-    put(Kind.REVERTED, id, encode(writer -> writer.writeString(revertId)));
+  /** Throws a {@link RolloutException} if rollout {@code id} has a revert that was not rejected. */
+  void requireNotReverted(String id) {
+    findRecord(Kind.REVERTED, id)
+        .flatMap(record -> find(decode(record, ByteReader::readString)))
+        .map(Stored::rollout)
+        .filter(revert -> revert.status() != RolloutStatus.REJECTED)
+        .ifPresent(revert -> {
+          throw new RolloutException("rollout " + id + " is already reverted by " + revert.id());
+        });
   }
 
-  Optional<String> findRevertId(String id) {
-    return findRecord(Kind.REVERTED, id).map(record -> decode(record, ByteReader::readString));
-  }
-
-  /** Lets the rollouts that queue behind a final one start. */
-  void leaveQueue(String id) {
-    put(Kind.ACTIVE, id, null);
-  }
-
+  /** Deletes a final rollout. */
   void delete(String id) {
-    for (Kind kind : Kind.values()) {
-      put(kind, id, null);
-    }
+    findRecord(Kind.STATE, id).ifPresent(state -> deleteAll(List.of(state)));
   }
 
+  /** Deletes the final rollouts other than those that finished last. */
   void deleteOldRollouts() {
-    list().reversed().stream()
-        .filter(rollout -> rollout.status().isFinal())
-        .skip(RETAINED_FINAL_ROLLOUTS)
-        .forEach(rollout -> delete(rollout.id()));
+    deleteAll(
+        readRecords(getPrefix(Kind.STATE)).stream()
+            .filter(state -> decode(state, Rollout::decode).status().isFinal())
+            .sorted(Comparator.comparingLong(SystemRecord::version).reversed())
+            .skip(RETAINED_FINAL_ROLLOUTS)
+            .toList());
   }
 
-  /** Writes or deletes a record whatever its version, and returns the new version. */
-  private long put(Kind kind, String id, byte @Nullable [] value) {
-    long version = SystemRecord.ABSENT;
-    while (true) {
-      ControlResponse response =
-          control.callPrimary(
-              SHARD, new ControlRequest.WriteRecord(getKey(kind, id), version, value));
-      if (response instanceof ControlResponse.RecordWritten written) {
-        return written.version();
-      }
-      SystemRecord current = ((ControlResponse.RecordConflict) response).current();
-      if (current != null && Arrays.equals(current.value(), value)) {
-        return current.version();
-      }
-      version = current == null ? SystemRecord.ABSENT : current.version();
+  /** A conflict means that another router deletes the same rollouts. */
+  private void deleteAll(List<SystemRecord> states) {
+    if (!states.isEmpty()) {
+      write(
+          states.getFirst().key(),
+          states.getFirst().version(),
+          null,
+          states.stream()
+              .flatMap(state ->
+                  Stream.of(Kind.values())
+                      .map(kind -> createUpdate(kind, parseId(Kind.STATE, state), null)))
+              .toList());
     }
+  }
+
+  private ControlResponse write(
+      String key, long expectedVersion, byte @Nullable [] value, List<RecordUpdate> updates) {
+    return control.callPrimary(
+        SHARD,
+        new ControlRequest.WriteRecords(
+            new ControlRequest.WriteRecord(key, expectedVersion, value), updates));
+  }
+
+  private static RecordUpdate createUpdate(Kind kind, String id, byte @Nullable [] value) {
+    return new RecordUpdate(getKey(kind, id), value);
+  }
+
+  private static String parseId(Kind kind, SystemRecord record) {
+    return record.key().substring(getPrefix(kind).length(), record.key().length() - 1);
   }
 
   private Optional<SystemRecord> findRecord(Kind kind, String id) {

@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class ShardMigration {
   private static final Duration PENDING_POLL_INTERVAL = Duration.ofMillis(50);
 
-  private record ResolvedStep(Step step, SchemaChange change) {}
+  /** Lets all migrations together use one core for resolving, and leaves the others to queries. */
+  private static final ReentrantLock RESOLUTION_LOCK = new ReentrantLock(true);
+
+  /** A step in the form in which it is sent, which is much smaller than its resolved change. */
+  private record ResolvedStep(Step step, byte[] encodedChange, boolean altersTable) {}
 
   private final ControlClient control;
   private final int shard;
@@ -39,6 +44,7 @@ final class ShardMigration {
   private final long epoch;
   private final BitSet completed = new BitSet();
   private @Nullable LogPosition lastPosition;
+  private boolean hasSentChange;
 
   /** Creates the migration of a rollout, or of a direct change if {@code rolloutId} is null. */
   ShardMigration(
@@ -98,6 +104,11 @@ final class ShardMigration {
     }
   }
 
+  /** Returns whether the shard may have saved a statement that this migration has sent. */
+  boolean hasSentChange() {
+    return hasSentChange;
+  }
+
   ShardProgress getProgress() {
     int count = completed.nextClearBit(0);
     if (count >= script.steps().size() && lastPosition != null) {
@@ -155,18 +166,8 @@ final class ShardMigration {
             shard,
             new ControlRequest.DescribeTables(ParsedScript.listTableNames(batch)),
             ControlResponse.Tables.class);
-    Map<String, TableVersion> versions = floors.raiseCounters(tables.tables());
-    List<ResolvedStep> resolved = new ArrayList<>();
-    for (Step step : batch) {
-      try {
-        resolved.add(resolve(step, versions));
-      } catch (SqlException e) {
-        if (resolved.isEmpty()) {
-          throw step.addLineTo(e);
-        }
-        break;
-      }
-    }
+    LogPosition describedPosition = tables.position();
+    List<ResolvedStep> resolved = resolvePrefix(batch, floors.raiseCounters(tables.tables()));
     if (resolved.size() > 1 && altersTable(resolved)) {
       long passingCount =
           send(resolved, true).stream()
@@ -179,7 +180,7 @@ final class ShardMigration {
       Step step = resolved.get(index).step();
       switch (outcomes.get(index)) {
         case ChangeOutcome.Saved saved -> markCompleted(step, saved.position());
-        case ChangeOutcome.NoEffect _ -> markCompleted(step, tables.position());
+        case ChangeOutcome.NoEffect _ -> markCompleted(step, describedPosition);
         case ChangeOutcome.Rejected rejected -> throw step.addLineTo(rejected.error());
         case ChangeOutcome.Fenced _ -> throw new SupersededException(changeIdPrefix);
         case ChangeOutcome.Stale _, ChangeOutcome.Pending _, ChangeOutcome.Absent _ -> {
@@ -189,32 +190,43 @@ final class ShardMigration {
     }
   }
 
+  private List<ResolvedStep> resolvePrefix(List<Step> batch, Map<String, TableVersion> tables) {
+    List<ResolvedStep> resolved = new ArrayList<>();
+    RESOLUTION_LOCK.lock();
+    try {
+      for (Step step : batch) {
+        resolved.add(resolve(step, tables));
+      }
+    } catch (SqlException e) {
+      if (resolved.isEmpty()) {
+        throw batch.getFirst().addLineTo(e);
+      }
+    } finally {
+      RESOLUTION_LOCK.unlock();
+    }
+    return resolved;
+  }
+
   private ResolvedStep resolve(Step step, Map<String, TableVersion> tables) {
+    List<TableChange> changes = step.resolve(tables, Instant.now());
     return new ResolvedStep(
         step,
-        new SchemaChange(
-            step.getChangeId(changeIdPrefix),
-            step.statement().sql(),
-            rolloutId,
-            step.resolve(tables, Instant.now())));
+        ControlRequest.ApplySchemaChanges.encodeChange(
+            new SchemaChange(
+                step.getChangeId(changeIdPrefix), step.statement().sql(), rolloutId, changes)),
+        changes.stream().anyMatch(TableChange.Alter.class::isInstance));
   }
 
   private static boolean altersTable(List<ResolvedStep> steps) {
-    return steps.stream()
-        .flatMap(step -> step.change().tables().stream())
-        .anyMatch(TableChange.Alter.class::isInstance);
+    return steps.stream().anyMatch(ResolvedStep::altersTable);
   }
 
   private List<ChangeOutcome> send(List<ResolvedStep> steps, boolean validateOnly) {
+    hasSentChange |= !validateOnly;
     ControlRequest.ApplySchemaChanges request =
-        ControlRequest.ApplySchemaChanges.of(
-            epoch, steps.stream().map(ResolvedStep::change).toList());
-    return control
-        .callPrimary(
-            shard,
-            validateOnly ? request.toValidation() : request,
-            ControlResponse.ChangeOutcomes.class)
-        .outcomes();
+        new ControlRequest.ApplySchemaChanges(
+            epoch, validateOnly, steps.stream().map(ResolvedStep::encodedChange).toList());
+    return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
   }
 
   private void markCompleted(Step step, LogPosition position) {

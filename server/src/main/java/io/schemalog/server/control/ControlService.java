@@ -118,7 +118,10 @@ public final class ControlService {
           write(
               responder,
               primary -> primary.fenceRollout(rolloutId, epoch, respondWhenDone(responder)));
-      case ControlRequest.WriteRecord write -> writeRecord(write, responder);
+      case ControlRequest.WriteRecord write ->
+          writeRecords(new LogRecord.RecordWrite(write), write.key(), responder);
+      case ControlRequest.WriteRecords writes ->
+          writeRecords(new LogRecord.RecordWrites(writes), writes.guard().key(), responder);
       case ControlRequest.Prune(LogPosition through) ->
           read(responder, _ -> prune(through, responder));
       case ControlRequest.TransferLeadership(int member) ->
@@ -165,9 +168,9 @@ public final class ControlService {
     }
   }
 
-  private void writeRecord(ControlRequest.WriteRecord write, Consumer<ControlResponse> responder) {
-    byte[] value = write.value();
-    if (3L * write.key().length() + (value == null ? 0 : value.length) > MAX_RECORD_BYTES) {
+  private void writeRecords(
+      LogRecord record, String guardKey, Consumer<ControlResponse> responder) {
+    if (LogRecord.CODEC.toBytes(record).length > MAX_RECORD_BYTES) {
       responder.accept(new ControlResponse.Failed(createSizeError("system record")));
       return;
     }
@@ -177,7 +180,7 @@ public final class ControlService {
             primary
                 .term()
                 .propose(
-                    new LogRecord.RecordWrite(write),
+                    record,
                     applied -> {
                       SystemRecords records = context.state().systemRecords();
                       long index = context.state().appliedIndex();
@@ -187,7 +190,7 @@ public final class ControlService {
                         responder.accept(new ControlResponse.RecordWritten(index));
                       } else {
                         responder.accept(
-                            new ControlResponse.RecordConflict(records.find(write.key())));
+                            new ControlResponse.RecordConflict(records.find(guardKey)));
                       }
                     }));
   }

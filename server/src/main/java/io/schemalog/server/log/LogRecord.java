@@ -8,6 +8,7 @@ import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import io.schemalog.protocol.control.ControlRequest.WriteRecords;
 import java.util.List;
 
 /** The payload of one log entry. A tag names one layout for ever; a new layout gets a new tag. */
@@ -31,6 +32,11 @@ public sealed interface LogRecord {
               (record, writer) -> record.write().encode(writer),
               reader -> new RecordWrite(WriteRecord.decode(reader)))
           .add(5, RolloutFence.class, RolloutFence::encode, RolloutFence::decode)
+          .add(
+              6,
+              RecordWrites.class,
+              (record, writer) -> record.writes().encode(writer),
+              reader -> new RecordWrites(WriteRecords.decode(reader)))
           .build();
 
   /** Decodes the payload of any entry. Thread-safe. */
@@ -84,6 +90,9 @@ public sealed interface LogRecord {
 
   /** A compare-and-set of a system record, which is evaluated when the entry is applied. */
   record RecordWrite(WriteRecord write) implements LogRecord {}
+
+  /** A {@link RecordWrite} with further updates that depend on its success. */
+  record RecordWrites(WriteRecords writes) implements LogRecord {}
 
   /** From here on, changes of the rollout with an epoch below {@code epoch} are refused. */
   record RolloutFence(String rolloutId, long epoch) implements LogRecord {

@@ -18,6 +18,7 @@ import io.schemalog.server.storage.StoredTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 
@@ -107,7 +108,9 @@ public final class ShardState {
           applySchemaChange(change, new LogPosition(shard, term, index));
       case LogRecord.PruneFloor(LogPosition floor) -> raisePruneFloor(floor);
       case LogRecord.RecordWrite recordWrite ->
-          systemRecords = systemRecords.apply(recordWrite.write(), index);
+          systemRecords = systemRecords.apply(recordWrite.write(), List.of(), index);
+      case LogRecord.RecordWrites(var writes) ->
+          systemRecords = systemRecords.apply(writes.guard(), writes.updates(), index);
       case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
     }
     appliedTerm = term;

@@ -3,6 +3,7 @@ package io.schemalog.server.state;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import io.schemalog.protocol.control.RecordUpdate;
 import io.schemalog.protocol.control.SystemRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,16 +36,24 @@ public final class SystemRecords {
     return lastWrittenIndex == index;
   }
 
-  SystemRecords apply(WriteRecord write, long index) {
-    SystemRecord current = find(write.key());
-    if (write.expectedVersion() != (current == null ? SystemRecord.ABSENT : current.version())) {
+  SystemRecords apply(WriteRecord guard, List<RecordUpdate> updates, long index) {
+    SystemRecord current = find(guard.key());
+    if (guard.expectedVersion() != (current == null ? SystemRecord.ABSENT : current.version())) {
       return this;
     }
-    byte[] value = write.value();
+    SystemRecords result = applyUpdate(new RecordUpdate(guard.key(), guard.value()), index);
+    for (RecordUpdate update : updates) {
+      result = result.applyUpdate(update, index);
+    }
+    return result;
+  }
+
+  private SystemRecords applyUpdate(RecordUpdate update, long index) {
+    byte[] value = update.value();
     return new SystemRecords(
         value == null
-            ? records.minus(write.key())
-            : records.plus(write.key(), new SystemRecord(write.key(), index, value)),
+            ? records.minus(update.key())
+            : records.plus(update.key(), new SystemRecord(update.key(), index, value)),
         index);
   }
 
