@@ -137,7 +137,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void waitUntilServing() {
-    new ReadinessProbe(loop).waitUntilServing(TIMEOUT, _ -> {});
+    nodes.requireRunning(new ReadinessProbe(loop).waitUntilServing(TIMEOUT, _ -> {}));
   }
 
   /** Waits until {@code shard} has a primary, and returns the one with the highest term. */

@@ -28,6 +28,9 @@ public final class ClusterInitializer {
   /** Creates a cluster in {@code path}, which must not hold one. Starts nothing. */
   public static ClusterDirectory create(Path path, ClusterLayout layout) {
     Path directory = path.toAbsolutePath();
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw new LaunchException(directory + " is not a directory");
+    }
     for (Path existing :
         List.of(ClusterDirectory.getClusterFile(directory), directory.resolve("data"))) {
       if (Files.exists(existing)) {
@@ -67,7 +70,7 @@ public final class ClusterInitializer {
   public static ClusterDirectory update(ClusterDirectory cluster, ClusterConfig config) {
     String text = ClusterFile.format(config);
     Path file = ClusterDirectory.getClusterFile(cluster.path());
-    var _ = ClusterFile.parse(file.toString(), text.getBytes(UTF_8));
+    requireValid(cluster, config);
     try {
       if (config.usesTls()
           && Files.notExists(ClusterDirectory.getAuthorityCertificateFile(cluster.path()))) {
@@ -78,6 +81,14 @@ public final class ClusterInitializer {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }
     return ClusterDirectory.open(cluster.path());
+  }
+
+  /** Throws if nodes would refuse {@code config}, as when two of them use one port. */
+  public static void requireValid(ClusterDirectory cluster, ClusterConfig config) {
+    var _ =
+        ClusterFile.parse(
+            ClusterDirectory.getClusterFile(cluster.path()) + " after this change",
+            ClusterFile.format(config).getBytes(UTF_8));
   }
 
   /** Deletes {@code path} and everything in it; for temporary clusters whose nodes have stopped. */

@@ -28,6 +28,11 @@ public record ClusterLayout(
     }
   }
 
+  /** Throws {@link LaunchException} unless all nodes can listen on this machine. */
+  public void requirePortsFree() {
+    createConfig("unassigned").nodes().forEach(NodePorts::requireFree);
+  }
+
   /** Spreads the nodes evenly, with a shard's servers a third of the host list apart. */
   ClusterConfig createConfig(String clusterId) {
     List<NodeConfig> nodes = new ArrayList<>();

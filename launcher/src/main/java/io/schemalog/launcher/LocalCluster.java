@@ -14,7 +14,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -28,17 +27,15 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 
 /**
  * The node processes of a cluster on this machine. Keeps no state of its own: each process is found
  * through {@code run/NODE.pid}, so separate commands can start and stop it.
  */
 public final class LocalCluster {
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
 
   private final ClusterDirectory directory;
   private final String classPath;
@@ -87,6 +84,8 @@ public final class LocalCluster {
    */
   public void startNodes(List<NodeName> nodes, IntConsumer progressListener) {
     List<NodeName> stopped = nodes.stream().filter(node -> findProcess(node).isEmpty()).toList();
+    // All at first, so that a busy port does not leave some nodes running.
+    stopped.forEach(this::requirePortsFree);
     AtomicInteger listeningCount = new AtomicInteger(nodes.size() - stopped.size());
     var _ =
         Futures.mapConcurrently(
@@ -107,12 +106,19 @@ public final class LocalCluster {
 
   /** Runs {@code node} on this process's standard streams, and returns its exit status. */
   public int runInForeground(NodeName node) throws IOException, InterruptedException {
+    if (findProcess(node).isPresent()) {
+      throw new LaunchException(node + " is already running");
+    }
     requirePortsFree(node);
-    Process process =
-        NodeCommand.createBuilder(directory, List.of(node), classPath, getAotOptions(node))
-            .inheritIO()
-            .start();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> terminate(List.of(process.toHandle()))));
+    ProcessBuilder builder =
+        NodeCommand.createBuilder(directory, List.of(node), classPath, getAotOptions(node));
+    if (Files.isExecutable(SETPRIV)) {
+      // SIGKILL runs no shutdown hook, and would leave the node running with no supervisor.
+      builder.command().addAll(0, List.of(SETPRIV.toString(), "--pdeathsig", "KILL"));
+    }
+    Process process = builder.inheritIO().start();
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> Processes.terminate(List.of(process.toHandle()))));
     writePidFile(node, process);
     return process.waitFor();
   }
@@ -122,25 +128,25 @@ public final class LocalCluster {
    * process.
    */
   public void stop(NodeName node) {
-    terminate(findProcess(node).stream().toList());
+    Processes.terminate(findProcess(node).stream().toList());
   }
 
   /** Stops the routers, then the servers, and returns the number of processes stopped. */
   public int stopAll() {
     List<ProcessHandle> routers = findProcesses(directory.config().routers());
     List<ProcessHandle> servers = findProcesses(directory.config().servers());
-    terminate(routers);
-    terminate(servers);
+    Processes.terminate(routers);
+    Processes.terminate(servers);
     return routers.size() + servers.size();
   }
 
   /** Sends SIGKILL and waits for the exit. */
   public void kill(NodeName node) {
-    killProcesses(findProcess(node).stream().toList());
+    Processes.kill(findProcess(node).stream().toList());
   }
 
   public void killAll() {
-    killProcesses(findProcesses(directory.config().nodes()));
+    Processes.kill(findProcesses(directory.config().nodes()));
   }
 
   public void pause(NodeName node) {
@@ -164,6 +170,25 @@ public final class LocalCluster {
       return Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the nodes that run in the process of {@code node}, which is always among them. */
+  public List<NodeName> findNodesOfProcess(NodeName node) {
+    Optional<ProcessHandle> process = findProcess(node);
+    return directory.config().nodes().stream()
+        .map(NodeConfig::name)
+        .filter(other ->
+            other.equals(node) || (process.isPresent() && process.equals(findProcess(other))))
+        .toList();
+  }
+
+  /** Throws {@link LaunchException} if one of {@code nodes} has no process. */
+  public void requireRunning(List<NodeName> nodes) {
+    for (NodeName node : nodes) {
+      if (findProcess(node).isEmpty()) {
+        throw new LaunchException(node + " has exited; see " + getLogFile(node));
+      }
     }
   }
 
@@ -222,26 +247,7 @@ public final class LocalCluster {
   }
 
   private void requirePortsFree(NodeName node) {
-    Address address = directory.reloadConfig().getNode(node).address();
-    for (int offset = 0; offset < NodeConfig.getPortCount(node); offset++) {
-      waitUntilFree(node, new Address(address.host(), address.port() + offset));
-    }
-  }
-
-  /** A killed process holds its sockets for a moment after it has stopped looking alive. */
-  private static void waitUntilFree(NodeName node, Address address) {
-    long deadline = System.nanoTime() + PORT_RELEASE_TIMEOUT.toNanos();
-    while (true) {
-      try (ServerSocket socket = new ServerSocket()) {
-        socket.bind(address.resolve());
-        return;
-      } catch (IOException e) {
-        if (System.nanoTime() - deadline > 0) {
-          throw new LaunchException(node + " cannot listen on " + address + ": " + e.getMessage());
-        }
-        Futures.sleep(POLL_INTERVAL);
-      }
-    }
+    NodePorts.requireFree(directory.reloadConfig().getNode(node));
   }
 
   private void waitUntilListening(NodeName node, Process process) {
@@ -270,57 +276,15 @@ public final class LocalCluster {
   private void sendSignal(NodeName node, String signal) {
     ProcessHandle process =
         findProcess(node).orElseThrow(() -> new LaunchException(node + " is not running"));
-    try {
-      Process kill =
-          new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start();
-      if (Futures.await(kill.onExit()).exitValue() != 0) {
-        throw new LaunchException("cannot send SIG" + signal + " to " + node);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static void terminate(List<ProcessHandle> processes) {
-    processes.forEach(ProcessHandle::destroy);
-    killProcesses(waitForExit(processes));
-  }
-
-  private static void killProcesses(List<ProcessHandle> processes) {
-    processes.forEach(ProcessHandle::destroyForcibly);
-    List<ProcessHandle> survivors = waitForExit(processes);
-    if (!survivors.isEmpty()) {
-      throw new LaunchException("processes " + survivors + " did not exit after SIGKILL");
-    }
-  }
-
-  /** Returns the processes that are still running after {@link #STOP_TIMEOUT}. */
-  private static List<ProcessHandle> waitForExit(List<ProcessHandle> processes) {
-    long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
-    List<ProcessHandle> running = new ArrayList<>(processes);
-    while (!running.isEmpty() && System.nanoTime() - deadline < 0) {
-      Futures.sleep(POLL_INTERVAL);
-      running.removeIf(process -> !isRunning(process));
-    }
-    return running;
-  }
-
-  /**
-   * A process that has exited stays "alive" until it is reaped, which in a container may be never.
-   */
-  private static boolean isRunning(ProcessHandle process) {
-    try (Stream<Path> threads =
-        Files.list(Path.of("/proc", Long.toString(process.pid()), "task"))) {
-      return threads.count() > 1 || process.info().command().isPresent();
-    } catch (IOException | UncheckedIOException _) {
-      return process.isAlive();
+    if (!Processes.sendSignal(List.of(process), signal)) {
+      throw new LaunchException("cannot send SIG" + signal + " to " + node);
     }
   }
 
   /** Waits until every shard has a primary and no recovering server, and every router serves. */
   public void waitUntilServing(Duration timeout) {
     try (NettyEventLoop loop = NettyEventLoop.start(directory, Credential.ADMIN, "launcher")) {
-      new ReadinessProbe(loop).waitUntilServing(timeout, _ -> {});
+      requireRunning(new ReadinessProbe(loop).waitUntilServing(timeout, _ -> {}));
     }
   }
 }

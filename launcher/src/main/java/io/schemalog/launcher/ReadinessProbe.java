@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 /** Polls all nodes, on whichever machine, until the cluster serves. */
 public final class ReadinessProbe {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration ROUTER_START_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_PROBLEMS_SHOWN = 5;
 
   private final ClusterConfig config;
@@ -40,21 +41,31 @@ public final class ReadinessProbe {
   }
 
   /**
-   * Waits until every shard has a primary and no recovering server, and every router serves.
+   * Waits until every shard has a primary and no recovering server, and every router serves. A
+   * router that neither answers nor runs on this machine is down: it delays the return by {@link
+   * #ROUTER_START_TIMEOUT} at most.
    *
    * @param progressListener gets a description of what is still missing
+   * @return the routers that are down
    */
-  public void waitUntilServing(Duration timeout, Consumer<String> progressListener) {
+  public List<NodeName> waitUntilServing(Duration timeout, Consumer<String> progressListener) {
     long deadline = System.nanoTime() + timeout.toNanos();
     Set<Integer> waitingShards =
         new TreeSet<>(IntStream.range(0, config.shardCount()).boxed().toList());
+    long routerDeadline = System.nanoTime() + ROUTER_START_TIMEOUT.toNanos();
     while (true) {
       List<String> problems = findShardProblems(waitingShards);
       if (problems.isEmpty()) {
-        problems = findRouterProblems();
-      }
-      if (problems.isEmpty()) {
-        return;
+        List<NodeName> downRouters = new ArrayList<>();
+        problems = findRouterProblems(downRouters);
+        long now = System.nanoTime();
+        if (problems.isEmpty()
+            || (problems.size() == downRouters.size()
+                && (now - routerDeadline > 0 || now - deadline > 0))) {
+          return downRouters;
+        }
+      } else {
+        routerDeadline = System.nanoTime() + ROUTER_START_TIMEOUT.toNanos();
       }
       String description =
           problems.stream().limit(MAX_PROBLEMS_SHOWN).collect(Collectors.joining("; "))
@@ -103,12 +114,18 @@ public final class ReadinessProbe {
     return problems;
   }
 
-  private List<String> findRouterProblems() {
+  /**
+   * Describes the routers that do not serve, and adds those that are down to {@code downRouters}.
+   */
+  private List<String> findRouterProblems(List<NodeName> downRouters) {
     List<NodeName> names = config.routers().stream().map(NodeConfig::name).toList();
     Map<NodeName, RouterResponse.Status> statuses = routers.getRouterStatuses(names);
     List<String> problems = new ArrayList<>();
     for (NodeName router : names) {
       RouterResponse.Status status = statuses.get(router);
+      if (status == null && local.findProcess(router).isEmpty()) {
+        downRouters.add(router);
+      }
       if (status == null || status.problem() != null) {
         problems.add(router + ": " + (status == null ? "no answer" : status.problem()));
       }

@@ -70,10 +70,7 @@ public final class ClusterCommand {
     boolean isNew =
         host == null && Files.notExists(ClusterDirectory.getClusterFile(cluster.getPath()));
     ClusterDirectory directory =
-        isNew
-            ? ClusterInitializer.create(
-                cluster.getPath(), layout.createLayout(ClusterLayout.LOOPBACK))
-            : updateSettings(cluster.open(), layout);
+        isNew ? createOnLoopback(cluster, layout) : updateSettings(cluster.open(), layout);
     List<NodeName> nodes = selectNodes(directory.config(), host);
     ProgressReporter progress = new ProgressReporter();
     LocalCluster local = new LocalCluster(directory);
@@ -87,13 +84,13 @@ public final class ClusterCommand {
               + host
               + ". 'cluster wait' returns once every shard serves.");
     } else {
-      waitUntilServing(cluster, STARTUP_TIMEOUT);
+      waitAndReport(cluster, STARTUP_TIMEOUT, () -> local.requireRunning(nodes));
     }
   }
 
   @Command(
       name = "wait",
-      description = "Waits until every shard and router serves.",
+      description = "Waits until every shard, and every router that runs, serves.",
       footer = "%nExample:%n  schemalog cluster wait --timeout 2m")
   void waitUntilServing(
       @Mixin ClusterOption cluster,
@@ -103,18 +100,7 @@ public final class ClusterCommand {
               paramLabel = "DURATION",
               description = "When to give up (default: 5m).")
           Duration timeout) {
-    try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      ProgressReporter progress = new ProgressReporter();
-      new ReadinessProbe(loop)
-          .waitUntilServing(timeout, problem -> progress.report("Waiting: " + problem));
-      ClusterConfig config = loop.getDirectory().config();
-      System.out.printf(
-          "%d shards and %d routers serve. Connect with:%n  mysql --defaults-file=%s %s%n",
-          config.shardCount(),
-          config.routerCount(),
-          cluster.getPath().resolve("client.cnf"),
-          ClusterDirectory.DATABASE);
-    }
+    waitAndReport(cluster, timeout, () -> {});
   }
 
   @Command(
@@ -136,6 +122,45 @@ public final class ClusterCommand {
       footer = "%nExample:%n  schemalog cluster down")
   void stopAll(@Mixin ClusterOption cluster) {
     System.out.println("Stopped " + new LocalCluster(cluster.open()).stopAll() + " processes.");
+  }
+
+  /** Writes nothing if a port is busy, so that the command can be repeated with other ports. */
+  private static ClusterDirectory createOnLoopback(ClusterOption cluster, LayoutOptions options) {
+    ClusterLayout layout = options.createLayout(ClusterLayout.LOOPBACK);
+    try {
+      layout.requirePortsFree();
+    } catch (LaunchException e) {
+      throw new LaunchException(e.getMessage() + "; pass another --base-port");
+    }
+    return ClusterInitializer.create(cluster.getPath(), layout);
+  }
+
+  /** Runs {@code processCheck} after each poll that finds a problem; it throws to end the wait. */
+  private static void waitAndReport(
+      ClusterOption cluster, Duration timeout, Runnable processCheck) {
+    try (NettyEventLoop loop = cluster.startAdminLoop()) {
+      ProgressReporter progress = new ProgressReporter();
+      List<NodeName> downRouters =
+          new ReadinessProbe(loop)
+              .waitUntilServing(
+                  timeout,
+                  problem -> {
+                    processCheck.run();
+                    progress.report("Waiting: " + problem);
+                  });
+      downRouters.forEach(router -> System.err.println("warning: " + router + " is down"));
+      ClusterConfig config = loop.getDirectory().config();
+      System.out.printf(
+          "Serving: %d shard(s), %d router(s). Connect with:%n  mysql --defaults-file=%s %s%n",
+          config.shardCount(),
+          config.routerCount() - downRouters.size(),
+          quoteForShell(cluster.getPath().resolve("client.cnf").toString()),
+          ClusterDirectory.DATABASE);
+    }
+  }
+
+  private static String quoteForShell(String word) {
+    return word.matches("[\\w./-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 
   private static ClusterDirectory updateSettings(ClusterDirectory directory, LayoutOptions layout) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.LocalCluster;
+import io.schemalog.launcher.NodePorts;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -68,16 +69,30 @@ final class ReplaceCommand implements Runnable {
       throw new IllegalArgumentException(
           "a cluster on loopback cannot move a server to " + address);
     }
+    ClusterInitializer.requireValid(directory, config);
+    NodeConfig replacement = config.getNode(server);
+    boolean isLocal = NodePorts.isLocal(replacement.address().host());
+    boolean holdsPorts =
+        replacement.address().equals(previous.address())
+            && new LocalCluster(directory).findProcess(server).isPresent();
+    if (isLocal && !holdsPorts) {
+      NodePorts.requireFree(replacement);
+    }
     reportRisk(server);
+
     LocalCluster local = new LocalCluster(ClusterInitializer.update(directory, config));
+    // With servers_per_process, the kill also ends servers of other shards.
+    List<NodeName> killed = local.findNodesOfProcess(server);
     local.kill(server);
     moveDataAside(directory.getDataDirectory(server), previous.generation());
-    local.startNodes(List.of(server), _ -> {});
-    System.out.println(
-        server
-            + " runs at "
-            + config.getNode(server).address()
-            + " and copies its shard's data; 'status' shows when it is a replica.");
+    local.startNodes(
+        killed.stream().filter(name -> isLocal || !name.equals(server)).toList(), _ -> {});
+    System.out.printf(
+        isLocal
+            ? "%s runs at %s and copies its shard's data; 'status' shows when it is a replica.%n"
+            : "%s is now at %s, on another machine. Copy cluster.yaml to every machine; on that one, remove data/%1$s and run 'cluster start %1$s'.%n",
+        server,
+        replacement.address());
   }
 
   private void reportRisk(NodeName server) {

@@ -43,7 +43,7 @@ public final class ClusterDirectory {
    */
   public static ClusterDirectory open(Path path) {
     try {
-      return new ClusterDirectory(path.toAbsolutePath().normalize());
+      return new ClusterDirectory(path.toRealPath());
     } catch (NoSuchFileException e) {
       throw new ClusterConfigException(
           getClusterFile(path)
@@ -81,6 +81,7 @@ public final class ClusterDirectory {
     return ClusterFile.parse(file.toString(), Files.readAllBytes(file));
   }
 
+  /** Returns the real path, which is the same however the directory was named. */
   public Path path() {
     return path;
   }

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 public record Setting<T>(
     String key, String defaultText, String description, Function<String, T> parser) {
   private static final Pattern SIZE = Pattern.compile("(\\d{1,9})(KB|MB|GB)");
+  private static final String MIN_HEAP_SIZE = "64MB";
 
   static Setting<Duration> ofDuration(String key, String defaultText, String description) {
     return new Setting<>(
@@ -55,6 +56,22 @@ public record Setting<T>(
           }
           return Long.parseLong(matcher.group(1))
               << (10 * (1 + List.of("KB", "MB", "GB").indexOf(matcher.group(2))));
+        });
+  }
+
+  /** A JVM's heap limit, which must not be below the initial heap that the launcher gives it. */
+  static Setting<Long> ofHeapSize(String key, String defaultText, String description) {
+    Function<String, Long> sizeParser = ofSize(key, defaultText, description).parser();
+    return new Setting<>(
+        key,
+        defaultText,
+        description,
+        text -> {
+          long size = sizeParser.apply(text);
+          if (size < sizeParser.apply(MIN_HEAP_SIZE)) {
+            throw new IllegalArgumentException("'" + text + "' is less than " + MIN_HEAP_SIZE);
+          }
+          return size;
         });
   }
 

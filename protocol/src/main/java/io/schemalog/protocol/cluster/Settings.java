@@ -104,10 +104,10 @@ public final class Settings {
               "Servers of different shards that the launcher packs into one JVM."));
   public static final Setting<Long> SERVER_HEAP =
       declare(
-          Setting.ofSize(
+          Setting.ofHeapSize(
               "server_heap", "1GB", "Heap limit of each server, which holds its rows in memory."));
   public static final Setting<Long> ROUTER_HEAP =
-      declare(Setting.ofSize("router_heap", "1GB", "Heap limit of each router."));
+      declare(Setting.ofHeapSize("router_heap", "1GB", "Heap limit of each router."));
 
   public static final Setting<Integer> MAX_TABLES =
       declare(Setting.ofCount("max_tables", 50_000, "Tables that one shard may have."));

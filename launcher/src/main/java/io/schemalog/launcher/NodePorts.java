@@ -1,0 +1,63 @@
+package io.schemalog.launcher;
+
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.rpc.Futures;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+
+/** Checks that a node can listen on this machine, before anything is written or started. */
+public final class NodePorts {
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private NodePorts() {}
+
+  /** Returns whether {@code host} is one of this machine's addresses. */
+  public static boolean isLocal(String host) {
+    InetSocketAddress anyPort = new InetSocketAddress(host, 0);
+    if (anyPort.isUnresolved()) {
+      throw new LaunchException("cannot resolve the host name '" + host + "'");
+    }
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(anyPort);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Throws {@link LaunchException} unless {@code node} can bind all its ports. */
+  public static void requireFree(NodeConfig node) {
+    Address first = node.address();
+    if (!isLocal(first.host())) {
+      throw new LaunchException(
+          node.name()
+              + " is at "
+              + first
+              + ", which is not on this machine; run the command there");
+    }
+    for (int offset = 0; offset < NodeConfig.getPortCount(node.name()); offset++) {
+      waitUntilFree(node, new Address(first.host(), first.port() + offset));
+    }
+  }
+
+  /** A killed process holds its sockets for a moment after it has stopped looking alive. */
+  private static void waitUntilFree(NodeConfig node, Address address) {
+    long deadline = System.nanoTime() + RELEASE_TIMEOUT.toNanos();
+    while (true) {
+      try (ServerSocket socket = new ServerSocket()) {
+        socket.bind(address.resolve());
+        return;
+      } catch (IOException e) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new LaunchException(
+              node.name() + " cannot listen on " + address + ": " + e.getMessage());
+        }
+        Futures.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+}

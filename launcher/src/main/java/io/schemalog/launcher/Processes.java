@@ -1,0 +1,75 @@
+package io.schemalog.launcher;
+
+import io.schemalog.protocol.rpc.Futures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Signals processes, which need not be children of this one, and waits for their exit. */
+final class Processes {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private Processes() {}
+
+  /** Returns whether all {@code processes} received {@code signal}, a name such as STOP. */
+  static boolean sendSignal(List<ProcessHandle> processes, String signal) {
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "kill -" + signal + " \"$@\"", "sh"));
+    processes.forEach(process -> command.add(Long.toString(process.pid())));
+    try {
+      Process kill = new ProcessBuilder(command).redirectError(Redirect.DISCARD).start();
+      return Futures.await(kill.onExit()).exitValue() == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sends SIGTERM, then SIGKILL to those that are still running after {@link #STOP_TIMEOUT}. */
+  static void terminate(List<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroy);
+    if (!processes.isEmpty()) {
+      // A paused process handles SIGTERM only once it is resumed. This fails if one has exited.
+      var _ = sendSignal(processes, "CONT");
+    }
+    kill(waitForExit(processes));
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  static void kill(List<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroyForcibly);
+    List<ProcessHandle> survivors = waitForExit(processes);
+    if (!survivors.isEmpty()) {
+      throw new LaunchException("processes " + survivors + " did not exit after SIGKILL");
+    }
+  }
+
+  /** Returns the processes that are still running after {@link #STOP_TIMEOUT}. */
+  private static List<ProcessHandle> waitForExit(List<ProcessHandle> processes) {
+    long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    List<ProcessHandle> running = new ArrayList<>(processes);
+    while (!running.isEmpty() && System.nanoTime() - deadline < 0) {
+      Futures.sleep(POLL_INTERVAL);
+      running.removeIf(process -> !isRunning(process));
+    }
+    return running;
+  }
+
+  /**
+   * A process that has exited stays "alive" until it is reaped, which in a container may be never.
+   */
+  private static boolean isRunning(ProcessHandle process) {
+    try (Stream<Path> threads =
+        Files.list(Path.of("/proc", Long.toString(process.pid()), "task"))) {
+      return threads.count() > 1 || process.info().command().isPresent();
+    } catch (IOException | UncheckedIOException _) {
+      return process.isAlive();
+    }
+  }
+}
