@@ -2,6 +2,7 @@ package io.schemalog.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.catalog.value.WildcardSyntax;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -42,34 +43,10 @@ public final class Strings {
     };
   }
 
-  /** Evaluates LIKE, backtracking only to the last {@code %}, so never in exponential time. */
   static boolean matchesLike(Object textValue, Object patternValue) {
-    if (!(textValue instanceof String textString && patternValue instanceof String patternString)) {
+    if (!(textValue instanceof String text && patternValue instanceof String pattern)) {
       throw Refusals.create("LIKE on anything but character strings");
     }
-    int[] text = textString.codePoints().toArray();
-    int[] pattern = patternString.codePoints().toArray();
-    int textIndex = 0;
-    int patternIndex = 0;
-    int retryTextIndex = 0;
-    int retryPatternIndex = -1;
-    while (textIndex < text.length) {
-      int symbol = patternIndex < pattern.length ? pattern[patternIndex] : -1;
-      boolean escaped = symbol == '\\' && patternIndex + 1 < pattern.length;
-      if (symbol == '%') {
-        retryPatternIndex = ++patternIndex;
-        retryTextIndex = textIndex;
-      } else if (symbol == '_'
-          || (escaped ? pattern[patternIndex + 1] : symbol) == text[textIndex]) {
-        patternIndex += escaped ? 2 : 1;
-        textIndex++;
-      } else if (retryPatternIndex >= 0) {
-        patternIndex = retryPatternIndex;
-        textIndex = ++retryTextIndex;
-      } else {
-        return false;
-      }
-    }
-    return Arrays.stream(pattern, patternIndex, pattern.length).allMatch(symbol -> symbol == '%');
+    return WildcardSyntax.LIKE.matches(pattern, text);
   }
 }
