@@ -34,5 +34,12 @@
       <artifactId>schemalog-sql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.transport.SteppedLoop;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
 import io.schemalog.server.state.ShardState;

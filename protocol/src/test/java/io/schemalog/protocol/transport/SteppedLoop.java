@@ -1,16 +1,15 @@
-package io.schemalog.server;
+package io.schemalog.protocol.transport;
 
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.transport.Connection;
-import io.schemalog.protocol.transport.ConnectionHandler;
-import io.schemalog.protocol.transport.EventLoop;
-import io.schemalog.protocol.transport.Protocol;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 
-/** An event loop that runs only when a test steps it, on a clock that only the test advances. */
-final class SteppedLoop implements EventLoop {
+/**
+ * An event loop that runs only when a test steps it, on a clock that only the test advances.
+ * Subclasses add connections.
+ */
+public class SteppedLoop implements EventLoop {
   private record Task(long deadlineNanos, long order, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -24,7 +23,7 @@ final class SteppedLoop implements EventLoop {
    * the next task is due within a millisecond, as paced maintenance is, the clock moves to it
    * first.
    */
-  boolean runIteration() {
+  public boolean runIteration() {
     if (!tasks.isEmpty() && tasks.peek().deadlineNanos() - nowNanos <= 1_000_000) {
       nowNanos = Math.max(nowNanos, tasks.peek().deadlineNanos());
     }
@@ -39,7 +38,19 @@ final class SteppedLoop implements EventLoop {
     return ran;
   }
 
-  void advanceClock(Duration duration) {
+  /** Runs every task that is due within {@code duration}, each at its own time. */
+  public void runFor(Duration duration) {
+    long endNanos = nowNanos + duration.toNanos();
+    while (!tasks.isEmpty() && tasks.peek().deadlineNanos() <= endNanos) {
+      Task task = tasks.remove();
+      nowNanos = Math.max(nowNanos, task.deadlineNanos());
+      task.action().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  /** Moves the clock without running anything. */
+  public void advanceClock(Duration duration) {
     nowNanos += duration.toNanos();
   }
 
@@ -63,6 +74,6 @@ final class SteppedLoop implements EventLoop {
   @Override
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
-    throw new UnsupportedOperationException("the server under test has no peers");
+    throw new UnsupportedOperationException("this loop has no peers");
   }
 }
