@@ -26,13 +26,13 @@ final class ObjectFetcher {
   static final int TIMEOUT_TICKS = 4;
 
   private static final class Job {
-    final ServerLink link;
+    final HeartbeatLink link;
     final Predicate<MissingObjects> attempt;
     final Runnable onFailure;
     final boolean small;
     boolean waitsForOthers = true;
 
-    Job(ServerLink link, boolean small, Predicate<MissingObjects> attempt, Runnable onFailure) {
+    Job(HeartbeatLink link, boolean small, Predicate<MissingObjects> attempt, Runnable onFailure) {
       this.link = link;
       this.small = small;
       this.attempt = attempt;
@@ -60,7 +60,8 @@ final class ObjectFetcher {
    *
    * @param small whether the job needs a few definitions at most
    */
-  void run(ServerLink link, boolean small, Predicate<MissingObjects> attempt, Runnable onFailure) {
+  void run(
+      HeartbeatLink link, boolean small, Predicate<MissingObjects> attempt, Runnable onFailure) {
     jobCount++;
     advance(new Job(link, small, attempt, onFailure));
   }
@@ -77,7 +78,7 @@ final class ObjectFetcher {
     }
   }
 
-  void onDisconnected(ServerLink link) {
+  void onDisconnected(HeartbeatLink link) {
     failRequests(request -> request.owner().link.equals(link));
   }
 

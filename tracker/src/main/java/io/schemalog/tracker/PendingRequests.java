@@ -45,7 +45,7 @@ final class PendingRequests {
   }
 
   void addConfirmation(
-      String table, CompletableFuture<Confirmed> result, @Nullable ServerLink primary) {
+      String table, CompletableFuture<Confirmed> result, @Nullable HeartbeatLink primary) {
     if (admit(result)) {
       Confirm request = new Confirm(nextRequestId++, table);
       confirmations.put(request.requestId(), new Confirmation(request, tick, result));
@@ -68,11 +68,11 @@ final class PendingRequests {
     }
   }
 
-  void onPrimaryChanged(ServerLink primary) {
+  void onPrimaryChanged(HeartbeatLink primary) {
     confirmations.values().forEach(confirmation -> primary.send(confirmation.request()));
   }
 
-  void onTick(@Nullable ServerLink primary) {
+  void onTick(@Nullable HeartbeatLink primary) {
     tick++;
     for (Waiter waiter : removeWaiters(waiter -> waiter.deadlineTick() < tick)) {
       fail(

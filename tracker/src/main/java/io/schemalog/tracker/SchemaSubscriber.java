@@ -90,7 +90,7 @@ public final class SchemaSubscriber {
    */
   public CompletableFuture<TableDefinition> fetchDefinition(
       NodeName server, Fingerprint fingerprint) {
-    ServerLink link = shards.get(server.shard()).getLink(server.member());
+    HeartbeatLink link = shards.get(server.shard()).getLink(server.member());
     CompletableFuture<TableDefinition> result = new CompletableFuture<>();
     loop.execute(() ->
         fetcher.run(

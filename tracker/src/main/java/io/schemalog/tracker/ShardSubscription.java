@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * and no update below it is accepted, so duplicates, reordering and stale servers cannot move the
  * view back. A heartbeat that is ahead of the view renews the subscription, which heals every loss.
  */
-final class ShardSubscription implements ServerLink.Listener {
+final class ShardSubscription implements HeartbeatLink.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSubscription.class);
   private static final long UNCONFIRMED = Long.MAX_VALUE;
   private static final long MAX_SOURCE_LAG_MILLIS = 1000;
@@ -40,12 +40,12 @@ final class ShardSubscription implements ServerLink.Listener {
   private final ClusterView cluster;
   private final ObjectStore store;
   private final ObjectFetcher fetcher;
-  private final List<ServerLink> links;
+  private final List<HeartbeatLink> links;
   private final PendingRequests pending;
-  private final Comparator<ServerLink> sourceOrder =
-      Comparator.<ServerLink, Boolean>comparing(link -> !isAhead(link))
+  private final Comparator<HeartbeatLink> sourceOrder =
+      Comparator.<HeartbeatLink, Boolean>comparing(link -> !isAhead(link))
           .thenComparing(ShardSubscription::isLagging)
-          .thenComparingInt(ServerLink::getSuspicion)
+          .thenComparingInt(HeartbeatLink::getSuspicion)
           .thenComparing(link -> !link.equals(findPrimary()));
 
   /** The lowest schema index that the next view may have. */
@@ -56,7 +56,7 @@ final class ShardSubscription implements ServerLink.Listener {
   private boolean behindAtLastTick;
 
   /** The server that holds the subscription, if any does. */
-  private @Nullable ServerLink source;
+  private @Nullable HeartbeatLink source;
 
   ShardSubscription(
       int shard,
@@ -72,20 +72,22 @@ final class ShardSubscription implements ServerLink.Listener {
     this.fetcher = fetcher;
     this.pending = new PendingRequests(shard);
     this.links =
-        NodeName.serversOf(shard).stream().map(node -> new ServerLink(loop, node, this)).toList();
+        NodeName.serversOf(shard).stream()
+            .map(node -> new HeartbeatLink(loop, node, this))
+            .toList();
     publishStatus();
   }
 
   void start() {
-    links.forEach(ServerLink::connect);
+    links.forEach(HeartbeatLink::connect);
     confirmFirstIndex();
   }
 
   void close() {
-    links.forEach(ServerLink::close);
+    links.forEach(HeartbeatLink::close);
   }
 
-  ServerLink getLink(int member) {
+  HeartbeatLink getLink(int member) {
     return links.get(member);
   }
 
@@ -107,7 +109,7 @@ final class ShardSubscription implements ServerLink.Listener {
   }
 
   void onTick() {
-    links.forEach(ServerLink::onTick);
+    links.forEach(HeartbeatLink::onTick);
     pending.onTick(findPrimary());
     boolean behind = !loading && (pending.hasWaiters() || links.stream().anyMatch(this::isAhead));
     if (behind && behindAtLastTick && source != null) {
@@ -118,7 +120,7 @@ final class ShardSubscription implements ServerLink.Listener {
   }
 
   @Override
-  public void onHeartbeat(ServerLink link, boolean roleChanged) {
+  public void onHeartbeat(HeartbeatLink link, boolean roleChanged) {
     publishStatus();
     if (roleChanged) {
       onRolesChanged();
@@ -129,7 +131,7 @@ final class ShardSubscription implements ServerLink.Listener {
   }
 
   @Override
-  public void onUnreachable(ServerLink link) {
+  public void onUnreachable(HeartbeatLink link) {
     publishStatus();
     if (link.equals(source)) {
       source = null;
@@ -140,7 +142,7 @@ final class ShardSubscription implements ServerLink.Listener {
   }
 
   @Override
-  public void onMessage(ServerLink link, TrackerMessage message) {
+  public void onMessage(HeartbeatLink link, TrackerMessage message) {
     switch (message) {
       case Update update -> onUpdate(link, update);
       case Fetched reply -> fetcher.onFetched(reply);
@@ -173,9 +175,9 @@ final class ShardSubscription implements ServerLink.Listener {
     if (loading || minimumIndex == UNCONFIRMED) {
       return;
     }
-    ServerLink best = selectSource();
+    HeartbeatLink best = selectSource();
     if (best != null && (renew || !best.equals(source))) {
-      for (ServerLink link : links) {
+      for (HeartbeatLink link : links) {
         if (link.equals(best) || (mode == SubscriptionMode.ALL_SERVERS && isEligible(link))) {
           link.send(new Subscribe(minimumIndex, acceptsDelta));
         }
@@ -184,9 +186,9 @@ final class ShardSubscription implements ServerLink.Listener {
     source = best;
   }
 
-  private @Nullable ServerLink selectSource() {
-    ServerLink best = null;
-    for (ServerLink link : links) {
+  private @Nullable HeartbeatLink selectSource() {
+    HeartbeatLink best = null;
+    for (HeartbeatLink link : links) {
       if (isEligible(link) && (best == null || sourceOrder.compare(link, best) < 0)) {
         best = link;
       }
@@ -195,20 +197,20 @@ final class ShardSubscription implements ServerLink.Listener {
   }
 
   /** A lagging server is asked only for a change that it already has, never waited on. */
-  private boolean isEligible(ServerLink link) {
+  private boolean isEligible(HeartbeatLink link) {
     return link.getStatus().isServing() && (!isLagging(link) || isAhead(link));
   }
 
-  private static boolean isLagging(ServerLink link) {
+  private static boolean isLagging(HeartbeatLink link) {
     return link.getStatus().role() != ServerRole.PRIMARY
         && link.getStatus().lagMillis() > MAX_SOURCE_LAG_MILLIS;
   }
 
-  private boolean isAhead(ServerLink link) {
+  private boolean isAhead(HeartbeatLink link) {
     return link.getStatus().isServing() && link.getStatus().schemaIndex() >= minimumIndex;
   }
 
-  private void onUpdate(ServerLink link, Update update) {
+  private void onUpdate(HeartbeatLink link, Update update) {
     boolean isNewer = update.position().index() >= minimumIndex;
     if (loading
         || !isNewer
@@ -223,7 +225,7 @@ final class ShardSubscription implements ServerLink.Listener {
   }
 
   /** Returns false if objects are missing, and true once the update is dealt with. */
-  private boolean tryInstall(ServerLink link, Update update, MissingObjects missing) {
+  private boolean tryInstall(HeartbeatLink link, Update update, MissingObjects missing) {
     ShardView next = buildView(update, missing);
     if (next == null) {
       return false;
@@ -262,27 +264,27 @@ final class ShardSubscription implements ServerLink.Listener {
   }
 
   /** Leaves the retry to the next heartbeat or tick, so that a persistent failure cannot spin. */
-  private void abandonUpdate(ServerLink link) {
+  private void abandonUpdate(HeartbeatLink link) {
     link.suspect();
     loading = false;
     source = null;
   }
 
   private void onRolesChanged() {
-    ServerLink primary = findPrimary();
+    HeartbeatLink primary = findPrimary();
     if (primary != null) {
       pending.onPrimaryChanged(primary);
     }
     cluster.notifyListeners(shard);
   }
 
-  private @Nullable ServerLink findPrimary() {
+  private @Nullable HeartbeatLink findPrimary() {
     ServerStatus primary = cluster.getShardStatus(shard).primary();
     return primary == null ? null : links.get(primary.node().member());
   }
 
   private void publishStatus() {
     cluster.setShardStatus(
-        shard, ShardStatus.of(links.stream().map(ServerLink::getStatus).toList()));
+        shard, ShardStatus.of(links.stream().map(HeartbeatLink::getStatus).toList()));
   }
 }

@@ -11,10 +11,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
-/** Blocking helpers for callers that run on a thread of their own. */
+/** Blocking calls without checked exceptions, for callers that run on a thread of their own. */
 public final class Futures {
   private Futures() {}
 
@@ -57,6 +58,28 @@ public final class Futures {
   public static <T, R> List<R> mapConcurrently(
       Collection<T> inputs, int maxConcurrency, Function<T, R> function) {
     return inputs.stream().gather(Gatherers.mapConcurrent(maxConcurrency, function)).toList();
+  }
+
+  /**
+   * Runs {@code action} for all inputs on virtual threads, waits for all and rethrows a failure.
+   */
+  public static <T> void forEachConcurrently(
+      Collection<T> inputs, int maxConcurrency, Consumer<T> action) {
+    var _ =
+        mapConcurrently(
+            inputs,
+            maxConcurrency,
+            input -> {
+              action.accept(input);
+              return input;
+            });
+  }
+
+  /** Returns the failure of the stage that failed, which dependent stages report wrapped. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
   }
 
   private static CancellationException toCancellation(InterruptedException cause) {

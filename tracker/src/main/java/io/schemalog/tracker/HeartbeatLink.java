@@ -2,6 +2,7 @@ package io.schemalog.tracker;
 
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
@@ -16,36 +17,36 @@ import org.slf4j.LoggerFactory;
  * heartbeats. Silence is counted in ticks rather than in elapsed time, so that a router which was
  * itself paused does not give up on every server when it resumes.
  */
-final class ServerLink implements ConnectionHandler<TrackerMessage> {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
+final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatLink.class);
   private static final int UNREACHABLE_TICKS = 6;
   private static final int RECONNECT_TICKS = 12;
   private static final int SUSPICION_TICKS = 10;
-  private static final long MIN_BACKOFF_MILLIS = 25;
-  private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(25);
+  private static final Duration MAX_RECONNECT_DELAY = Duration.ofMillis(500);
 
   /** Receives a link's events. */
   interface Listener {
-    void onHeartbeat(ServerLink link, boolean roleChanged);
+    void onHeartbeat(HeartbeatLink link, boolean roleChanged);
 
-    void onUnreachable(ServerLink link);
+    void onUnreachable(HeartbeatLink link);
 
-    void onMessage(ServerLink link, TrackerMessage message);
+    void onMessage(HeartbeatLink link, TrackerMessage message);
   }
 
   private final EventLoop loop;
   private final NodeName node;
   private final Listener listener;
+  private final Backoff backoff = new Backoff(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
   private Heartbeat heartbeat = new Heartbeat(0, ServerRole.RECOVERING, 0, 0, 0);
   private ServerStatus status;
   private @Nullable Connection<TrackerMessage> connection;
-  private long backoffMillis = MIN_BACKOFF_MILLIS;
   private int silentTickCount;
   private int suspicionTickCount;
   private boolean refusalLogged;
   private boolean closed;
 
-  ServerLink(EventLoop loop, NodeName node, Listener listener) {
+  HeartbeatLink(EventLoop loop, NodeName node, Listener listener) {
     this.loop = loop;
     this.node = node;
     this.listener = listener;
@@ -107,7 +108,7 @@ final class ServerLink implements ConnectionHandler<TrackerMessage> {
     heartbeat = next;
     status = ServerStatus.of(node, true, next);
     silentTickCount = 0;
-    backoffMillis = MIN_BACKOFF_MILLIS;
+    backoff.reset();
     refusalLogged = false;
     listener.onHeartbeat(this, roleChanged);
   }
@@ -122,8 +123,7 @@ final class ServerLink implements ConnectionHandler<TrackerMessage> {
       refusalLogged = true;
       LOG.warn("cannot subscribe to {}: {}", node, cause.getMessage());
     }
-    loop.schedule(Duration.ofMillis(backoffMillis), this::connect);
-    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+    loop.schedule(backoff.nextDelay(), this::connect);
     markUnreachable();
   }
 
