@@ -32,13 +32,12 @@ public record CatalogManifest(List<String> names, List<Fingerprint> references) 
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeList(names, (name, output) -> output.writeString(name));
+    writer.writeStrings(names);
     writer.writeList(references, Fingerprint::encode);
   }
 
   public static CatalogManifest decode(ByteReader reader) {
-    return Decoding.check(() ->
-        new CatalogManifest(
-            reader.readList(ByteReader::readString), reader.readList(Fingerprint::decode)));
+    return Decoding.check(
+        () -> new CatalogManifest(reader.readStrings(), reader.readList(Fingerprint::decode)));
   }
 }

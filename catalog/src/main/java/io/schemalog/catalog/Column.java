@@ -70,7 +70,7 @@ public record Column(
         (nullable ? 1 : 0) | (onUpdateCurrentTimestamp ? 2 : 0) | (autoIncrement ? 4 : 0));
     ColumnDefault.encode(defaultValue, writer);
     writer.writeString(comment);
-    writer.writeNullable(generation, (clause, output) -> output.writeString(clause));
+    writer.writeNullableString(generation);
   }
 
   static Column decode(ByteReader reader) {
@@ -87,6 +87,6 @@ public record Column(
         (flags & 2) != 0,
         (flags & 4) != 0,
         reader.readString(),
-        reader.readNullable(ByteReader::readString));
+        reader.readNullableString());
   }
 }

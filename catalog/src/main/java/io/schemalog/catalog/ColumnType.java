@@ -85,6 +85,18 @@ public record ColumnType(
     return kind.family();
   }
 
+  /** Returns the number of bits of an integer type, without the sign bit. */
+  public int magnitudeBitCount() {
+    return kind.width() * Byte.SIZE - (unsigned ? 0 : 1);
+  }
+
+  /** Returns how many digits a value of an integer or DECIMAL type can have before the point. */
+  public int integerDigitCount() {
+    return kind == TypeKind.DECIMAL
+        ? length - scale
+        : (int) Math.ceil(magnitudeBitCount() * Math.log10(2));
+  }
+
   /** Returns the capacity of a string or binary type, in bytes of its own character set. */
   public long maxByteLength() {
     if (kind.isLargeObject()) {
@@ -126,7 +138,7 @@ public record ColumnType(
       collation.encode(writer);
     }
     if (hasLabels(kind)) {
-      writer.writeList(labels, (label, output) -> output.writeString(label));
+      writer.writeStrings(labels);
     }
   }
 
@@ -139,7 +151,7 @@ public record ColumnType(
     int length = reader.readVarInt();
     int flags = reader.readByte();
     Collation collation = kind.hasCollation() ? Collation.decode(reader) : null;
-    List<String> labels = hasLabels(kind) ? reader.readList(ByteReader::readString) : List.of();
+    List<String> labels = hasLabels(kind) ? reader.readStrings() : List.of();
     return Decoding.check(() ->
         new ColumnType(
             kind,

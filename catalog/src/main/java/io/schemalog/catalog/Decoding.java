@@ -5,12 +5,12 @@ import io.schemalog.codec.MalformedDataException;
 import java.time.DateTimeException;
 import java.util.function.Supplier;
 
-/** Helpers for decoders whose input is untrusted. */
-public final class Decoding {
+/** Checks for decoders whose input is untrusted. */
+final class Decoding {
   private Decoding() {}
 
   /** Runs {@code decoder}, reporting a rejected constructor argument as malformed data. */
-  public static <T> T check(Supplier<T> decoder) {
+  static <T> T check(Supplier<T> decoder) {
     try {
       return decoder.get();
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {

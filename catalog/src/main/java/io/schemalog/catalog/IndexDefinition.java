@@ -37,7 +37,7 @@ public record IndexDefinition(
       writer.writeVarInt(columnId);
       writer.writeVarInt(prefixLength);
       writer.writeBoolean(descending);
-      writer.writeNullable(expression, (sql, output) -> output.writeString(sql));
+      writer.writeNullableString(expression);
     }
 
     static KeyPart decode(ByteReader reader) {
@@ -45,7 +45,7 @@ public record IndexDefinition(
           reader.readVarInt(),
           reader.readVarInt(),
           reader.readBoolean(),
-          reader.readNullable(ByteReader::readString));
+          reader.readNullableString());
     }
   }
 

@@ -43,7 +43,7 @@ public record SchemaChange(
   public void encode(ByteWriter writer) {
     writer.writeString(changeId);
     writer.writeString(ddl);
-    writer.writeNullable(rolloutId, (id, output) -> output.writeString(id));
+    writer.writeNullableString(rolloutId);
     writer.writeList(tables, TableChange.CODEC::encode);
   }
 
@@ -52,7 +52,7 @@ public record SchemaChange(
         new SchemaChange(
             reader.readString(),
             reader.readString(),
-            reader.readNullable(ByteReader::readString),
+            reader.readNullableString(),
             reader.readList(TableChange.CODEC::decode)));
   }
 }

@@ -45,6 +45,11 @@ public final class Values {
     return bits >= 0 ? (Object) bits : new BigDecimal(Long.toUnsignedString(bits));
   }
 
+  /** Returns {@code value} as a Long, or as a BigDecimal if it does not fit one. */
+  public static Number fromInteger(BigInteger value) {
+    return value.bitLength() < Long.SIZE ? Long.valueOf(value.longValue()) : new BigDecimal(value);
+  }
+
   public static long toEpochMicros(LocalDateTime value) {
     return value.toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND
         + value.get(ChronoField.MICRO_OF_SECOND);

@@ -111,6 +111,14 @@ public final class ByteReader {
     return readBoolean() ? decoder.apply(this) : null;
   }
 
+  public List<String> readStrings() {
+    return readList(ByteReader::readString);
+  }
+
+  public @Nullable String readNullableString() {
+    return readNullable(ByteReader::readString);
+  }
+
   /** Advances by {@code length} bytes and returns their offset in {@link #array}. */
   public int skip(int length) {
     requireRemaining(length);

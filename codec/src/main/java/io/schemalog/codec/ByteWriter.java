@@ -108,6 +108,14 @@ public final class ByteWriter {
     }
   }
 
+  public void writeStrings(Collection<String> values) {
+    writeList(values, (value, writer) -> writer.writeString(value));
+  }
+
+  public void writeNullableString(@Nullable String value) {
+    writeNullable(value, (present, writer) -> writer.writeString(present));
+  }
+
   /** Overwrites the four bytes at {@code offset}, for a length known only after the content. */
   public void setInt(int offset, int value) {
     INT.set(array, offset, value);

@@ -4,6 +4,7 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -63,7 +64,7 @@ public final class Arithmetic {
       return result;
     }
     BigInteger integer = result.toBigInteger();
-    return constant ? Numbers.fromInteger(integer) : checkRange(integer, false);
+    return constant ? Values.fromInteger(integer) : checkRange(integer, false);
   }
 
   /** Returns null for a division by zero. */

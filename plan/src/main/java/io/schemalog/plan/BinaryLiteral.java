@@ -1,6 +1,7 @@
 package io.schemalog.plan;
 
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.Values;
 import java.math.BigInteger;
 
 /** A hexadecimal or bit literal: a number where a number is expected, otherwise a binary string. */
@@ -17,6 +18,6 @@ public record BinaryLiteral(byte[] bytes) {
     if (bytes.length > Long.BYTES) {
       throw Refusals.create("a binary literal of more than 64 bits as a number");
     }
-    return Numbers.fromInteger(new BigInteger(1, bytes));
+    return Values.fromInteger(new BigInteger(1, bytes));
   }
 }

@@ -106,7 +106,7 @@ public final class Evaluator {
       }
       case NEGATE, ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO -> {
         Number result = evaluateNumber(call, row);
-        yield result instanceof BigInteger unsigned ? Numbers.fromInteger(unsigned) : result;
+        yield result instanceof BigInteger unsigned ? Values.fromInteger(unsigned) : result;
       }
       case COALESCE -> new ScalarFunctions(this).evaluateCoalesce(operands, row);
       case CONCAT -> new ScalarFunctions(this).evaluateConcat(operands, row);

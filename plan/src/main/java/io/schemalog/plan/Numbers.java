@@ -11,11 +11,6 @@ public final class Numbers {
 
   private Numbers() {}
 
-  /** Returns an integer as {@link Values} represents it. */
-  public static Number fromInteger(BigInteger value) {
-    return value.bitLength() < Long.SIZE ? Long.valueOf(value.longValue()) : new BigDecimal(value);
-  }
-
   /** Returns the number that is all of {@code text}, or null if it is not one. */
   static @Nullable BigDecimal parse(String text) {
     if (text.length() > MAX_PARSED_LENGTH || !text.chars().allMatch(character -> character < 128)) {

@@ -90,13 +90,13 @@ final class HistoryFormat {
     change.position().encode(writer);
     writer.writeString(change.changeId());
     writer.writeString(change.ddl());
-    writer.writeNullable(change.rolloutId(), (id, output) -> output.writeString(id));
+    writer.writeNullableString(change.rolloutId());
     writer.writeList(
         change.tables(),
         (table, output) -> {
           output.writeString(table.name());
           output.writeNullable(table.after(), this::writeVersion);
-          output.writeNullable(table.sourceName(), (name, _) -> output.writeString(name));
+          output.writeNullableString(table.sourceName());
           output.writeList(table.fillValues(), FillValue::encode);
         });
   }

@@ -20,7 +20,7 @@ final class LabelCoercion {
   static String toEnum(Object value, CoercionTarget target) {
     List<String> labels = target.type().labels();
     if (!(value instanceof Number)) {
-      value = StringCoercion.stripTrailingSpaces(ValueText.format(value));
+      value = ValueText.stripTrailingSpaces(ValueText.format(value));
       int index = findLabel((String) value, target.type());
       if (index >= 0) {
         return labels.get(index);
@@ -51,7 +51,7 @@ final class LabelCoercion {
 
   private static @Nullable BigInteger findLabels(String text, ColumnType type) {
     BigInteger mask = BigInteger.ZERO;
-    String members = StringCoercion.stripTrailingSpaces(text);
+    String members = ValueText.stripTrailingSpaces(text);
     if (members.isEmpty()) {
       return mask;
     }

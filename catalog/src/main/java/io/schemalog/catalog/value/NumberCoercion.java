@@ -3,6 +3,7 @@ package io.schemalog.catalog.value;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -28,7 +29,7 @@ final class NumberCoercion {
 
   static Object toInteger(Object value, CoercionTarget target) {
     ColumnType type = target.type();
-    int bitCount = type.kind().width() * Byte.SIZE - (type.unsigned() ? 0 : 1);
+    int bitCount = type.magnitudeBitCount();
     if (value instanceof Long number) {
       long magnitude = number < 0 ? ~number : number;
       if ((number < 0 && type.unsigned())
@@ -46,7 +47,7 @@ final class NumberCoercion {
     if ((negative && type.unsigned()) || integer.bitLength() > bitCount) {
       throw target.createOutOfRangeError();
     }
-    return toIntegerValue(integer);
+    return Values.fromInteger(integer);
   }
 
   static BigDecimal toDecimal(Object value, CoercionTarget target) {
@@ -97,7 +98,7 @@ final class NumberCoercion {
     if (bits.signum() < 0 || bits.bitLength() > target.type().length()) {
       throw target.createTooLongError();
     }
-    return toIntegerValue(bits);
+    return Values.fromInteger(bits);
   }
 
   static Long toYear(Object value, CoercionTarget target) {
@@ -151,10 +152,6 @@ final class NumberCoercion {
     return isApproximate(original)
         ? new BigDecimal(Math.rint(((Number) original).doubleValue())).toBigInteger()
         : exact.setScale(0, RoundingMode.HALF_UP).toBigInteger();
-  }
-
-  private static Object toIntegerValue(BigInteger integer) {
-    return integer.bitLength() < Long.SIZE ? (Object) integer.longValue() : new BigDecimal(integer);
   }
 
   /**

@@ -26,13 +26,13 @@ final class StringCoercion {
       throw target.createIncorrectValueError(SqlError.INCORRECT_VALUE, "string", text);
     }
     if (type.kind() == TypeKind.CHAR) {
-      text = stripTrailingSpaces(text);
+      text = ValueText.stripTrailingSpaces(text);
     }
     long excess = countExcess(text, type);
     if (excess <= 0) {
       return text;
     }
-    if (excess > text.length() - stripTrailingSpaces(text).length()) {
+    if (excess > text.length() - ValueText.stripTrailingSpaces(text).length()) {
       throw target.createTooLongError();
     }
     return text.substring(0, text.length() - (int) excess);
@@ -49,14 +49,6 @@ final class StringCoercion {
 
   static byte[] getBytes(Object value) {
     return value instanceof byte[] bytes ? bytes : ValueText.format(value).getBytes(UTF_8);
-  }
-
-  static String stripTrailingSpaces(String text) {
-    int end = text.length();
-    while (end > 0 && text.charAt(end - 1) == ' ') {
-      end--;
-    }
-    return text.substring(0, end);
   }
 
   /** Returns the bytes of {@code text} in the character set of {@code collation}. */

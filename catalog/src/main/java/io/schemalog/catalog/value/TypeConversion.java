@@ -50,7 +50,7 @@ public final class TypeConversion {
     boolean signFits = source.unsigned() || !target.unsigned();
     return source.family() == target.family()
         && switch (source.family()) {
-          case INTEGER -> signFits && countMagnitudeBits(target) >= countMagnitudeBits(source);
+          case INTEGER -> signFits && target.magnitudeBitCount() >= source.magnitudeBitCount();
           case DECIMAL ->
               signFits && source.scale() == target.scale() && target.length() >= source.length();
           case FLOAT, DOUBLE -> signFits && target.length() == 0;
@@ -133,10 +133,6 @@ public final class TypeConversion {
     return family == TypeKind.Family.DATE
         || family == TypeKind.Family.TIME
         || family == TypeKind.Family.DATETIME;
-  }
-
-  private static int countMagnitudeBits(ColumnType type) {
-    return type.kind().width() * Byte.SIZE - (type.unsigned() ? 0 : 1);
   }
 
   private static boolean containsCharset(ColumnType source, ColumnType target) {

@@ -95,4 +95,13 @@ public final class ValueText {
     TextWriter.writeDateTime(Values.toEpochMicros(dateTime), scale, ' ', writer);
     return new String(writer.array(), 0, writer.size(), US_ASCII);
   }
+
+  /** Removes the padding that MySQL ignores; other whitespace stays. */
+  public static String stripTrailingSpaces(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
 }

@@ -47,7 +47,10 @@ class RowCodecTest {
 
     int[] ordinals = random.ints(5, 0, values.length).toArray();
     ByteWriter projected = new ByteWriter();
-    new RowProjection(ordinals).project(row, projected);
+    RowCursor cursor = new RowCursor().reset(row);
+    for (int ordinal : ordinals) {
+      cursor.seek(ordinal).copyField(projected);
+    }
     assertThat(
             RowCodec.decode(
                 Arrays.stream(ordinals).mapToObj(ORDERED_TYPES::get).toList(),

@@ -57,11 +57,11 @@ public sealed interface ControlRequest {
   /** Primary. Gets {@link ControlResponse.Tables} with those of {@code tables} that exist. */
   record DescribeTables(List<String> tables) implements ControlRequest {
     private void encode(ByteWriter writer) {
-      writer.writeList(tables, (table, output) -> output.writeString(table));
+      writer.writeStrings(tables);
     }
 
     private static DescribeTables decode(ByteReader reader) {
-      return new DescribeTables(reader.readList(ByteReader::readString));
+      return new DescribeTables(reader.readStrings());
     }
   }
 
@@ -109,11 +109,11 @@ public sealed interface ControlRequest {
   /** Primary. Gets {@link ControlResponse.ChangeOutcomes}: saved, pending or absent for each id. */
   record GetChangeStatus(List<String> changeIds) implements ControlRequest {
     private void encode(ByteWriter writer) {
-      writer.writeList(changeIds, (id, output) -> output.writeString(id));
+      writer.writeStrings(changeIds);
     }
 
     private static GetChangeStatus decode(ByteReader reader) {
-      return new GetChangeStatus(reader.readList(ByteReader::readString));
+      return new GetChangeStatus(reader.readStrings());
     }
   }
 
@@ -182,12 +182,12 @@ public sealed interface ControlRequest {
    */
   record GetHistory(@Nullable String table, long afterIndex) implements ControlRequest {
     private void encode(ByteWriter writer) {
-      writer.writeNullable(table, (name, output) -> output.writeString(name));
+      writer.writeNullableString(table);
       writer.writeVarLong(afterIndex);
     }
 
     private static GetHistory decode(ByteReader reader) {
-      return new GetHistory(reader.readNullable(ByteReader::readString), reader.readVarLong());
+      return new GetHistory(reader.readNullableString(), reader.readVarLong());
     }
   }
 

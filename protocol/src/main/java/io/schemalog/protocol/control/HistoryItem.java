@@ -22,10 +22,8 @@ public record HistoryItem(
     position.encode(writer);
     writer.writeString(table);
     writer.writeNullable(fingerprint, Fingerprint::encode);
-    writer.writeNullable(
-        previous != null && previous.ddl.equals(ddl) ? null : ddl,
-        (text, output) -> output.writeString(text));
-    writer.writeNullable(rolloutId, (id, output) -> output.writeString(id));
+    writer.writeNullableString(previous != null && previous.ddl.equals(ddl) ? null : ddl);
+    writer.writeNullableString(rolloutId);
   }
 
   static HistoryItem decode(@Nullable HistoryItem previous, ByteReader reader) {
@@ -34,6 +32,6 @@ public record HistoryItem(
         reader.readString(),
         reader.readNullable(Fingerprint::decode),
         reader.readBoolean() || previous == null ? reader.readString() : previous.ddl,
-        reader.readNullable(ByteReader::readString));
+        reader.readNullableString());
   }
 }

@@ -21,8 +21,7 @@ record Placement(int shard, int shardCount) {
    */
   Object generateAutoIncrement(long highest, Column column) {
     ColumnType type = column.type();
-    long maximum =
-        -1L >>> (Long.SIZE - type.kind().width() * Byte.SIZE + (type.unsigned() ? 0 : 1));
+    long maximum = -1L >>> (Long.SIZE - type.magnitudeBitCount());
     long candidate = highest;
     while (Long.compareUnsigned(candidate, maximum) < 0) {
       Object value = Values.fromUnsignedBits(++candidate);

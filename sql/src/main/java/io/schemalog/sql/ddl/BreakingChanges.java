@@ -77,7 +77,7 @@ public final class BreakingChanges {
     if (isExact && target.kind() == TypeKind.DECIMAL) {
       return signFits
           && target.scale() >= source.scale()
-          && countIntegerDigits(target) >= countIntegerDigits(source);
+          && target.integerDigitCount() >= source.integerDigitCount();
     }
     return switch (source.kind()) {
       case FLOAT -> signFits && target.kind() == TypeKind.DOUBLE && target.length() == 0;
@@ -147,13 +147,5 @@ public final class BreakingChanges {
 
   private static boolean isRequired(Column column) {
     return column.defaultValue().equals(ColumnDefault.NONE) && !column.autoIncrement();
-  }
-
-  private static int countIntegerDigits(ColumnType type) {
-    if (type.kind() == TypeKind.DECIMAL) {
-      return type.length() - type.scale();
-    }
-    int bitCount = type.kind().width() * Byte.SIZE - (type.unsigned() ? 0 : 1);
-    return (int) Math.ceil(bitCount * Math.log10(2));
   }
 }

@@ -4,6 +4,7 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.ValueText;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -70,7 +71,8 @@ final class StringTypes {
             : new HashSet<>();
     List<String> labels = new ArrayList<>();
     for (String written : writtenLabels) {
-      String label = collation.equals(Collations.BINARY) ? written : stripTrailingSpaces(written);
+      String label =
+          collation.equals(Collations.BINARY) ? written : ValueText.stripTrailingSpaces(written);
       checkLabel(kind, label, column);
       if (!distinctLabels.add(label)) {
         throw DdlErrors.create(
@@ -117,13 +119,5 @@ final class StringTypes {
       throw DdlErrors.create(
           SqlError.ILLEGAL_VALUE_FOR_TYPE, "Illegal set '%s' value found during parsing", label);
     }
-  }
-
-  private static String stripTrailingSpaces(String text) {
-    int end = text.length();
-    while (end > 0 && text.charAt(end - 1) == ' ') {
-      end--;
-    }
-    return text.substring(0, end);
   }
 }

@@ -4,7 +4,6 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.plan.Arithmetic;
-import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,21 +53,13 @@ final class CommonTypes {
       }
     }
     int scale = Math.max(first.scale(), second.scale());
-    int precision = Math.max(countIntegerDigits(first), countIntegerDigits(second)) + scale;
+    int precision = Math.max(first.integerDigitCount(), second.integerDigitCount()) + scale;
     // Computed columns have the greatest precision whatever their values, so the sum overstates it.
     boolean computed =
         Math.min(first.length(), second.length()) == Arithmetic.MAX_DECIMAL_PRECISION;
     return precision <= Arithmetic.MAX_DECIMAL_PRECISION || computed
         ? ColumnType.decimal(Math.min(precision, Arithmetic.MAX_DECIMAL_PRECISION), scale)
         : null;
-  }
-
-  private static int countIntegerDigits(ColumnType type) {
-    if (type.kind() == TypeKind.DECIMAL) {
-      return type.length() - type.scale();
-    }
-    int magnitudeBits = type.kind().width() * Byte.SIZE - (type.unsigned() ? 0 : 1);
-    return BigInteger.ONE.shiftLeft(magnitudeBits).toString().length();
   }
 
   private static boolean fitsDouble(ColumnType type) {

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.Values;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.plan.BinaryLiteral;
-import io.schemalog.plan.Numbers;
 import io.schemalog.plan.Strings;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -71,7 +71,7 @@ final class Literals {
       }
       return value;
     }
-    return text.indexOf('.') < 0 ? Numbers.fromInteger(new BigInteger(text)) : new BigDecimal(text);
+    return text.indexOf('.') < 0 ? Values.fromInteger(new BigInteger(text)) : new BigDecimal(text);
   }
 
   static String decodeIdentifier(ByteLexer lexer) {

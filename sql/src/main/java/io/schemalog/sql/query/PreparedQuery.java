@@ -2,7 +2,7 @@ package io.schemalog.sql.query;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.plan.Numbers;
+import io.schemalog.catalog.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.InstantSource;
@@ -56,7 +56,7 @@ public final class PreparedQuery {
       return argument;
     }
     if (number instanceof BigInteger integer) {
-      return Numbers.fromInteger(integer);
+      return Values.fromInteger(integer);
     }
     if (number instanceof BigDecimal decimal) {
       if (decimal.precision() + Math.abs((long) decimal.scale()) <= MAX_DECIMAL_DIGITS) {
