@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Measures stream lag and CPU for several values of stream_batch_delay, under a steady load."""
+"""Measures stream lag and CPU for several values of stream_batch_delay, under a steady load.
+CPU excludes the JIT compiler, which dominates a run this short."""
 
 import argparse
 import pathlib
@@ -7,7 +8,7 @@ import subprocess
 import tempfile
 import time
 
-from harness import Cluster, read_cpu_seconds
+from harness import Cluster, read_steady_cpu_seconds
 
 QUERIES_PER_SHARD = 1170
 START_SECONDS = 5
@@ -30,14 +31,14 @@ def measure(cluster, options, label, consumer_count):
     ]
     groups = {"servers": server_pids, "consumers": [process.pid for process in processes[1:]]}
     time.sleep(START_SECONDS + options.seconds)
-    before = {name: read_cpu_seconds(pids) for name, pids in groups.items()}
+    before = {name: read_steady_cpu_seconds(pids) for name, pids in groups.items()}
     sample_seconds = options.seconds - 3
     time.sleep(sample_seconds)
-    cores = {name: (read_cpu_seconds(groups[name]) - before[name]) / sample_seconds for name in groups}
+    used = {name: read_steady_cpu_seconds(pids) - before[name] for name, pids in groups.items()}
     outputs = [process.communicate()[0] for process in processes]
     if any(process.returncode for process in processes):
         raise RuntimeError("\n".join(outputs))
-    print(label, *(f"{name} {value:.3f} cores;" for name, value in cores.items()))
+    print(label, *(f"{name} {used[name] / sample_seconds:.3f} cores;" for name in used))
     print(*(line for line in outputs[-1].splitlines() if "lag" in line), sep="\n", flush=True)
 
 

@@ -62,6 +62,17 @@ def read_cpu_seconds(pids):
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
+def read_steady_cpu_seconds(pids):
+    """Returns the CPU time of the processes `pids` without their JIT compiler threads."""
+    nanoseconds = 0
+    for pid in pids:
+        for thread in pathlib.Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if "Compiler" not in (thread / "comm").read_text():
+                    nanoseconds += int((thread / "schedstat").read_text().split()[0])
+    return nanoseconds / 1e9
+
+
 def time_consumer(command, line_count, source_pids, is_complete=None):
     """Runs `command` until it has printed `line_count` lines and `is_complete(chunk)` is true."""
     source_start = read_cpu_seconds(source_pids)

@@ -51,10 +51,9 @@ def measure(cluster, options):
                 f" {timing.seconds:.2f} s ({timing.cpu_seconds:.2f} s of CPU)",
                 flush=True,
             )
-        row_count = options.shards * (options.entries - options.tables - TERM_COUNT)
-        command = cluster.create_command("stream", "--from", starts["start"])
-        timing = time_consumer(command, row_count, pids)
-        print("whole log:", format_throughput(timing, row_count), flush=True)
+    row_count = options.shards * (options.entries - options.tables - TERM_COUNT)
+    command = cluster.create_command("stream", "--from", starts["start"])
+    print("whole log:", format_throughput(time_consumer(command, row_count, pids), row_count))
 
 
 def main():
@@ -63,15 +62,17 @@ def main():
     parser.add_argument("--entries", type=int, default=2_500_000, help="of each shard")
     parser.add_argument("--tables", type=int, default=5000, help="and as many changes")
     parser.add_argument("--servers-per-process", type=int, default=1)
+    parser.add_argument("--hosts", default="127.0.0.1", help="loopback addresses")
+    parser.add_argument("--tls", choices=["auto", "always"], default="auto")
     parser.add_argument("--base-port", type=int, default=13300)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="schemalog-resume") as directory:
         cluster = Cluster(pathlib.Path(directory) / "cluster")
         cluster.run_command(
-            *("cluster", "init", "--hosts", "127.0.0.1", "--shards", options.shards),
+            *("cluster", "init", "--hosts", options.hosts, "--shards", options.shards),
             *("--routers", 1, "--base-port", options.base_port, "--set", "server_heap=4GB"),
-            *("--servers-per-process", options.servers_per_process),
+            *("--servers-per-process", options.servers_per_process, "--set", f"tls={options.tls}"),
         )
         class_path = f"{ROOT}/acceptance/target/test-classes:{ROOT}/cli/target/lib/*"
         generator = [JAVA, "-cp", class_path, "io.schemalog.acceptance.stream.GeneratedLog"]

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import io.schemalog.catalog.LogPosition;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -63,6 +64,8 @@ final class CheckpointJson {
         throw new IllegalArgumentException("content follows the closing brace");
       }
       return checkpoint;
+    } catch (JsonEOFException e) {
+      throw new IllegalArgumentException("invalid checkpoint: the JSON text is truncated", e);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("invalid checkpoint: " + e.getOriginalMessage(), e);
     } catch (IOException | IllegalArgumentException | DateTimeException e) {
