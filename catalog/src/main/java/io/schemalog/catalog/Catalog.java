@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * searched or changed.
  */
 public final class Catalog {
+  /** The name under which clients see every shard's tables. A cluster has one database. */
+  public static final String DATABASE_NAME = "orders";
+
   /** The number of children of a branch. */
   public static final int FANOUT = 16;
 

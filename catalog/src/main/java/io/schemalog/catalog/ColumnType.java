@@ -25,12 +25,16 @@ public record ColumnType(
     boolean zerofill,
     @Nullable Collation collation,
     List<String> labels) {
+  /** MySQL's limits on the digits of a DECIMAL, and on those after the point of any number. */
+  public static final int MAX_DECIMAL_PRECISION = 65;
+
+  public static final int MAX_SCALE = 30;
+
   public static final ColumnType INT = of(TypeKind.INT);
   public static final ColumnType BIGINT = of(TypeKind.BIGINT);
   public static final ColumnType DOUBLE = of(TypeKind.DOUBLE);
 
   private static final List<TypeKind> KINDS = List.of(TypeKind.values());
-  private static final int MAX_SCALE = 30;
 
   public ColumnType {
     labels = List.copyOf(labels);

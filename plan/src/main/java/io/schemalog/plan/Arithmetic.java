@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * BigInteger} is BIGINT UNSIGNED, {@link BigDecimal} is DECIMAL and {@link Double} is DOUBLE.
  */
 public final class Arithmetic {
-  public static final int MAX_DECIMAL_PRECISION = 65;
-  public static final int MAX_DECIMAL_SCALE = 30;
 
   /** MySQL's {@code div_precision_increment}. */
   public static final int DIVISION_SCALE_INCREMENT = 4;

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Converts the constant of a condition to a key part, for finding rows and shards. The result does
  * not depend on a type's width, so shards agree on it while a key column is being widened.
  */
-public final class KeyValues {
+final class KeyValues {
   /** No value of the column equals the constant. */
-  public static final Object NO_MATCH = new Object();
+  static final Object NO_MATCH = new Object();
 
   /** Above this magnitude, several integers equal one double. */
   private static final double MAX_EXACT_DOUBLE = 0x1p53;
@@ -23,7 +23,7 @@ public final class KeyValues {
    * Returns the one value of {@code type} that equals {@code constant}, or {@link #NO_MATCH}, or
    * null if only a comparison with each row can tell.
    */
-  public static @Nullable Object convert(@Nullable Object constant, ColumnType type) {
+  static @Nullable Object convert(@Nullable Object constant, ColumnType type) {
     if (constant == null) {
       return NO_MATCH;
     }
@@ -52,7 +52,7 @@ public final class KeyValues {
     BigDecimal exact = Numbers.toDecimal(number).stripTrailingZeros();
     boolean fits =
         exact.scale() <= type.scale()
-            && exact.precision() - exact.scale() <= Arithmetic.MAX_DECIMAL_PRECISION;
+            && exact.precision() - exact.scale() <= ColumnType.MAX_DECIMAL_PRECISION;
     return fits ? exact : NO_MATCH;
   }
 

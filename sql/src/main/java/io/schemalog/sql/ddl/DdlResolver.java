@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl;
 
+import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -55,9 +56,7 @@ public final class DdlResolver {
     DdlStatement statement = DdlParser.parseStatement(sql);
     for (TableName table : statement.listTables()) {
       String database = table.database();
-      if (!rules.isOffline()
-          && database != null
-          && !database.equals(TableNamespace.DATABASE_NAME)) {
+      if (!rules.isOffline() && database != null && !database.equals(Catalog.DATABASE_NAME)) {
         throw DdlErrors.create(SqlError.UNKNOWN_DATABASE, "Unknown database '%s'", database);
       }
     }

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * Confined to one thread.
  */
 final class TableNamespace {
-  static final String DATABASE_NAME = "orders";
 
   /** {@code sourceName} is the name that held the rows before the statement, or null if new. */
   private record Table(

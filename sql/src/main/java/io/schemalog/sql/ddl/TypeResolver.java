@@ -13,8 +13,6 @@ import java.util.Locale;
 /** Turns a type as written into the type that MySQL records for it. */
 final class TypeResolver {
   private static final int MAX_DISPLAY_WIDTH = 255;
-  private static final int MAX_DECIMAL_PRECISION = 65;
-  private static final int MAX_SCALE = 30;
   private static final int MAX_FRACTIONAL_SECOND_DIGITS = 6;
   private static final int MAX_FLOAT_BITS = 24;
   private static final int MAX_DOUBLE_BITS = 53;
@@ -73,7 +71,7 @@ final class TypeResolver {
 
   private ColumnType resolveDecimal() {
     int scale = checkScale();
-    int precision = checkPrecision(MAX_DECIMAL_PRECISION);
+    int precision = checkPrecision(ColumnType.MAX_DECIMAL_PRECISION);
     checkScaleWithin(precision, scale);
     return createNumeric(TypeKind.DECIMAL, precision == 0 ? 10 : precision, scale);
   }
@@ -146,7 +144,7 @@ final class TypeResolver {
   }
 
   private int checkScale() {
-    return checkArgument(1, MAX_SCALE, "scale", SqlError.SCALE_TOO_BIG);
+    return checkArgument(1, ColumnType.MAX_SCALE, "scale", SqlError.SCALE_TOO_BIG);
   }
 
   private int checkArgument(int index, int maximum, String meaning, SqlError error) {

@@ -3,7 +3,6 @@ package io.schemalog.sql.query;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
-import io.schemalog.plan.Arithmetic;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +55,9 @@ final class CommonTypes {
     int precision = Math.max(first.integerDigitCount(), second.integerDigitCount()) + scale;
     // Computed columns have the greatest precision whatever their values, so the sum overstates it.
     boolean computed =
-        Math.min(first.length(), second.length()) == Arithmetic.MAX_DECIMAL_PRECISION;
-    return precision <= Arithmetic.MAX_DECIMAL_PRECISION || computed
-        ? ColumnType.decimal(Math.min(precision, Arithmetic.MAX_DECIMAL_PRECISION), scale)
+        Math.min(first.length(), second.length()) == ColumnType.MAX_DECIMAL_PRECISION;
+    return precision <= ColumnType.MAX_DECIMAL_PRECISION || computed
+        ? ColumnType.decimal(Math.min(precision, ColumnType.MAX_DECIMAL_PRECISION), scale)
         : null;
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Expression;
@@ -10,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The names that one statement declares and uses. */
 final class NameScope {
-  private static final String DATABASE_NAME = "orders";
 
   private final Set<String> columnNames = new LinkedHashSet<>();
   private final Set<String> qualifiers = new LinkedHashSet<>();
@@ -41,7 +41,8 @@ final class NameScope {
       return Expression.Source.INSERTED;
     }
     if (!qualifier.isEmpty()) {
-      boolean hasDatabase = qualifier.size() == 2 && qualifier.getFirst().equals(DATABASE_NAME);
+      boolean hasDatabase =
+          qualifier.size() == 2 && qualifier.getFirst().equals(Catalog.DATABASE_NAME);
       qualifiers.add(hasDatabase ? qualifier.getLast() : String.join(".", qualifier));
     }
     return Expression.Source.TABLE;

@@ -10,7 +10,7 @@ import io.schemalog.catalog.TableDefinition;
  * a rollout, and tables with equal definitions share theirs.
  */
 public final class PlanCache {
-  private static final long MAX_SHAPE_BYTES = 16 * 1024 * 1024;
+  private static final long MAX_CACHED_SHAPE_BYTES = 16 * 1024 * 1024;
   private static final long MAX_PLAN_BYTES = 48 * 1024 * 1024;
 
   // Estimates of heap use, for the limits above.
@@ -23,7 +23,7 @@ public final class PlanCache {
   private final Cache<ShapeKey, Shape> shapes =
       Caffeine.newBuilder()
           .executor(Runnable::run)
-          .maximumWeight(MAX_SHAPE_BYTES)
+          .maximumWeight(MAX_CACHED_SHAPE_BYTES)
           .<ShapeKey, Shape>weigher(
               (_, shape) -> BYTES_PER_ENTRY + BYTES_PER_TEXT_BYTE * shape.textLength())
           .build();

@@ -47,7 +47,7 @@ final class ResultTypes {
               ? ColumnType.BIGINT.withUnsigned(true)
               : ColumnType.decimal(
                   Math.clamp(number.precision(), number.scale(), Integer.MAX_VALUE),
-                  Math.min(number.scale(), Arithmetic.MAX_DECIMAL_SCALE));
+                  Math.min(number.scale(), ColumnType.MAX_SCALE));
       case String text -> ColumnType.varchar(text.length());
       default -> ColumnType.DOUBLE;
     };
@@ -147,6 +147,6 @@ final class ResultTypes {
 
   private static ColumnType createDecimal(int scale) {
     return ColumnType.decimal(
-        Arithmetic.MAX_DECIMAL_PRECISION, Math.min(scale, Arithmetic.MAX_DECIMAL_SCALE));
+        ColumnType.MAX_DECIMAL_PRECISION, Math.min(scale, ColumnType.MAX_SCALE));
   }
 }

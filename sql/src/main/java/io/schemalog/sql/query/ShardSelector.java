@@ -6,7 +6,6 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.ShardHash;
-import io.schemalog.plan.Arithmetic;
 import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.ColumnValues;
 import io.schemalog.plan.Evaluator;
@@ -148,7 +147,7 @@ final class ShardSelector {
       ColumnType widest =
           switch (keyColumn.type().family()) {
             case INTEGER, DECIMAL ->
-                ColumnType.decimal(Arithmetic.MAX_DECIMAL_PRECISION, keyColumn.type().scale());
+                ColumnType.decimal(ColumnType.MAX_DECIMAL_PRECISION, keyColumn.type().scale());
             case STRING, ENUM -> ColumnType.of(TypeKind.LONGTEXT);
             case BYTES -> ColumnType.of(TypeKind.LONGBLOB);
             default -> throw invalid;
