@@ -2,7 +2,7 @@
 
 ## Problem
 
-A shard has 5,000 tables and must answer "what was this table at index N" for a day of log. Target 9 allows 2 KB per changed
+A shard has 5,000 tables and must answer "what was this table at index N" for a day of log. The goal is at most 2 KB per changed
 table, and the cost of a change must not depend on the number of tables. Checkpoints and stream readers run on another thread
 than the one that applies changes.
 

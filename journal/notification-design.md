@@ -2,12 +2,12 @@
 
 ## Problem
 
-A one-table rollout is 256 changes, each of which 40 routers must see: 10,240 notifications. Target 7 allows 3 MB, or 293 B each.
+A one-table rollout is 256 changes, each of which 40 routers must see: 10,240 notifications. The goal is at most 3 MB, or 293 B each.
 A cold router must load 256 catalogs of 5,000 tables into 64 MB. The floor for one notification is the table name, a fingerprint
 and a position, about 45 B.
 
 All figures are from `bench notification` on one 32-core virtual machine, over loopback without TLS, with nodes packed into
-processes. Other work kept its load average between 30 and 70, so **byte counts are reliable and latencies are upper bounds**.
+processes. Unrelated processes kept its load average between 30 and 70, so **byte counts are reliable and latencies are upper bounds**.
 Bytes are frames in both directions, without handshakes and TCP headers. Delays run from the intended time of a change until the
 last router has the expected catalog hash.
 
@@ -41,7 +41,7 @@ heartbeat interval when a primary goes silent just after a commit; that case was
 | A router's whole live heap | 13.4 MB | 19.4 MB |
 | All connections dropped at once | Current again in 2.8 s; only the one new definition sent | 6.5 s; the same |
 
-Target 6 (p99 50 ms) was met in one run of three at 40 routers. Two earlier series with four publisher threads instead of sixteen had
+The goal for visibility (p99 50 ms) was met in one run of three at 40 routers. Two earlier series with four publisher threads instead of sixteen had
 p99 from 143 to 361 ms. Heartbeats dominate the CPU of a packed run: each costs about 30 µs to send and 50 µs to receive, so
 160 routers on 1,024 shards would need about 40 cores for them alone. That size needs several machines and was not run here. Starting
 39 routers at once took 8.2 s, with 13 routers and 192 servers to a process.

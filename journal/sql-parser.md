@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design chose Druid's MySQL parser, because it had produced a complete tree for all 1,225 statements of the real schemas. The plan was to convert its tree to our types and refuse any node that we do not handle. That is safe only if the tree records everything in the text, and if the text that Druid accepts means the same to MySQL.
+The first choice was Druid's MySQL parser, because it had produced a complete tree for all 1,225 statements of the real schemas. The plan was to convert its tree to our types and refuse any node that we do not handle. That is safe only if the tree records everything in the text, and if the text that Druid accepts means the same to MySQL.
 
 ## Option 1: Druid 1.2.28 behind a checking front end
 
