@@ -1,11 +1,14 @@
 package io.schemalog.acceptance;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.schemalog.cli.Main;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +48,17 @@ final class ArchitectureTest {
           .check(CLASSES);
     });
     slices().matching("io.schemalog.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** The command packages use the options beside {@code Main}, which lists the commands. */
+  @Test
+  void packagesAreFreeOfCycles() {
+    slices()
+        .matching("io.schemalog.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(equivalentTo(Main.class), alwaysTrue())
+        .check(CLASSES);
   }
 
   @Test
