@@ -2,6 +2,7 @@ package io.schemalog.acceptance;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.schemalog.protocol.rpc.Deadline;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -77,14 +78,13 @@ public final class ReferenceMySql implements AutoCloseable {
   }
 
   private void waitUntilServing(Path log) throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
+    Deadline deadline = Deadline.after(STARTUP_TIMEOUT);
     while (true) {
       try {
         connect("", "").close();
         return;
       } catch (SQLException failure) {
-        if (process.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
-            || System.nanoTime() - deadline > 0) {
+        if (process.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS) || deadline.hasPassed()) {
           close();
           throw new IOException("mysqld did not start:\n" + Files.readString(log), failure);
         }

@@ -14,6 +14,7 @@ import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.IOException;
@@ -87,12 +88,10 @@ public final class TestCluster implements AutoCloseable {
 
   /** Polls {@code condition} until it holds, and fails the test after two minutes. */
   public static void waitUntil(String description, Callable<Boolean> condition) {
-    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    Deadline deadline = Deadline.after(TIMEOUT);
     try {
       while (!condition.call()) {
-        assertThat(System.nanoTime() - deadline)
-            .as("timed out waiting until " + description)
-            .isNegative();
+        assertThat(deadline.hasPassed()).as("timed out waiting until " + description).isFalse();
         Futures.sleep(Duration.ofMillis(20));
       }
     } catch (Exception e) {

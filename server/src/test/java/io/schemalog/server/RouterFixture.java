@@ -92,7 +92,7 @@ final class RouterFixture implements Connection<QueryMessage> {
         write.viewSchemaIndex(),
         write.minimumSchemaIndex(),
         write.readMode(),
-        write.requestId().retryInTerm(term),
+        createRetryId(write.requestId(), term),
         write.transactionId(),
         false,
         write.plan(),
@@ -195,8 +195,14 @@ final class RouterFixture implements Connection<QueryMessage> {
     return closed;
   }
 
+  /** Returns the id for the attempt that follows one whose outcome is unknown. */
+  static RequestId createRetryId(RequestId id, long term) {
+    long firstTerm = id.firstTerm() == 0 ? id.term() : id.firstTerm();
+    return new RequestId(id.sessionId(), id.sequence(), id.lowWatermark(), term, firstTerm);
+  }
+
   private RequestId createRequestId() {
-    return RequestId.create(sessionId, LAST_ID.incrementAndGet(), 0, server.log.term());
+    return new RequestId(sessionId, LAST_ID.incrementAndGet(), 0, server.log.term(), 0);
   }
 
   @Override

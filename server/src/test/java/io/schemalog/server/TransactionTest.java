@@ -209,7 +209,9 @@ class TransactionTest {
             .submit(
                 1,
                 new QueryRequest.Commit(
-                    1, commit.transactionId(), commit.requestId().retryInTerm(server.log.term()))));
+                    1,
+                    commit.transactionId(),
+                    RouterFixture.createRetryId(commit.requestId(), server.log.term()))));
   }
 
   private static String createIncrement(int id) {

@@ -27,7 +27,7 @@ class NotificationCostTest {
 
   @Test
   void fetchesEachObjectOnceForAllShards() {
-    ScriptedCluster cluster = new ScriptedCluster(16, 1000);
+    TrackerFixture cluster = new TrackerFixture(16, 1000);
     for (int shard = 0; shard < 8; shard++) {
       cluster.alter(shard, "table1", 500);
     }
@@ -46,7 +46,7 @@ class NotificationCostTest {
 
   @Test
   void repeatsOneRequestAtATimeWhileServersAreTooSlowToAnswer() {
-    ScriptedCluster cluster = new ScriptedCluster(32, 200);
+    TrackerFixture cluster = new TrackerFixture(32, 200);
     cluster.setInterceptor(
         (_, _, message) -> message instanceof Fetched ? List.of() : List.of(message));
     SchemaSubscriber router = cluster.startRouter();
@@ -58,7 +58,7 @@ class NotificationCostTest {
 
   @Test
   void fetchesNothingAfterReconnecting() {
-    ScriptedCluster cluster = new ScriptedCluster(1, 200);
+    TrackerFixture cluster = new TrackerFixture(1, 200);
     SchemaSubscriber router = cluster.startLoadedRouter();
     cluster.sentMessages.clear();
     IntStream.range(0, 3).forEach(member -> cluster.getServer(0, member).crash());
@@ -71,7 +71,7 @@ class NotificationCostTest {
 
   @Test
   void coalescesChangesForASubscriberThatIsBehind() {
-    ScriptedCluster cluster = new ScriptedCluster(1, 5);
+    TrackerFixture cluster = new TrackerFixture(1, 5);
     SchemaSubscriber router = cluster.startLoadedRouter();
     long truncateIndex = cluster.save(0, history -> TestChanges.create(history, "table1", 1));
     for (int shape = 200; shape < 300; shape++) {
@@ -89,7 +89,7 @@ class NotificationCostTest {
 
   @Test
   void sharesSubtreesBetweenShardsThatMigratedInDifferentOrders() {
-    ScriptedCluster cluster = new ScriptedCluster(2, 1500);
+    TrackerFixture cluster = new TrackerFixture(2, 1500);
     SchemaSubscriber router = cluster.startLoadedRouter();
     for (int number = 0; number < 1500; number++) {
       cluster.alter(0, "table" + number, 500 + number % 100);
@@ -107,7 +107,7 @@ class NotificationCostTest {
 
   @Test
   void splitsALargeTransferIntoChunks() {
-    ScriptedCluster cluster = new ScriptedCluster(1, 0);
+    TrackerFixture cluster = new TrackerFixture(1, 0);
     SchemaSubscriber router = cluster.startLoadedRouter();
     for (int number = 0; number < 600; number++) {
       TableDefinition shape = TestChanges.createShape(number);
@@ -132,7 +132,7 @@ class NotificationCostTest {
   }
 
   private static int measureOneChange(int tableCount) {
-    ScriptedCluster cluster = new ScriptedCluster(1, tableCount);
+    TrackerFixture cluster = new TrackerFixture(1, tableCount);
     SchemaSubscriber router = cluster.startLoadedRouter();
     cluster.sentMessages.clear();
     cluster.alter(0, "table1", 500);

@@ -25,14 +25,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NotificationFaultTest {
-  private final ScriptedCluster cluster = new ScriptedCluster(2, 50);
+  private final TrackerFixture cluster = new TrackerFixture(2, 50);
 
   /** Scenario Q5. */
   @Test
   void ignoresAnOldPrimaryThatReturnsWithOlderState() {
     SchemaSubscriber router = cluster.startLoadedRouter();
     List<Long> indexes = recordIndexes(router);
-    ScriptedCluster.Server oldPrimary = cluster.getServer(0, 0);
+    TrackerFixture.Server oldPrimary = cluster.getServer(0, 0);
     Snapshot stale = cluster.getSent(Snapshot.class).getFirst();
     oldPrimary.heldBack = true;
     oldPrimary.crash();
@@ -72,7 +72,7 @@ class NotificationFaultTest {
 
   @Test
   void doesNotWaitForEachOfManyStalledShardsInTurn() {
-    ScriptedCluster large = new ScriptedCluster(12, 5);
+    TrackerFixture large = new TrackerFixture(12, 5);
     SchemaSubscriber router = large.startLoadedRouter();
     large.setInterceptor((sender, _, message) ->
         message instanceof Fetched && !sender.startsWith("shard11") ? List.of() : List.of(message));

@@ -21,7 +21,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class SchemaSubscriberTest {
-  private final ScriptedCluster cluster = new ScriptedCluster(1, 5);
+  private final TrackerFixture cluster = new TrackerFixture(1, 5);
 
   @Test
   void catchesUpOnRequestWithoutWaitingForAHeartbeat() {

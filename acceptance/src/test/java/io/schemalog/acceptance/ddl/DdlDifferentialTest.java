@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ReferenceMySql;
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.acceptance.ddl.DifferentialRun.Outcome;
+import io.schemalog.acceptance.ddl.DdlDifferentialRun.Outcome;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.io.IOException;
@@ -72,7 +72,7 @@ class DdlDifferentialTest {
   @Test
   void resolverAgreesWithMySql() throws SQLException {
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
-    for (long seed : DifferentialRun.listSeeds(6).toArray()) {
+    for (long seed : DdlDifferentialRun.listSeeds(6).toArray()) {
       runSeed(new ResolverTarget(), seed, false, counts);
     }
     checkCoverage(counts);
@@ -85,7 +85,7 @@ class DdlDifferentialTest {
     try (TestCluster cluster = TestCluster.start(1, 1);
         Connection connection = cluster.connect("orders:0")) {
       JdbcTarget actual = new JdbcTarget(connection);
-      for (long seed : DifferentialRun.listSeeds(4).toArray()) {
+      for (long seed : DdlDifferentialRun.listSeeds(4).toArray()) {
         actual.execute("DROP TABLE IF EXISTS " + String.join(", ", RandomStatements.TABLES));
         runSeed(actual, seed, true, counts);
       }
@@ -117,7 +117,7 @@ class DdlDifferentialTest {
       DdlTarget actual, long seed, boolean includesWrites, Map<Outcome, Integer> counts)
       throws SQLException {
     try (Connection connection = mysql.connectToEmptyDatabase()) {
-      new DifferentialRun(actual, new JdbcTarget(connection), seed, counts)
+      new DdlDifferentialRun(actual, new JdbcTarget(connection), seed, counts)
           .runStatements(includesWrites);
     }
   }

@@ -149,16 +149,16 @@ final class RandomStatements {
   /** Adds the names that the clause introduces to {@code names}, for later clauses to refer to. */
   private String generateClause(TableState state, List<String> names) {
     String old = pickColumn(names);
-    String fresh = values.hasChance(15) ? pickColumn(names) : values.pickElement(COLUMNS);
+    String newName = values.hasChance(15) ? pickColumn(names) : values.pickElement(COLUMNS);
     int choice = random.nextInt(state.columns().size() > 7 ? 36 : 32);
     String clause =
         switch (choice) {
           case 0, 1, 2, 3, 4, 5 ->
-              "ADD " + fresh + " " + values.generateDefinition() + generatePosition(names);
+              "ADD " + newName + " " + values.generateDefinition() + generatePosition(names);
           case 6, 7 ->
-              "CHANGE %s %s %s".formatted(old, fresh, values.generateDefinition())
+              "CHANGE %s %s %s".formatted(old, newName, values.generateDefinition())
                   + generatePosition(names);
-          case 8, 9 -> "RENAME COLUMN " + old + " TO " + fresh;
+          case 8, 9 -> "RENAME COLUMN " + old + " TO " + newName;
           case 10 ->
               "RENAME COLUMN %1$s TO %2$s, RENAME COLUMN %2$s TO %1$s"
                   .formatted(old, pickColumn(names));
@@ -184,7 +184,7 @@ final class RandomStatements {
           default -> "DROP COLUMN " + old;
         };
     if (choice < 10) {
-      names.add(fresh);
+      names.add(newName);
     }
     return clause;
   }

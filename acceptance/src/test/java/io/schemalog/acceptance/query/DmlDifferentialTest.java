@@ -45,7 +45,7 @@ class DmlDifferentialTest {
     engine.setCountFoundRows(countFoundRows);
     String options = JdbcDatabase.OPTIONS + "&useAffectedRows=" + !countFoundRows;
     try (Connection reference = mysql.connect("orders", options)) {
-      DifferentialRun run = new DifferentialRun(new JdbcDatabase(reference), engine);
+      DmlDifferentialRun run = new DmlDifferentialRun(new JdbcDatabase(reference), engine);
       for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
         assertThat(run.findDifferences(10 * seed + shardCount, 1000)).isEmpty();
       }
@@ -59,8 +59,8 @@ class DmlDifferentialTest {
         String options = JdbcDatabase.OPTIONS + "&useAffectedRows=" + (seed % 2 == 0);
         try (Connection reference = mysql.connect("orders", options);
             Connection candidate = cluster.connect("orders", options)) {
-          DifferentialRun run =
-              new DifferentialRun(new JdbcDatabase(reference), new JdbcDatabase(candidate));
+          DmlDifferentialRun run =
+              new DmlDifferentialRun(new JdbcDatabase(reference), new JdbcDatabase(candidate));
           assertThat(run.findDifferences(10 * seed, 600)).isEmpty();
         }
       }
@@ -72,7 +72,8 @@ class DmlDifferentialTest {
     InMemoryCluster engine = new InMemoryCluster(3);
     Database faulty = (sql, arguments) -> engine.execute(sql.replace(" <= ", " < "), arguments);
     try (Connection reference = mysql.connect("orders", JdbcDatabase.OPTIONS)) {
-      assertThat(new DifferentialRun(new JdbcDatabase(reference), faulty).findDifferences(0, 1000))
+      assertThat(
+              new DmlDifferentialRun(new JdbcDatabase(reference), faulty).findDifferences(0, 1000))
           .isNotEmpty();
     }
   }

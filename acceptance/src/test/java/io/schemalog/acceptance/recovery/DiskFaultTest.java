@@ -11,13 +11,14 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -73,10 +74,10 @@ final class DiskFaultTest {
   @Test
   void tornTailIsSuppliedByThePeers() throws Exception {
     String note = insertNote();
-    NodeName victim = killCurrentReplica();
-    Path segment = getFiles(victim).findSegmentWith(note);
+    NodeName target = killCurrentReplica();
+    Path segment = getFiles(target).findSegmentWith(note);
     DataFiles.truncateFile(segment, DataFiles.findOffset(segment, note) + 2);
-    restartAndVerify(victim);
+    restartAndVerify(target);
   }
 
   /** Scenario C8, in a sealed segment and in the active one. */
@@ -89,29 +90,29 @@ final class DiskFaultTest {
         promote(cluster.findReplicas(0).getFirst());
       }
       insertNote();
-      NodeName victim = killCurrentReplica();
-      Path segment = getFiles(victim).findSegmentWith(table);
-      assertThat(segment.equals(getFiles(victim).listSegments().getLast())).isNotEqualTo(sealed);
+      NodeName target = killCurrentReplica();
+      Path segment = getFiles(target).findSegmentWith(table);
+      assertThat(segment.equals(getFiles(target).listSegments().getLast())).isNotEqualTo(sealed);
       int offset = DataFiles.findOffset(segment, table);
       DataFiles.flipByte(segment, offset);
 
-      restartAndVerify(victim);
+      restartAndVerify(target);
       waitUntil("the record is repaired", () -> DataFiles.findOffset(segment, table) == offset);
-      assertThat(readHistory(victim))
+      assertThat(readHistory(target))
           .contains(table)
           .isEqualTo(readHistory(cluster.findReplicas(0).getFirst()));
-      assertThat(Files.readString(nodes.getLogFile(victim)))
+      assertThat(Files.readString(nodes.getLogFile(target)))
           .contains(sealed ? "Repaired log entry" : "damaged tail");
     }
   }
 
   @Test
   void damagedCheckpointIsCopiedFromAPeer() throws Exception {
-    NodeName victim = killCurrentReplica();
-    Path checkpoint = getFiles(victim).directory().resolve("checkpoint");
+    NodeName target = killCurrentReplica();
+    Path checkpoint = getFiles(target).directory().resolve("checkpoint");
     DataFiles.flipByte(checkpoint, Files.size(checkpoint) / 2);
-    restartAndVerify(victim);
-    assertThat(Files.readString(nodes.getLogFile(victim)))
+    restartAndVerify(target);
+    assertThat(Files.readString(nodes.getLogFile(target)))
         .contains("fails its checksum", "Downloaded the checkpoint");
   }
 
@@ -119,57 +120,58 @@ final class DiskFaultTest {
   @Test
   void oldDiskCannotHelpToElectAMemberThatLacksAWrite(@TempDir Path backup) throws Exception {
     NodeName primary = cluster.findPrimary(0);
-    NodeName victim = cluster.findReplicas(0).getFirst();
-    NodeName laggard = cluster.findReplicas(0).getLast();
-    nodes.pause(victim);
-    getFiles(victim).copyTo(backup);
-    nodes.resume(victim);
-    nodes.kill(laggard);
+    NodeName target = cluster.findReplicas(0).getFirst();
+    NodeName laggingReplica = cluster.findReplicas(0).getLast();
+    nodes.pause(target);
+    getFiles(target).copyTo(backup);
+    nodes.resume(target);
+    nodes.kill(laggingReplica);
     insertNote();
-    nodes.kill(victim);
+    nodes.kill(target);
     nodes.kill(primary);
-    getFiles(victim).deleteAll();
-    new DataFiles(backup).copyTo(getFiles(victim).directory());
+    getFiles(target).deleteAll();
+    new DataFiles(backup).copyTo(getFiles(target).directory());
 
-    startNodes(victim, laggard);
+    startNodes(target, laggingReplica);
     // Neither has heard from the primary, so neither may serve, however long they wait.
     assertThatThrownBy(() -> cluster.queryRows("orders", "SELECT body FROM note"))
         .isInstanceOfSatisfying(
             SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
-    assertThat(List.of(getRole(victim), getRole(laggard))).containsOnly(ServerRole.RECOVERING);
+    assertThat(List.of(getRole(target), getRole(laggingReplica)))
+        .containsOnly(ServerRole.RECOVERING);
     startNodes(primary);
-    verifyAsPrimary(victim);
+    verifyAsPrimary(target);
   }
 
   @Test
   void emptyDiskSurvivesACrashDuringItsTransfer() throws Exception {
-    NodeName victim = killCurrentReplica();
+    NodeName target = killCurrentReplica();
     killWhileFileExists(
-        victim,
+        target,
         "checkpoint.download",
         () -> {
-          nodes.kill(victim);
-          getFiles(victim).deleteAll();
-          nodes.start(victim);
+          nodes.kill(target);
+          getFiles(target).deleteAll();
+          nodes.start(target);
         },
-        () -> getFiles(victim).contains("checkpoint"));
+        () -> getFiles(target).contains("checkpoint"));
     insertNote();
-    restartAndVerify(victim);
+    restartAndVerify(target);
   }
 
   @Test
   void crashDuringACheckpointKeepsThePreviousOne() throws Exception {
-    NodeName victim = SERVERS.getLast();
+    NodeName target = SERVERS.getLast();
     List<Path> segments = new ArrayList<>();
     killWhileFileExists(
-        victim,
+        target,
         "checkpoint.tmp",
         () -> {
-          segments.addFirst(getFiles(victim).listSegments().getFirst());
+          segments.addFirst(getFiles(target).listSegments().getFirst());
           pruneLog();
         },
         () -> Files.notExists(segments.getFirst()));
-    restartAndVerify(victim);
+    restartAndVerify(target);
     waitForPruning();
   }
 
@@ -187,17 +189,17 @@ final class DiskFaultTest {
 
   @Test
   void fullDiskStopsThePrimaryAndLosesNothing() throws Exception {
-    NodeName victim = cluster.findPrimary(0);
-    ProcessHandle process = nodes.findProcess(victim).orElseThrow();
+    NodeName target = cluster.findPrimary(0);
+    ProcessHandle process = nodes.findProcess(target).orElseThrow();
     CommandResult.run(
             List.of("prlimit", "--pid", Long.toString(process.pid()), "--fsize=" + BULK_ROW_BYTES))
         .requireSuccess();
     cluster.execute(
         "orders", "UPDATE bulk SET body = '" + "y".repeat(BULK_ROW_BYTES) + "' WHERE id = 0");
-    waitUntil("the server has stopped itself", () -> nodes.findProcess(victim).isEmpty());
-    assertThat(Files.readString(nodes.getLogFile(victim))).contains("cannot write");
+    waitUntil("the server has stopped itself", () -> nodes.findProcess(target).isEmpty());
+    assertThat(Files.readString(nodes.getLogFile(target))).contains("cannot write");
     insertNote();
-    restartAndVerify(victim);
+    restartAndVerify(target);
     assertThat(cluster.queryRows("orders", "SELECT body FROM bulk WHERE id = 0").getFirst())
         .startsWith("y");
   }
@@ -225,8 +227,8 @@ final class DiskFaultTest {
     DataFiles files = getFiles(server);
     for (int attempt = 0; attempt < MAX_INTERRUPTION_ATTEMPTS; attempt++) {
       trigger.run();
-      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-      while (!files.contains(name) && !missed.getAsBoolean() && System.nanoTime() < deadlineNanos) {
+      Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+      while (!files.contains(name) && !missed.getAsBoolean() && !deadline.hasPassed()) {
         Thread.onSpinWait();
       }
       nodes.kill(server);

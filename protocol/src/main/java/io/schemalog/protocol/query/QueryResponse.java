@@ -111,7 +111,7 @@ public sealed interface QueryResponse extends QueryMessage {
    *
    * @param primaryMember the member (0 to 2) that it believes to be the primary, or -1
    * @param outcomeUnknown true if the write was logged and may still commit, so that it must be
-   *     sent again with {@link RequestId#retryInTerm}
+   *     sent again with {@link RequestId#firstTerm} set
    */
   record NotPrimary(long correlationId, long term, int primaryMember, boolean outcomeUnknown)
       implements QueryResponse {

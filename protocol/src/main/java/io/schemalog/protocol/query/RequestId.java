@@ -18,15 +18,6 @@ import io.schemalog.codec.ByteWriter;
  */
 public record RequestId(
     long sessionId, long sequence, long lowWatermark, long term, long firstTerm) {
-  public static RequestId create(long sessionId, long sequence, long lowWatermark, long term) {
-    return new RequestId(sessionId, sequence, lowWatermark, term, 0);
-  }
-
-  /** Returns the id for the attempt that follows one whose outcome is unknown. */
-  public RequestId retryInTerm(long newTerm) {
-    return new RequestId(
-        sessionId, sequence, lowWatermark, newTerm, firstTerm == 0 ? term : firstTerm);
-  }
 
   void encode(ByteWriter writer) {
     writer.writeLong(sessionId);

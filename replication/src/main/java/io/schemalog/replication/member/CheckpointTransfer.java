@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * receiver pulls one chunk at a time, so the sender keeps no state and neither side queues.
  */
 final class CheckpointTransfer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointTransfer.class);
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointTransfer.class);
 
   /** Unanswered requests after which the download starts over with the other peer. */
   private static final int MAX_ATTEMPT_COUNT = 6;
@@ -120,7 +120,7 @@ final class CheckpointTransfer {
     attemptCount = 0;
     deadlineMillis = runtime.nowMillis();
     if (complete) {
-      LOGGER.info("Downloaded the checkpoint at entry {} from member {}", checkpointIndex, sender);
+      LOG.info("Downloaded the checkpoint at entry {} from member {}", checkpointIndex, sender);
       // Takes effect only if the file failed its checksum or is already too old.
       startDownload(peers.getNextPeer(sender));
     }

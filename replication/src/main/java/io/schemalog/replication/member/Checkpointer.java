@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * that is lost afterwards is written again or, if the state is lost too, downloaded.
  */
 final class Checkpointer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
   private final MemberRuntime runtime;
   private final CheckpointStore store;
@@ -147,7 +147,7 @@ final class Checkpointer {
         if (installation != null && isRestorePending()) {
           applier.onRestored(current.index(), current.term());
           installation.run();
-          LOGGER.info("Restored the checkpoint at entry {}", current.index());
+          LOG.info("Restored the checkpoint at entry {}", current.index());
         }
       };
     });

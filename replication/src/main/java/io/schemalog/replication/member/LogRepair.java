@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * loop. Equal index and term imply equal content, so any member can supply the copy.
  */
 final class LogRepair {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogRepair.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
 
   private final MemberRuntime runtime;
   private final Peers peers;
@@ -50,7 +50,7 @@ final class LogRepair {
   /** Starts a repair unless one is running. A reader that is still blocked reports again. */
   void onDamageFound(long index) {
     if (request == null && isStored(index)) {
-      LOGGER.warn("Log entry {} is damaged; requesting it from the peers", index);
+      LOG.warn("Log entry {} is damaged; requesting it from the peers", index);
       request = new RepairRequest(index, log.getTerm(index));
       firstDecliner = NO_MEMBER;
       deadlineMillis = runtime.nowMillis();
@@ -91,12 +91,12 @@ final class LogRepair {
     if (!reply.entries().isEmpty()) {
       request = null;
       log.repair(reply.entries());
-      LOGGER.info("Repaired log entry {} from member {}", reply.index(), sender);
+      LOG.info("Repaired log entry {} from member {}", reply.index(), sender);
     } else if (firstDecliner == NO_MEMBER || firstDecliner == sender) {
       firstDecliner = sender;
     } else {
       request = null;
-      LOGGER.warn("No peer has damaged entry {}; discarding the log from it onward", reply.index());
+      LOG.warn("No peer has damaged entry {}; discarding the log from it onward", reply.index());
       unrepairableListener.accept(reply.index());
     }
   }

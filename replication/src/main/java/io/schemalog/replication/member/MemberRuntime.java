@@ -40,10 +40,6 @@ final class MemberRuntime {
     return environment.monotonicMillis();
   }
 
-  boolean isStopped() {
-    return stopped;
-  }
-
   void stop() {
     stopped = true;
   }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointStore {
   static final String FILE_NAME = "checkpoint";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
   private static final String WRITE_NAME = "checkpoint.tmp";
   private static final String DOWNLOAD_NAME = "checkpoint.download";
   private static final int FORMAT_VERSION = 1;
@@ -140,8 +140,7 @@ public final class CheckpointStore {
   }
 
   private void discardDamaged() {
-    LOGGER.warn(
-        "File '{}' fails its checksum; it will be rebuilt or copied from a peer", FILE_NAME);
+    LOG.warn("File '{}' fails its checksum; it will be rebuilt or copied from a peer", FILE_NAME);
     disk.delete(FILE_NAME);
     current = Description.NONE;
   }

@@ -16,7 +16,7 @@ public final class MemberFile {
 
   static final String FILE_NAME = "member";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(MemberFile.class);
+  private static final Logger LOG = LoggerFactory.getLogger(MemberFile.class);
   private static final String TEMPORARY_NAME = "member.tmp";
   private static final int FORMAT_VERSION = 1;
 
@@ -43,7 +43,7 @@ public final class MemberFile {
     if (reader != null) {
       decode(reader);
     } else if (content != null) {
-      LOGGER.warn("File '{}' fails its checksum; the term will be taken from the peers", FILE_NAME);
+      LOG.warn("File '{}' fails its checksum; the term will be taken from the peers", FILE_NAME);
     }
     // What was read may exist only in the page cache, if the last process was killed.
     save();

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** An immutable list of at least one segment, oldest first. Only the last can be empty. */
 record SegmentList(List<Segment> segments) {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentList.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentList.class);
 
   SegmentList {
     segments = List.copyOf(segments);
@@ -21,7 +21,7 @@ record SegmentList(List<Segment> segments) {
     List<Segment> segments = new ArrayList<>();
     for (Segment segment : listSegments(disk)) {
       if (!segments.isEmpty() && segments.getLast().term != segment.previousTerm) {
-        LOGGER.warn("The segment before {} is missing; the log now starts there", segment.fileName);
+        LOG.warn("The segment before {} is missing; the log now starts there", segment.fileName);
         segments.forEach(older -> older.delete(disk));
         segments.clear();
       }

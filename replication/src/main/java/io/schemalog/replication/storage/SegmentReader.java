@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
  * Reads segments on any thread, without locks: it works on an immutable list, opens its own file
  * handles, and verifies each record's index and checksum.
  */
-public final class SegmentReader implements LogReader {
+final class SegmentReader implements LogReader {
   private static final int MAX_BUFFER_BYTES = 64 << 10;
 
   private final Disk disk;

@@ -109,7 +109,7 @@ final class AvailabilityTest {
               replica.createHello().logId(),
               replaced,
               1,
-              FaultInjector.incrementGeneration(Generations.INITIAL, replaced),
+              SimulatedFaults.incrementGeneration(Generations.INITIAL, replaced),
               new PeerMessage.Hello()));
       assertThat(replica.witnessTerm()).isEqualTo(NO_TERM);
     });

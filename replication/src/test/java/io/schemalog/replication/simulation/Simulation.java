@@ -41,7 +41,7 @@ public final class Simulation {
   private final ArrayDeque<String> traceLines = new ArrayDeque<>();
   private final Map<String, Long> counts = new TreeMap<>();
   private final ReplicationSettings settings;
-  private final FaultInjector faults;
+  private final SimulatedFaults faults;
   private List<SimulatedProcess> processes = List.of();
   private Conditions conditions;
   private Application application;
@@ -62,7 +62,7 @@ public final class Simulation {
             Conditions.drawOne(random, 100, 1000),
             Conditions.drawOne(random, 1000, 20_000),
             10 * ELECTION_TIMEOUT_MILLIS);
-    faults = new FaultInjector(this);
+    faults = new SimulatedFaults(this);
     invariants.addAll(
         List.of(
             history,
@@ -171,7 +171,7 @@ public final class Simulation {
     return network;
   }
 
-  FaultInjector faults() {
+  SimulatedFaults faults() {
     return faults;
   }
 

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * its TCP acknowledgements travel with the data.
  */
 final class PeerConnections {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PeerConnections.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
   private static final Duration MIN_REDIAL_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_REDIAL_DELAY = Duration.ofSeconds(1);
 
@@ -173,7 +173,7 @@ final class PeerConnections {
       } else if (envelope.logId() != config.logId()
           || envelope.sender() == config.member()
           || !(first || peer.equals(identifiedPeer))) {
-        LOGGER.warn(
+        LOG.warn(
             "{} refuses replication from {}, which is not its peer",
             name,
             connection.getPeerName());
@@ -190,7 +190,7 @@ final class PeerConnections {
     @Override
     public void onClose(Connection<Envelope> connection, @Nullable Throwable cause) {
       if (cause instanceof HandshakeException) {
-        LOGGER.warn(
+        LOG.warn(
             "{} cannot replicate with {}: {}", name, connection.getPeerName(), cause.getMessage());
       }
       if (identifiedPeer != null) {

@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Real publishers and subscribers in simulated time, with roles and histories set by the test. */
-final class ScriptedCluster implements SimulatedTransport.Timeline {
+final class TrackerFixture implements SimulatedTransport.Timeline {
   private static final long PROMISED_MILLIS = 10_000;
 
   /** A message as it was sent, before any interceptor. */
@@ -35,7 +35,7 @@ final class ScriptedCluster implements SimulatedTransport.Timeline {
   private long nowMillis;
 
   /** Starts shards with tables {@code table0} and up in 100 shapes, and member 0 as the primary. */
-  ScriptedCluster(int shardCount, int tableCount) {
+  TrackerFixture(int shardCount, int tableCount) {
     shards =
         IntStream.range(0, shardCount)
             .mapToObj(shard -> NodeName.serversOf(shard).stream().map(Server::new).toList())

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
  * Runs one seed's statements on Schemalog and on MySQL, and fails at the first difference. A
  * statement that Schemalog refuses as unsupported is not sent to MySQL.
  */
-final class DifferentialRun {
+final class DdlDifferentialRun {
   /** What happened to a statement. */
   enum Outcome {
     BOTH_ACCEPTED,
@@ -38,7 +38,7 @@ final class DifferentialRun {
   private final Map<Outcome, Integer> outcomeCounts;
   private final List<String> acceptedStatements = new ArrayList<>();
 
-  DifferentialRun(
+  DdlDifferentialRun(
       DdlTarget actual, DdlTarget expected, long seed, Map<Outcome, Integer> outcomeCounts) {
     this.actual = actual;
     this.expected = expected;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * losses, pauses and partitions, but only one disk at a time that has lost durable data. A disk
  * counts as damaged until its member has recovered.
  */
-final class FaultInjector {
+final class SimulatedFaults {
   enum Fault {
     KILL,
     POWER_LOSS,
@@ -53,7 +53,7 @@ final class FaultInjector {
   private @Nullable Machine damaged;
   private Predicate<SimulatedDisk> damageGone = _ -> true;
 
-  FaultInjector(Simulation simulation) {
+  SimulatedFaults(Simulation simulation) {
     this.simulation = simulation;
     random = simulation.random();
     while (enabledFaults.isEmpty()) {

@@ -13,7 +13,7 @@ import java.util.List;
  * unsigned_column >= ?} with -1 selects no row. Likewise only the candidate has secondary indexes,
  * since some of MySQL's results change with them: {@code MAX(enum_column)}, for one.
  */
-record DifferentialRun(Database reference, Database candidate) {
+record DmlDifferentialRun(Database reference, Database candidate) {
   private static final String READ_ALL = "SELECT * FROM item ORDER BY tenant, id";
 
   /** Returns the differences. It stops at the first in a write, after which the tables differ. */
