@@ -64,7 +64,7 @@ received 59 MB, or 46 B per changed table, and 300 new definitions.
 
 ## Failures
 
-- **A safeguard caused a storm.** To keep a stalled shard from blocking others (scenario Q6), a shard stopped waiting for others' fetches
+- **A safeguard caused a storm.** To keep a stalled shard from blocking others, a shard stopped waiting for others' fetches
   after two had timed out. When 39 routers started against overloaded servers, every shard reached that point and fetched the catalog
   itself: 294 MB and 273,291 definitions in 24 s. Now only a delta of at most four tables may duplicate a request, and a larger fetch is
   taken over by one shard at a time: 14.4 MB and 11,739 definitions, which is exactly 301 per router. The simulator had not found this,

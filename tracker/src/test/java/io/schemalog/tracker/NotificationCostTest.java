@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NotificationCostTest {
-  /** Scenario Q9. The difference allowed is the width of larger log indexes. */
+  /** The difference allowed is the width of larger log indexes. */
   @Test
   void sendsAsManyBytesWithFiftyTablesAsWithFiveThousand() {
     assertThat(measureOneChange(5000))

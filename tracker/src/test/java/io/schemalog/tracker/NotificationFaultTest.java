@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NotificationFaultTest {
   private final TrackerFixture cluster = new TrackerFixture(2, 50);
 
-  /** Scenario Q5. */
   @Test
   void ignoresAnOldPrimaryThatReturnsWithOlderState() {
     SchemaSubscriber router = cluster.startLoadedRouter();
@@ -50,7 +49,7 @@ class NotificationFaultTest {
     assertThat(cluster.startLoadedRouter().view().getShardView(0).schemaIndex()).isEqualTo(index);
   }
 
-  /** Scenario Q6, with different definitions and with the same one on both shards. */
+  /** Runs with different definitions, and with the same one on both shards. */
   @ParameterizedTest
   @ValueSource(ints = {500, 501})
   void healsALostNotificationWhileAnotherShardsFetchStalls(int secondShape) {
@@ -80,7 +79,6 @@ class NotificationFaultTest {
     large.runUntil(() -> large.isCurrent(router, 11));
   }
 
-  /** Scenario Q7. */
   @Test
   void keepsItsViewThroughRestartsAndDuplicates() {
     SchemaSubscriber router = cluster.startLoadedRouter();

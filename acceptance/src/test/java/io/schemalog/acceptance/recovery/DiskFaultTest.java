@@ -80,7 +80,7 @@ final class DiskFaultTest {
     restartAndVerify(target);
   }
 
-  /** Scenario C8, in a sealed segment and in the active one. */
+  /** Damages a record in a sealed segment, and then one in the active segment. */
   @Test
   void damagedHistoryRecordIsRepairedAndNeverSkipped() throws Exception {
     for (boolean sealed : new boolean[] {true, false}) {

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Scenario C1. Each server has its own cluster file, which routes its peers through relays. */
+/** Each server has its own cluster file, which routes its peers through relays. */
 class IsolatedPrimaryTest {
   private static final List<NodeName> SERVERS = NodeName.serversOf(0);
 

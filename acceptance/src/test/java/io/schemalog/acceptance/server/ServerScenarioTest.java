@@ -63,7 +63,6 @@ class ServerScenarioTest {
     cluster.close();
   }
 
-  /** Scenario C2. */
   @Test
   void changeOfDisconnectedClientIsWhollySavedAndItsStatusSaysSo() throws Exception {
     createFilledTable("orphan", 100_000);
@@ -91,7 +90,6 @@ class ServerScenarioTest {
         .contains("UNIQUE KEY", "first_note", "second_note");
   }
 
-  /** Scenario C6. */
   @Test
   void tableBeyondLimitIsRefusedAndNewPrimaryHasAllOthers() throws Exception {
     int freeCount = MAX_TABLES - cluster.queryRows(SHARD, "SHOW TABLES").size();
@@ -122,7 +120,7 @@ class ServerScenarioTest {
     cluster.execute(SHARD, "DROP TABLE " + String.join(", ", names));
   }
 
-  /** Scenario Q8. The delay is measured by a benchmark. */
+  /** The delay is measured by a benchmark. */
   @Test
   void newStatementShapesSucceedWhileFiftyOtherTablesChange() throws Exception {
     List<String> names = IntStream.range(0, 50).mapToObj(number -> "altered" + number).toList();

@@ -119,7 +119,6 @@ class SchemaHistoryTest {
     assertThat(history.findCurrent("sale").nextColumnId()).isEqualTo(3);
   }
 
-  /** Scenario S7. */
   @Test
   void boundsWhatRemainsOfPrunedTables() {
     apply(create("sale", 0));
