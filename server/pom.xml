@@ -11,6 +11,14 @@
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-codec</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-plan</artifactId>
     </dependency>
     <dependency>
@@ -19,26 +27,34 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-tracker</artifactId>
+      <artifactId>schemalog-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
       <artifactId>schemalog-monitoring</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-tracker</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.pcollections</groupId>
       <artifactId>pcollections</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-sql</artifactId>
-      <scope>test</scope>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
       <artifactId>schemalog-protocol</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-sql</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
