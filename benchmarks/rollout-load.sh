@@ -1,0 +1,58 @@
+#!/usr/bin/env bash
+# Starts a temporary cluster on this machine and, at each rate of RATES in turn, measures latency,
+# stream lag, CPU and PSS while a rollout changes the busiest tables. Prints one report a rate.
+# SCHEMALOG selects another build to compare with.
+#
+# Usage: benchmarks/rollout-load.sh [OPTION OF 'cluster up']...    for example --set tls=always
+set -euo pipefail
+
+shard_count=${SHARDS:-16}
+router_count=${ROUTERS:-4}
+consumer_count=${CONSUMERS:-4}
+rates=${RATES:-20000}
+workload=${WORKLOAD:-steady}
+warm_up_seconds=${FIRST_WARM_UP_SECONDS:-25}
+seconds=${SECONDS_PER_RUN:-20}
+
+schemalog=${SCHEMALOG:-$(dirname "$0")/../bin/schemalog}
+work=$(mktemp -d)
+cluster=(--cluster "$work/cluster")
+trap 'wait; "$schemalog" cluster down "${cluster[@]}" >&2; rm -rf "$work"' EXIT
+
+# Rolls out the statements of phase $1 over the measured time, which starts at epoch second $2.
+run_rollout() {
+  "$schemalog" bench statements "$1" >"$work/$1.sql"
+  while ((EPOCHSECONDS < $2 - 1)); do sleep 0.1; done
+  "$schemalog" rollout start "${cluster[@]}" --file "$work/$1.sql" --duration "$((seconds - 2))s" \
+    --allow-breaking --wait
+}
+
+measure_rate() {
+  local rate=$1 phase=$2 start=$((EPOCHSECONDS + ${START_DELAY_SECONDS:-8})) pids=()
+  local schedule=("${cluster[@]}" --start-at "$start" --warm-up "${warm_up_seconds}s")
+  schedule+=(--duration "${seconds}s")
+  "$schemalog" bench run "${schedule[@]}" --rate "$rate" --workload "$workload" \
+    --threads $(((rate + 9999) / 10000)) --output "$work/run.json" &
+  pids+=($!)
+  "$schemalog" bench consume "${schedule[@]}" --consumers "$consumer_count" \
+    --output "$work/consume.json" &
+  pids+=($!)
+  "$schemalog" bench monitor "${schedule[@]}" --output "$work/monitor.json" &
+  pids+=($!)
+  run_rollout "$phase" $((start + warm_up_seconds))
+  for pid in "${pids[@]}"; do wait "$pid"; done
+}
+
+"$schemalog" cluster up "${cluster[@]}" --shards "$shard_count" --routers "$router_count" "$@" >&2
+"$schemalog" bench prepare "${cluster[@]}" >&2
+phases=(expand contract)
+run_count=0
+for rate in $rates; do
+  measure_rate "$rate" "${phases[run_count++ % 2]}" >"$work/log" 2>&1 || {
+    tail -n 30 "$work/log"
+    exit 1
+  }
+  echo "Rate: $rate requests/s"
+  "$schemalog" bench report "$work"/{run,consume,monitor}.json
+  warm_up_seconds=${LATER_WARM_UP_SECONDS:-10}
+done
