@@ -94,7 +94,11 @@ public final class FaultHarness {
               .toList();
       ParallelTasks.runInParallel(
           activities.size(),
-          index -> run.runActivity(() -> activities.get(index).accept(randoms.get(index))));
+          index -> {
+            run.runActivity(() -> activities.get(index).accept(randoms.get(index)));
+            // An activity ends early only by failing, and the others would then prove nothing.
+            end.expire();
+          });
       progress.accept("checking the recorded history");
       return run.finish(options.concurrentFaultCount > 0);
     }

@@ -168,7 +168,9 @@ public final class FaultInjector {
     Futures.sleep(SHORT_DELAY);
     cluster.kill(primary);
     applyFault(FaultKind.EMPTY_DISK, emptied, Duration.ZERO, random);
-    repairFault(lagKind, lagging);
+    if (lagKind == FaultKind.PAUSE_REPLICA) {
+      cluster.resume(lagging);
+    }
     cluster.startNodes(replicas, _ -> {});
     Futures.sleep(SHORT_DELAY);
   }

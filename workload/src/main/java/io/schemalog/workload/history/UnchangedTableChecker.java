@@ -1,20 +1,15 @@
 package io.schemalog.workload.history;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.ViolationKind;
-import io.schemalog.workload.result.Violations;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.HdrHistogram.Histogram;
 
 /**
  * Guarantee 5: a query on a table that never changed is never refused for a schema mismatch, and
@@ -23,8 +18,6 @@ import org.HdrHistogram.Histogram;
  */
 final class UnchangedTableChecker {
   private static final long MAX_LATENCY_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final int BASELINE_FACTOR = 4;
 
   /** Time for reconnecting and draining queues after a fault has ended. */
   private static final long FAULT_MARGIN_NANOS = Duration.ofSeconds(3).toNanos();
@@ -44,53 +37,30 @@ final class UnchangedTableChecker {
             .filter(item -> !item.ddl().startsWith("CREATE TABLE"))
             .map(HistoryItem::table)
             .collect(Collectors.toSet());
-    List<CompletedOperation> operations =
-        history.operations.stream()
-            .filter(operation ->
-                !changedTables.contains(dataset.getTables().get(operation.tableIndex()).name()))
-            .toList();
-    operations.stream()
-        .filter(operation -> operation.lastErrorNumber() == SqlError.SCHEMA_MISMATCH.number())
-        .forEach(operation ->
-            target
-                .getViolations()
-                .add(ViolationKind.BLOCKED_QUERY, "refused for a schema mismatch: " + operation));
-    if (faultsRecorded) {
-      checkLatencies(operations, history, savedFloors, target.getViolations());
-    }
-    target.addToCounter("requests on unchanged tables checked", operations.size());
-  }
-
-  /** An overloaded machine delays requests far from any change too, which raises the bound. */
-  private static void checkLatencies(
-      List<CompletedOperation> operations,
-      History history,
-      List<IndexFloor> savedFloors,
-      Violations violations) {
-    Map<Boolean, List<CompletedOperation>> byOverlapWithChange =
-        operations.stream()
-            .filter(operation ->
-                history.faults.stream().noneMatch(fault -> explainsDelay(fault, operation)))
-            .collect(
-                Collectors.partitioningBy(operation ->
-                    savedFloors
-                        .get(operation.shard())
-                        .risesBetween(
-                            operation.sentNanos(),
-                            operation.completedNanos() + MAX_LATENCY_NANOS)));
-    Histogram baseline = new Histogram(2);
-    requireNonNull(byOverlapWithChange.get(false))
-        .forEach(
-            operation -> baseline.recordValue(operation.completedNanos() - operation.sentNanos()));
-    long maxLatencyNanos =
-        Math.max(MAX_LATENCY_NANOS, BASELINE_FACTOR * baseline.getValueAtPercentile(99));
-    for (CompletedOperation operation : requireNonNull(byOverlapWithChange.get(true))) {
-      if (operation.completedNanos() - operation.sentNanos() > maxLatencyNanos) {
-        violations.add(
-            ViolationKind.BLOCKED_QUERY,
-            "waited during a schema change, without a fault: " + operation);
+    long checkedCount = 0;
+    for (CompletedOperation operation : history.operations) {
+      if (changedTables.contains(dataset.getTables().get(operation.tableIndex()).name())) {
+        continue;
+      }
+      checkedCount++;
+      if (operation.lastErrorNumber() == SqlError.SCHEMA_MISMATCH.number()) {
+        target
+            .getViolations()
+            .add(ViolationKind.BLOCKED_QUERY, "refused for a schema mismatch: " + operation);
+      } else if (faultsRecorded
+          && operation.completedNanos() - operation.sentNanos() > MAX_LATENCY_NANOS
+          && savedFloors
+              .get(operation.shard())
+              .risesBetween(operation.sentNanos(), operation.completedNanos() + MAX_LATENCY_NANOS)
+          && history.faults.stream().noneMatch(fault -> explainsDelay(fault, operation))) {
+        target
+            .getViolations()
+            .add(
+                ViolationKind.BLOCKED_QUERY,
+                "waited during a schema change, without a fault: " + operation);
       }
     }
+    target.addToCounter("requests on unchanged tables checked", checkedCount);
   }
 
   private static boolean explainsDelay(Fault fault, CompletedOperation operation) {

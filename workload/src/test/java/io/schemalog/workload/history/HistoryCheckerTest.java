@@ -193,6 +193,27 @@ final class HistoryCheckerTest {
     assertThat(findViolations()).isEmpty();
   }
 
+  @Test
+  void detectsBlockedQueryAlthoughOthersAreSlowToo() {
+    history.addOperation(
+        new CompletedOperation(
+            OperationKind.READ_NAMED_COLUMNS,
+            1,
+            0,
+            DATASET.getRowIndex(1, 0, 0),
+            false,
+            0,
+            40 * SECOND,
+            40 * SECOND,
+            49 * SECOND,
+            Outcome.SUCCEEDED,
+            0,
+            0,
+            0));
+    addUnchangedTableRead(12 * SECOND, 0);
+    assertThat(findViolations()).containsOnly(ViolationKind.BLOCKED_QUERY);
+  }
+
   private Set<ViolationKind> findViolations() {
     return check().getSummaries().keySet();
   }
