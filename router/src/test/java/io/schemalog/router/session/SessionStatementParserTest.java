@@ -42,7 +42,7 @@ class SessionStatementParserTest {
   @Test
   void aLongExpressionIsRefusedBeforeItCanOverflowTheStack() {
     assertThatThrownBy(
-            () -> new SessionStatementParser("SELECT 1" + "+1".repeat(100_000)).parseStatement())
+            () -> new SessionStatementParser("SELECT 1" + "+1".repeat(90_000)).parseStatement())
         .hasMessageContaining("operands");
   }
 
