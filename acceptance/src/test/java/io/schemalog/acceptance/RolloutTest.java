@@ -13,6 +13,7 @@ import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.protocol.admin.HistoryPages;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
@@ -23,17 +24,25 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -259,6 +268,79 @@ final class RolloutTest {
     assertThatThrownBy(
             () -> rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO)))
         .hasMessageContaining("already reverted");
+  }
+
+  @Test
+  void onlyOneOfSeveralConcurrentRevertsRuns() throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE left_side (id INT PRIMARY KEY, l INT)",
+        "CREATE TABLE right_side (id INT PRIMARY KEY, r INT)");
+    String swap = "RENAME TABLE left_side TO spare, right_side TO left_side, spare TO right_side";
+    String id = waitFor(rollouts.startRollout(swap, Duration.ZERO, true).id()).id();
+
+    List<Rollout> reverts =
+        Futures.mapConcurrently(
+                Collections.nCopies(8, new RouterRequest.RevertRollout(id, Duration.ZERO)),
+                8,
+                request -> {
+                  try {
+                    return rollouts.sendCommand(request).rollouts();
+                  } catch (RolloutException e) {
+                    assertThat(e)
+                        .hasMessageFindingMatch("already reverted|changing the same table");
+                    return List.<Rollout>of();
+                  }
+                })
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+
+    assertThat(reverts).hasSize(1);
+    assertThat(waitFor(reverts.getFirst().id()).status()).isEqualTo(RolloutStatus.DONE);
+    assertThat(listColumns("left_side")).containsOnly("id,l");
+    assertThat(countVersions("left_side")).containsOnly(3);
+  }
+
+  @Test
+  void concurrentStatementsFromTwoRoutersRunOnceAndInOneOrder() throws Exception {
+    cluster.execute("orders", "CREATE TABLE contended (id INT PRIMARY KEY)");
+    List<Callable<Boolean>> clients = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      int router = index % 2;
+      String sql = "ALTER TABLE contended ADD column" + index + " INT";
+      clients.add(() -> {
+        try (Connection connection = cluster.connect(router, "orders");
+            Statement statement = connection.createStatement()) {
+          return statement.execute(sql);
+        }
+      });
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      executor.invokeAll(clients).forEach(Futures::await);
+    }
+
+    assertThat(Set.copyOf(listColumns("contended"))).hasSize(1);
+    assertThat(countVersions("contended")).containsOnly(1 + clients.size());
+  }
+
+  @Test
+  void cleanupKeepsAnOldRolloutThatFinishedRecently() throws Exception {
+    cluster.execute("orders", "CREATE TABLE retained (id INT PRIMARY KEY)");
+    String oldest =
+        waitFor(rollouts.startRollout("ALTER TABLE retained ADD a INT", Duration.ZERO, false).id())
+            .id();
+    String canary = startCanary("ALTER TABLE retained ADD b INT");
+    String noOp = "DROP TABLE IF EXISTS absent";
+    cluster.execute("orders", Collections.nCopies(200, noOp).toArray(String[]::new));
+    rollouts.sendCommand(new RouterRequest.ResumeRollout(canary));
+    waitFor(canary);
+    cluster.execute("orders", Collections.nCopies(40, noOp).toArray(String[]::new));
+
+    TestCluster.waitUntil(
+        oldest + " is deleted",
+        () -> rollouts.listRollouts().stream().noneMatch(rollout -> rollout.id().equals(oldest)));
+    assertThat(rollouts.getRollout(canary).status()).isEqualTo(RolloutStatus.DONE);
   }
 
   @Test

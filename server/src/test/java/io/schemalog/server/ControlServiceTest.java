@@ -12,6 +12,7 @@ import io.schemalog.protocol.control.ControlRequest.ListTables;
 import io.schemalog.protocol.control.ControlRequest.Prune;
 import io.schemalog.protocol.control.ControlRequest.ReadRecords;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import io.schemalog.protocol.control.ControlRequest.WriteRecords;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ControlResponse.Done;
 import io.schemalog.protocol.control.ControlResponse.ForeignPosition;
@@ -24,6 +25,7 @@ import io.schemalog.protocol.control.ControlResponse.Records;
 import io.schemalog.protocol.control.ControlResponse.Status;
 import io.schemalog.protocol.control.ControlResponse.Tables;
 import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.protocol.control.RecordUpdate;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.control.SystemRecord;
 import java.time.Duration;
@@ -47,6 +49,22 @@ class ControlServiceTest {
     assertThat(server.call(new WriteRecord("rollout/1", version, null)))
         .isInstanceOf(RecordWritten.class);
     assertThat(((Records) server.call(new ReadRecords("rollout/"))).records()).isEmpty();
+  }
+
+  @Test
+  void updatesAreWrittenOnlyIfTheirGuardSucceeds() {
+    server.call(new WriteRecord("rollout/old", SystemRecord.ABSENT, new byte[0]));
+    WriteRecord guard = new WriteRecord("rollout/guard", SystemRecord.ABSENT, new byte[0]);
+    List<RecordUpdate> updates =
+        List.of(
+            new RecordUpdate("rollout/old", null), new RecordUpdate("rollout/new", new byte[0]));
+
+    assertThat(server.call(new WriteRecords(guard, updates))).isInstanceOf(RecordWritten.class);
+    assertThat(server.call(new WriteRecords(guard, List.of(new RecordUpdate("rollout/new", null)))))
+        .isInstanceOf(RecordConflict.class);
+    assertThat(((Records) server.call(new ReadRecords("rollout/"))).records())
+        .extracting(SystemRecord::key)
+        .containsExactly("rollout/guard", "rollout/new");
   }
 
   @Test

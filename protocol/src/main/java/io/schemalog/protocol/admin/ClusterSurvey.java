@@ -26,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterSurvey(
     Map<NodeName, ControlResponse.Status> statuses,
     NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard) {
-  private static final int MAX_CONCURRENT_REQUESTS = 16;
+  private static final int MAX_CONCURRENT_REQUESTS = 4;
 
   /** The shards that have one definition of a table; {@code definition} is null if they lack it. */
   public record Variant(@Nullable TableDefinition definition, List<Integer> shards) {}
@@ -61,10 +62,12 @@ public record ClusterSurvey(
                   .add(server));
     }
     NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard = new TreeMap<>();
+    // During a long rollout every shard has its own catalog, but they share most definitions.
+    Map<TableDefinition, TableDefinition> definitions = new ConcurrentHashMap<>();
     Futures.mapConcurrently(
             serversByHash.entrySet(),
             MAX_CONCURRENT_REQUESTS,
-            group -> fetchTables(control, group.getValue(), statuses))
+            group -> fetchTables(control, group.getValue(), statuses, definitions))
         .forEach(tablesByShard::putAll);
     return new ClusterSurvey(statuses, tablesByShard);
   }
@@ -73,7 +76,8 @@ public record ClusterSurvey(
   private static Map<Integer, Map<String, TableDefinition>> fetchTables(
       ControlClient control,
       List<NodeName> servers,
-      Map<NodeName, ControlResponse.Status> statuses) {
+      Map<NodeName, ControlResponse.Status> statuses,
+      Map<TableDefinition, TableDefinition> definitions) {
     Map<Integer, Map<String, TableDefinition>> tablesByShard = new HashMap<>();
     Map<String, TableDefinition> shared = null;
     for (NodeName server : servers) {
@@ -88,7 +92,9 @@ public record ClusterSurvey(
         Map<String, TableDefinition> tables = new HashMap<>();
         Catalog catalog = Catalog.EMPTY;
         for (Map.Entry<String, TableVersion> table : versions.entrySet()) {
-          tables.put(table.getKey(), table.getValue().definition());
+          tables.put(
+              table.getKey().intern(),
+              definitions.computeIfAbsent(table.getValue().definition(), first -> first));
           catalog = catalog.with(table.getKey(), table.getValue().definition());
         }
         tablesByShard.put(server.shard(), tables);
