@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.query.QueryRequest.Execute;
+import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.QueryResponse.Failed;
 import io.schemalog.protocol.query.QueryResponse.NotPrimary;
 import io.schemalog.protocol.query.QueryResponse.Overloaded;
@@ -147,6 +148,23 @@ class WritePathTest {
     router.disconnect();
     server.runUntilIdle();
     assertThat(server.machine.queries().counters().pendingCount()).isZero();
+  }
+
+  /** A witness cannot confirm an error, so the server runs a failing read a second time. */
+  @Test
+  void failedLongScanDoesNotRaiseTheLimitOnLongScans() {
+    router.insertRows("account", 9_000, "%1$d + 1, 0, NULL");
+    router.write("UPDATE account SET balance = 1 WHERE id = 9000");
+    assertThat(router.call("SELECT balance + 9223372036854775807 FROM account"))
+        .isInstanceOf(QueryResponse.Failed.class);
+
+    var scans = Stream.generate(() -> router.submit("SELECT * FROM account")).limit(4).toList();
+    var startedAfterAnother =
+        router
+            .submit("SELECT * FROM account WHERE id < 3000")
+            .thenApply(_ -> scans.stream().anyMatch(CompletableFuture::isDone));
+    server.runUntilIdle();
+    assertThat(startedAfterAnother).isCompletedWithValue(true);
   }
 
   @Test

@@ -49,6 +49,7 @@ abstract class StatementRun implements SliceScheduler.Task {
 
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
+    stepCount = 0;
     try {
       execution = service.executor().start(request.plan(), request.parameters(), table);
     } catch (RuntimeException e) {
@@ -78,8 +79,10 @@ abstract class StatementRun implements SliceScheduler.Task {
       connection.startLongScan(() -> slices.add(this));
       return true;
     }
+    // Read first, because a finished execution may start the next one.
+    boolean longScan = stepCount > LONG_SCAN_STEPS;
     boolean finished = resumeExecution();
-    if (finished && stepCount > LONG_SCAN_STEPS) {
+    if (finished && longScan) {
       connection.finishLongScan();
     }
     return finished;
