@@ -59,6 +59,7 @@ public final class SegmentLog implements RaftLog {
           writer.lastIndex(),
           writer.segment.fileName);
     }
+    writer.rewriteRecords();
     activateWriter();
   }
 

@@ -57,6 +57,18 @@ final class SegmentWriter {
     return !Arrays.equals(header, 0, header.length, ZEROS, 0, header.length);
   }
 
+  /**
+   * Writes the scanned records again. After a failed sync, Linux keeps their pages cached but marks
+   * them clean, so the next process can read records that no sync would make durable.
+   */
+  void rewriteRecords() {
+    byte[] chunk = new byte[ZEROS.length];
+    for (long position = 0; position < writtenBytes; position += chunk.length) {
+      int length = (int) Math.min(chunk.length, writtenBytes - position);
+      file.write(position, chunk, 0, file.read(position, chunk, 0, length));
+    }
+  }
+
   /** Durably removes everything after the records. */
   void trimAndSync() {
     write();

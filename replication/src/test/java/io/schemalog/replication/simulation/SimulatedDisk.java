@@ -37,6 +37,11 @@ public final class SimulatedDisk implements Disk {
     files.values().forEach(SimulatedFile::sync);
   }
 
+  /** Does what Linux does when a sync fails: the pages stay cached, and are no longer dirty. */
+  public void markPagesClean() {
+    files.values().forEach(SimulatedFile::markPagesClean);
+  }
+
   /** Returns what a power loss at this moment could leave. This disk is unchanged. */
   public SimulatedDisk losePower(RandomGenerator random) {
     SimulatedDisk result = new SimulatedDisk();

@@ -1,6 +1,7 @@
 package io.schemalog.replication.simulation;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /** A file with a page cache: what was written, and what a sync has made durable. */
@@ -12,6 +13,9 @@ final class SimulatedFile {
 
   /** Whether both fields are one array, which the next write must copy. */
   private boolean sharesContent = true;
+
+  /** The bytes that differ from the disk although no sync will write them. */
+  private final BitSet unwrittenBytes = new BitSet();
 
   int size() {
     return content.length;
@@ -29,6 +33,7 @@ final class SimulatedFile {
       sharesContent = false;
     }
     System.arraycopy(source, offset, content, (int) position, length);
+    unwrittenBytes.clear((int) position, (int) position + length);
   }
 
   void truncate(long size) {
@@ -38,6 +43,18 @@ final class SimulatedFile {
   void sync() {
     sharesContent = true;
     durableContent = content;
+    if (!unwrittenBytes.isEmpty()) {
+      durableContent = content.clone();
+      unwrittenBytes.get(0, content.length).stream().forEach(index -> durableContent[index] = 0);
+    }
+  }
+
+  /** Leaves the appended bytes readable, but excludes them from every later sync. */
+  void markPagesClean() {
+    int start = Arrays.mismatch(content, durableContent);
+    if (start >= 0) {
+      unwrittenBytes.set(start, content.length);
+    }
   }
 
   /** Returns the file after a power loss: the size and each sector are independently old or new. */

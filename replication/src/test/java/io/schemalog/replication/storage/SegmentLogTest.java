@@ -133,6 +133,20 @@ final class SegmentLogTest {
   }
 
   @Test
+  void entriesOfAFailedSyncAreDurableAfterARestart() {
+    SimulatedDisk disk = new SimulatedDisk();
+    SegmentLog log = openLog(disk);
+    appendEntries(log, 5);
+    log.write();
+    disk.markPagesClean();
+
+    assertThat(openLog(disk).durableIndex()).isEqualTo(5);
+    SegmentLog recovered = openLog(disk.losePower(new SplittableRandom(1)));
+    assertThat(recovered.lastIndex()).isEqualTo(5);
+    assertHoldsEntries(recovered, 1, 5);
+  }
+
+  @Test
   void damageToAnyByteIsRepairedOrDiscardedAndNeverReturned() {
     SimulatedDisk original = new SimulatedDisk();
     fillLog(original);
