@@ -25,8 +25,9 @@ The wrong guess was that ids agree because all shards run the same DDL. A revert
    columns have had (`RenameCheck`). That costs one more round trip, only while such a change rolls out.
 
 Each fix has a cluster test that fails when the fix is disabled. What remains: different columns added by hand on
-different shards can share an id, which refuses rather than misleads; and a rename between unequal ids is missed if it has
-been pruned from the history while shards still differ, or if the same change reuses the old name.
+different shards can share an id, which refuses rather than misleads; and a rename between unequal ids was missed if it had
+been pruned from the history while shards still differed, or if the same change reused the old name. The check now
+needs evidence of an add or a drop instead; see [safety-review.md](safety-review.md).
 
 ## The differential test
 

@@ -14,8 +14,10 @@ import java.util.Locale;
  * has a table or column that this one lacks, it tells "dropped here" from "yet to arrive here".
  *
  * @param removalCount how often the name was dropped or renamed away
+ * @param lastInitialColumnId a column with a higher id was added within this past, so {@code
+ *     columns} has all of its names. Another column may have had more, in history that is pruned.
  */
-public record TablePast(int removalCount, List<ColumnName> columns) {
+public record TablePast(int removalCount, int lastInitialColumnId, List<ColumnName> columns) {
   /** Only the newest versions count: an older one is not part of a rollout that is under way. */
   private static final int MAX_VERSION_COUNT = 64;
 
@@ -36,6 +38,11 @@ public record TablePast(int removalCount, List<ColumnName> columns) {
     return new TablePast(
         history.countRemovals(table),
         definitions.stream()
+            .mapToInt(
+                definition -> definition.columns().stream().mapToInt(Column::id).max().orElse(0))
+            .min()
+            .orElse(0),
+        definitions.stream()
             .flatMap(definition -> definition.columns().stream())
             .map(ColumnName::of)
             .distinct()
@@ -49,6 +56,7 @@ public record TablePast(int removalCount, List<ColumnName> columns) {
 
   void encode(ByteWriter writer) {
     writer.writeVarInt(removalCount);
+    writer.writeVarInt(lastInitialColumnId);
     writer.writeList(
         columns,
         (column, output) -> {
@@ -59,6 +67,7 @@ public record TablePast(int removalCount, List<ColumnName> columns) {
 
   static TablePast decode(ByteReader reader) {
     return new TablePast(
+        reader.readVarInt(),
         reader.readVarInt(),
         reader.readList(input -> new ColumnName(input.readVarInt(), input.readString())));
   }

@@ -6,6 +6,9 @@ import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.row.ShardHash;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -153,6 +156,41 @@ class ShardsDifferTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  void refusesARenameThatIsPrunedWhenColumnIdsDiffer(int shard) throws SQLException {
+    String table = createParcelsWithUnequalIds("pruned", shard);
+    alterTable(table, shard, "RENAME COLUMN weight TO mass");
+    pruneHistory(shard);
+    assertRetryable("SELECT * FROM " + table);
+    pruneHistory(1 - shard);
+    assertRetryable("SELECT * FROM " + table);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void refusesARenameThatReusesTheNameWhenColumnIdsDiffer(int shard) throws SQLException {
+    String table = createParcelsWithUnequalIds("reused", shard);
+    alterTable(table, shard, "RENAME COLUMN weight TO mass, ADD weight INT");
+    assertRetryable("SELECT * FROM " + table);
+    pruneHistory(shard);
+    assertRetryable("SELECT * FROM " + table);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void allowsAnAddAndADropAfterPruningWhenColumnIdsDiffer(int shard) throws SQLException {
+    String table = createParcelsWithUnequalIds("unequal", shard);
+    pruneHistory(0);
+    pruneHistory(1);
+    alterTable(table, shard, "ADD volume INT");
+    assertThat(queryBothWays("SELECT * FROM " + table).labels())
+        .containsExactly("id", "sender", "receiver", "weight");
+    alterTable(table, shard, "DROP sender");
+    assertThat(queryBothWays("SELECT * FROM " + table).labels())
+        .containsExactly("id", "receiver", "weight");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
   void reportsTheWiderTypeAndRefusesUnrelatedTypes(int shard) throws SQLException {
     String table = createParcels("retyped", shard);
     cluster.execute("orders", "ALTER TABLE " + table + " ADD weight INT DEFAULT -1, ADD zip INT");
@@ -211,6 +249,25 @@ class ShardsDifferTest {
 
   private static void alterTable(String table, int shard, String clauses) throws SQLException {
     cluster.execute(SHARDS.get(shard), "ALTER TABLE " + table + " " + clauses);
+  }
+
+  /** Column weight has another id on each shard, as after a reverted drop. Counters are equal. */
+  private static String createParcelsWithUnequalIds(String prefix, int shard) throws SQLException {
+    String table = createParcels(prefix, shard);
+    cluster.execute("orders", "ALTER TABLE " + table + " ADD weight INT");
+    alterTable(table, 0, "DROP weight, ADD weight INT");
+    alterTable(table, 1, "ADD unused INT");
+    alterTable(table, 1, "DROP unused");
+    return table;
+  }
+
+  private static void pruneHistory(int shard) throws SQLException {
+    NodeName primary = cluster.findPrimary(shard);
+    ControlResponse.Status status = cluster.getControl().getStatuses(List.of(primary)).get(primary);
+    cluster.getControl().callPrimary(shard, new ControlRequest.Prune(status.appliedPosition()));
+    // Pruning runs in the background, but the next schema change completes it.
+    cluster.execute(
+        SHARDS.get(shard), "CREATE TABLE barrier (id INT PRIMARY KEY)", "DROP TABLE barrier");
   }
 
   private static int findId(int shard) {

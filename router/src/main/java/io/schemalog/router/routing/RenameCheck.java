@@ -4,60 +4,99 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.query.ResultMerger;
-import io.schemalog.tracker.ConfirmedTable;
 import io.schemalog.tracker.TablePast;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a renamed column from a dropped and an added one by the shards' histories. Definitions show
  * a rename only if the column has the same id on all shards, which it does not have once one shard
- * has dropped and restored it.
+ * has dropped and restored it. History may be pruned, so omitting a column needs evidence of an add
+ * or a drop, not merely the absence of a rename.
  */
 final class RenameCheck {
+  /** One definition, with the past of a shard that has it. */
+  private record Side(TableDefinition definition, TablePast past) {
+    Stream<String> listNames(Column column) {
+      return past.columns().stream()
+          .filter(former -> former.id() == column.id())
+          .map(TablePast.ColumnName::name);
+    }
+
+    boolean hasAdded(Column column) {
+      return column.id() > past.lastInitialColumnId();
+    }
+
+    boolean hasDropped(String name) {
+      return past.columns().stream()
+          .anyMatch(former ->
+              former.name().equalsIgnoreCase(name)
+                  && definition.findColumnById(former.id()) == null);
+    }
+  }
+
   private RenameCheck() {}
 
   /**
    * Asks one shard of each definition, and calls {@code listener} on the loop with a retryable
-   * error if a column is renamed or a shard did not answer.
+   * error if a column may be renamed or a shard did not answer.
    */
   static void start(
       RoutingContext context,
       String table,
       Map<TableDefinition, Integer> shardsByDefinition,
       Consumer<@Nullable SqlException> listener) {
-    CompletableFuture<?>[] checks =
+    List<CompletableFuture<Side>> sides =
         shardsByDefinition.entrySet().stream()
             .map(entry ->
                 context
                     .tracker()
                     .confirmTable(entry.getValue(), table)
-                    .thenAccept(confirmed ->
-                        checkFormerNames(entry.getKey(), confirmed, shardsByDefinition.keySet())))
-            .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.allOf(checks)
+                    .thenApply(confirmed -> new Side(entry.getKey(), confirmed.past())))
+            .toList();
+    CompletableFuture.allOf(sides.toArray(CompletableFuture<?>[]::new))
+        .thenRun(() ->
+            sides.forEach(here ->
+                sides.forEach(elsewhere -> checkOmittedColumns(here.join(), elsewhere.join()))))
         .whenCompleteAsync(
             (_, failure) ->
                 listener.accept(failure == null ? null : RoutingErrors.toSqlException(failure)),
             context.loop());
   }
 
-  private static void checkFormerNames(
-      TableDefinition here, ConfirmedTable confirmed, Set<TableDefinition> definitions) {
-    for (TablePast.ColumnName former : confirmed.past().columns()) {
-      Column column = here.findColumnById(former.id());
-      if (column == null || here.findColumn(former.name()) != null) {
+  private static void checkOmittedColumns(Side here, Side elsewhere) {
+    for (Column omitted : here.definition().columns()) {
+      if (elsewhere.definition().findColumn(omitted.name()) != null) {
         continue;
       }
-      for (TableDefinition elsewhere : definitions) {
-        if (elsewhere.findColumn(former.name()) != null
-            && elsewhere.findColumn(column.name()) == null) {
-          throw ResultMerger.createRenameError(column.name(), former.name());
+      for (Column candidate : elsewhere.definition().columns()) {
+        if (mayBeSameColumn(here, omitted, elsewhere, candidate)) {
+          throw ResultMerger.createRenameError(omitted.name(), candidate.name());
         }
       }
     }
+  }
+
+  private static boolean mayBeSameColumn(
+      Side here, Column omitted, Side elsewhere, Column candidate) {
+    Column match = here.definition().findColumn(candidate.name());
+    if (match != null && match.id() == candidate.id()) {
+      return false;
+    }
+    if (here.listNames(omitted)
+        .anyMatch(name -> elsewhere.listNames(candidate).anyMatch(name::equals))) {
+      return true;
+    }
+    if (elsewhere.hasDropped(omitted.name())) {
+      return false;
+    }
+    return match != null
+        ? !here.hasAdded(omitted)
+        : !here.hasDropped(candidate.name())
+            && !(here.hasAdded(omitted) && elsewhere.hasAdded(candidate));
   }
 }

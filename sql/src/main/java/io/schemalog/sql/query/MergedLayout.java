@@ -49,7 +49,7 @@ final class MergedLayout {
     return columns;
   }
 
-  /** Returns whether {@code *} covers two definitions that each have a column the other lacks. */
+  /** Returns whether {@code *} omits a column that another definition may have under another id. */
   boolean mayHideRename() {
     if (plans.size() == 1 || select.items().stream().allMatch(item -> item.expression() != null)) {
       return false;
@@ -57,7 +57,8 @@ final class MergedLayout {
     return plans.stream()
         .anyMatch(first ->
             plans.stream()
-                .anyMatch(second -> hasOwnColumn(first, second) && hasOwnColumn(second, first)));
+                .anyMatch(
+                    second -> hasOwnColumn(first, second) && hasUnmatchedColumn(second, first)));
   }
 
   /** Returns, for each merged column, its ordinal in the rows of {@code plan}. */
@@ -165,6 +166,14 @@ final class MergedLayout {
   private static boolean hasOwnColumn(QueryPlan plan, QueryPlan other) {
     return plan.definition().columns().stream()
         .anyMatch(column -> other.definition().findOrdinal(column.name()) < 0);
+  }
+
+  private static boolean hasUnmatchedColumn(QueryPlan plan, QueryPlan other) {
+    return plan.definition().columns().stream()
+        .anyMatch(column -> {
+          Column match = other.definition().findColumn(column.name());
+          return match == null || match.id() != column.id();
+        });
   }
 
   private TableDefinition getDefinition(int planIndex) {
