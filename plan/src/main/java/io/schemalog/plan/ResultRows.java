@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultRows {
   /** The largest result of one shard or of one statement, and the most that a sort buffers. */
-  public static final int MAX_BYTES = 32 * 1024 * 1024;
+  public static final int MAX_BYTES = HeapLimits.MAX_STATEMENT_BYTES;
 
   /** What a buffered row occupies in the heap beside its own bytes, roughly. */
   public static final int BUFFERED_ROW_OVERHEAD = 96;

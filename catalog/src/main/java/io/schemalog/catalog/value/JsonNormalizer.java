@@ -9,17 +9,19 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Validates JSON text and rewrites it as MySQL prints it: members ordered by key length and then
- * bytes, the last of duplicate keys kept, and one space after each comma and colon.
+ * bytes, the last of duplicate keys kept, and one space after each comma and colon. Arrays are
+ * written as they are read, so that memory does not grow with the number of elements.
  */
 final class JsonNormalizer {
   private static final int MAX_DEPTH = 100;
+  private static final int MAX_BUFFERED_MEMBERS = 100_000;
+  private static final int MAX_NORMALIZED_LENGTH = 16 << 20;
   private static final int MAX_INTEGER_LENGTH = 20;
   private static final String ESCAPE_LETTERS = "\"\\bfnrt/";
   private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t/";
@@ -31,11 +33,16 @@ final class JsonNormalizer {
 
   private final String text;
   private final CoercionTarget target;
+  private final Matcher scalarMatcher;
+  private final StringBuilder output = new StringBuilder();
   private int offset;
+  private int bufferedMemberCount;
+  private int bufferedLength;
 
   private JsonNormalizer(String text, CoercionTarget target) {
     this.text = text;
     this.target = target;
+    this.scalarMatcher = SCALAR.matcher(text);
   }
 
   static String normalize(Object value, CoercionTarget target) {
@@ -47,55 +54,81 @@ final class JsonNormalizer {
       throw target.createError(SqlError.INVALID_JSON_TEXT, "Invalid JSON text: not a string");
     }
     JsonNormalizer normalizer = new JsonNormalizer(text, target);
-    String normalized = normalizer.readValue(0);
+    normalizer.copyValue(0);
     normalizer.skipWhitespace();
     if (normalizer.offset < text.length()) {
       throw normalizer.createError("the end of the document");
     }
-    return normalized;
+    return normalizer.output.toString();
   }
 
-  private String readValue(int depth) {
+  private void copyValue(int depth) {
     if (accept('"')) {
-      return quote(readString());
+      output.append(quote(readString()));
+    } else if (accept('[')) {
+      copyArray(checkDepth(depth + 1));
+    } else if (accept('{')) {
+      copyObject(checkDepth(depth + 1));
+    } else {
+      output.append(readScalar());
     }
-    boolean isArray = accept('[');
-    if (!isArray && !accept('{')) {
-      return readScalar();
+    if (output.length() + bufferedLength > MAX_NORMALIZED_LENGTH) {
+      throw target.createError(
+          SqlError.LIMIT_EXCEEDED, "JSON is longer than " + MAX_NORMALIZED_LENGTH + " characters");
     }
-    if (depth >= MAX_DEPTH) {
+  }
+
+  private int checkDepth(int depth) {
+    if (depth > MAX_DEPTH) {
       throw target.createError(SqlError.JSON_TOO_DEEP, "JSON is nested deeper than " + MAX_DEPTH);
     }
-    return isArray ? readArray(depth + 1) : readObject(depth + 1);
+    return depth;
   }
 
-  private String readArray(int depth) {
-    StringJoiner elements = new StringJoiner(", ", "[", "]");
+  private void copyArray(int depth) {
+    output.append('[');
     if (!accept(']')) {
-      do {
-        elements.add(readValue(depth));
-      } while (accept(','));
+      copyValue(depth);
+      while (accept(',')) {
+        output.append(", ");
+        copyValue(depth);
+      }
       expect(']');
     }
-    return elements.toString();
+    output.append(']');
   }
 
-  private String readObject(int depth) {
+  /** Members are buffered until the object ends, because they must be sorted. */
+  private void copyObject(int depth) {
+    int outerMemberCount = bufferedMemberCount;
+    int outerLength = bufferedLength;
+    int start = output.length();
     Map<byte[], String> members = new TreeMap<>(KEY_ORDER);
     if (!accept('}')) {
       do {
+        if (++bufferedMemberCount > MAX_BUFFERED_MEMBERS) {
+          throw target.createError(
+              SqlError.LIMIT_EXCEEDED,
+              "A JSON object and those around it have over " + MAX_BUFFERED_MEMBERS + " members");
+        }
         expect('"');
         String key = readString();
         expect(':');
-        members.put(key.getBytes(UTF_8), quote(key) + ": " + readValue(depth));
+        output.append(quote(key)).append(": ");
+        copyValue(depth);
+        members.put(key.getBytes(UTF_8), output.substring(start));
+        bufferedLength += output.length() - start;
+        output.setLength(start);
       } while (accept(','));
       expect('}');
     }
-    return "{" + String.join(", ", members.values()) + "}";
+    output.append('{').append(String.join(", ", members.values())).append('}');
+    bufferedMemberCount = outerMemberCount;
+    bufferedLength = outerLength;
   }
 
   private String readScalar() {
-    Matcher matcher = SCALAR.matcher(text).region(offset, text.length());
+    Matcher matcher = scalarMatcher.region(offset, text.length());
     if (!matcher.lookingAt()) {
       throw createError("a value");
     }

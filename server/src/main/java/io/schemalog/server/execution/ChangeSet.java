@@ -4,6 +4,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.plan.HeapLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects the row changes of one statement, checking keys and placement as it goes. */
 final class ChangeSet {
   /** The most that one statement may write, counting keys, before images and after images. */
-  static final int MAX_BYTES = 32 * 1024 * 1024;
+  static final int MAX_BYTES = HeapLimits.MAX_STATEMENT_BYTES;
 
   private final TableReader table;
   private final TableKeys keys;

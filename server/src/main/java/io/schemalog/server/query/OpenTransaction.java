@@ -2,6 +2,7 @@ package io.schemalog.server.query;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.HeapLimits;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.transport.EventLoop;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenTransaction {
   /** The limit on the row images and locks of a transaction, or of an autocommit statement. */
-  static final int MAX_BYTES = 32 << 20;
+  static final int MAX_BYTES = HeapLimits.MAX_STATEMENT_BYTES;
 
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 

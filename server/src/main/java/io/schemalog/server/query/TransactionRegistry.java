@@ -12,7 +12,7 @@ import java.util.Set;
 /** The transactions that are open in one term, and their locks. Owned by the event loop. */
 final class TransactionRegistry {
   static final int MAX_OPEN_TRANSACTIONS = 10_000;
-  static final long MAX_TOTAL_BYTES = 64 << 20;
+  static final long MAX_TOTAL_BYTES = 2L * OpenTransaction.MAX_BYTES;
 
   private final EventLoop loop;
   private final LockTable locks = new LockTable();
