@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class TransportTest {
   private static final NodeName SERVER = NodeName.server(0, 0);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Codec<byte[]> BYTES =
+  static final Codec<byte[]> BYTES =
       new Codec<>() {
         @Override
         public void encode(byte[] value, ByteWriter writer) {

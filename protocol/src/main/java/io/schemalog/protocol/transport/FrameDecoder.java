@@ -63,6 +63,15 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
   }
 
+  /**
+   * The superclass requests another read whenever {@link #decode} has put nothing in its list,
+   * which here is always. That would override {@link Connection#setReading}.
+   */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     receiver.onWritabilityChanged();
