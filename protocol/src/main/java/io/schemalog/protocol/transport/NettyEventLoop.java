@@ -2,9 +2,9 @@ package io.schemalog.protocol.transport;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
-import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -24,6 +24,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final String localName;
   private final TrafficCounters traffic = new TrafficCounters();
   private final FrameBuffers buffers = new FrameBuffers();
+  private final AddressMonitor addressMonitor = new AddressMonitor(this);
   private volatile Consumer<Throwable> failureHandler =
       failure -> LOG.error("event loop task failed", failure);
 
@@ -87,7 +88,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
-    Address address = directory.reloadConfig().getNode(node).transportAddress();
+    NodeConfig target = directory.reloadConfig().getNode(node);
     NettyConnection<M> connection = new NettyConnection<>(this, protocol, handler, node.toString());
     Hello hello =
         Hello.create(
@@ -97,6 +98,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         .handler(
             IoThread.createInitializer(channel -> {
               connection.attach(channel);
+              addressMonitor.addConnection(channel, target, connection);
               if (directory.usesTls()) {
                 channel
                     .pipeline()
@@ -110,7 +112,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                           new ClientHandshake(
                               channel, hello, directory.getSecret(credential), connection)));
             }))
-        .connect(address.resolve())
+        .connect(target.transportAddress().resolve())
         .addListener(connected -> {
           if (!connected.isSuccess()) {
             connection.onClosed(connected.cause());
