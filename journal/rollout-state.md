@@ -32,3 +32,23 @@ change ids are saved, so the record can be written lazily.
 - Column ids drifted between shards after a canary and a revert, since each shard's counter never goes
   back. Equal tables then had different fingerprints, and the merge mistook additions for renames.
   The check now starts all shards from the highest counter.
+
+## Mistakes found in review
+
+The first version wrote one record per log entry, with unconditional writes for all but the state.
+A write can now carry further updates that depend on its compare-and-set (`WriteRecords`).
+
+- A superseded driver that was still in its check could overwrite the undo script with one resolved
+  against half-migrated shards. The script is now written with the state `running`, or not at all.
+- Two concurrent reverts could both pass the "already reverted" test, and a swap was then undone
+  twice. Creation is serialized by the counter, and marks the reverted rollout in the same entry.
+- A renewal could store "running, canary saved" just before the router died. The next driver read
+  that as "resumed" and went on to all shards. The last canary shard and `paused` now change together.
+- Cleanup kept the 200 highest ids, so a 20-minute rollout that finished during a burst of DDL was
+  deleted at once and could not be reverted. It keeps the 200 that finished last.
+- `Gatherers.mapConcurrent` does not pass an interrupt on to its tasks in time, and commands waited
+  for the local driver with no timeout, so a superseded driver's pacing sleep could hold up `pause`.
+  Drivers now sleep on their lease, and waiters poll.
+- DDL on one shard with no primary was `08007` even when nothing had been sent. It is `40001`.
+
+The concurrent reverts and the cleanup have tests; the other four were found and fixed by reading.

@@ -2,10 +2,8 @@ package io.schemalog.protocol.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TableVersion;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
@@ -26,7 +24,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterSurvey(
     Map<NodeName, ControlResponse.Status> statuses,
     NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard) {
-  private static final int MAX_CONCURRENT_REQUESTS = 4;
+  private static final int MAX_CONCURRENT_REQUESTS = 16;
 
   /** The shards that have one definition of a table; {@code definition} is null if they lack it. */
   public record Variant(@Nullable TableDefinition definition, List<Integer> shards) {}
@@ -62,12 +59,10 @@ public record ClusterSurvey(
                   .add(server));
     }
     NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard = new TreeMap<>();
-    // During a long rollout every shard has its own catalog, but they share most definitions.
-    Map<TableDefinition, TableDefinition> definitions = new ConcurrentHashMap<>();
     Futures.mapConcurrently(
             serversByHash.entrySet(),
             MAX_CONCURRENT_REQUESTS,
-            group -> fetchTables(control, group.getValue(), statuses, definitions))
+            group -> fetchTables(control, group.getValue(), statuses))
         .forEach(tablesByShard::putAll);
     return new ClusterSurvey(statuses, tablesByShard);
   }
@@ -76,8 +71,7 @@ public record ClusterSurvey(
   private static Map<Integer, Map<String, TableDefinition>> fetchTables(
       ControlClient control,
       List<NodeName> servers,
-      Map<NodeName, ControlResponse.Status> statuses,
-      Map<TableDefinition, TableDefinition> definitions) {
+      Map<NodeName, ControlResponse.Status> statuses) {
     Map<Integer, Map<String, TableDefinition>> tablesByShard = new HashMap<>();
     Map<String, TableDefinition> shared = null;
     for (NodeName server : servers) {
@@ -86,27 +80,27 @@ public record ClusterSurvey(
         continue;
       }
       try {
-        Map<String, TableVersion> versions =
-            ((ControlResponse.Tables) control.call(server, new ControlRequest.ListTables()))
-                .tables();
+        ControlResponse.Tables response =
+            (ControlResponse.Tables) control.call(server, new ControlRequest.ListTables());
         Map<String, TableDefinition> tables = new HashMap<>();
-        Catalog catalog = Catalog.EMPTY;
-        for (Map.Entry<String, TableVersion> table : versions.entrySet()) {
-          tables.put(
-              table.getKey().intern(),
-              definitions.computeIfAbsent(table.getValue().definition(), first -> first));
-          catalog = catalog.with(table.getKey(), table.getValue().definition());
-        }
+        response
+            .tables()
+            .forEach((name, version) -> tables.put(name.intern(), version.definition()));
         tablesByShard.put(server.shard(), tables);
-        shared =
-            catalog.hash().equals(requireNonNull(statuses.get(server)).catalogHash())
-                ? tables
-                : null;
+        shared = servers.size() > 1 && isUnchanged(control, server, statuses) ? tables : null;
       } catch (UncheckedIOException _) {
         // The server has just gone down; its shard is reported as not answering.
       }
     }
     return tablesByShard;
+  }
+
+  /** Asking again is much cheaper than computing the hash of the tables that were received. */
+  private static boolean isUnchanged(
+      ControlClient control, NodeName server, Map<NodeName, ControlResponse.Status> statuses) {
+    return control.call(server, new ControlRequest.GetStatus())
+            instanceof ControlResponse.Status now
+        && now.schemaPosition().equals(requireNonNull(statuses.get(server)).schemaPosition());
   }
 
   /** Returns the names of the tables that are not the same on all shards that answered. */
