@@ -105,6 +105,7 @@ final class SimulatedLoop implements EventLoop {
     private final ConnectionHandler<StreamMessage> handler;
     private Endpoint peer;
     private boolean closed;
+    private boolean broken;
 
     Endpoint(NodeName server, ConnectionHandler<StreamMessage> handler) {
       this.server = server;
@@ -147,7 +148,9 @@ final class SimulatedLoop implements EventLoop {
       schedule(
           Duration.ofMillis(1),
           () -> {
-            if (!closed && !silentServers.contains(server)) {
+            // As with TCP, nothing arrives after something that was lost.
+            broken |= silentServers.contains(server);
+            if (!closed && !broken) {
               event.run();
             }
           });
