@@ -3,9 +3,12 @@ package io.schemalog.launcher;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Builds the JVM command line of a node process. */
 final class NodeCommand {
@@ -17,6 +20,9 @@ final class NodeCommand {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
+          // Without Unsafe, Netty reaches its buffers through VarHandles, which C1 compiles poorly.
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Dio.netty.jfr.enabled=false",
           "-Dio.netty.leakDetection.level=disabled",
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
@@ -66,10 +72,20 @@ final class NodeCommand {
     nodes.forEach(node -> command.add(node.toString()));
     ProcessBuilder builder = new ProcessBuilder(command);
     // In the environment, so that the command line stays short enough for ProcessHandle to report.
-    builder.environment().put("CLASSPATH", classPath);
+    builder.environment().put("CLASSPATH", removeBouncyCastle(classPath));
     if (isServer) {
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     }
     return builder;
+  }
+
+  /**
+   * Only the launcher needs it, and Netty would spend over a second of CPU loading it to read a
+   * key.
+   */
+  private static String removeBouncyCastle(String classPath) {
+    return Stream.of(classPath.split(File.pathSeparator, -1))
+        .filter(entry -> !entry.contains("-jdk18on-"))
+        .collect(Collectors.joining(File.pathSeparator));
   }
 }
