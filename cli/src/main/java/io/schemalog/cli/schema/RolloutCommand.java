@@ -19,6 +19,7 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -189,6 +190,8 @@ public final class RolloutCommand {
                 + " MB; split it into several rollouts");
       }
       return new String(Files.readAllBytes(file), UTF_8);
+    } catch (NoSuchFileException e) {
+      throw new UncheckedIOException("cannot read " + file + ": no such file", e);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + file + ": " + e, e);
     }
@@ -220,7 +223,12 @@ public final class RolloutCommand {
       ProgressReporter progress = new ProgressReporter();
       Rollout last =
           client.waitForRollout(
-              id, rollout -> progress.report(RolloutOutput.formatProgress(rollout)));
+              id,
+              rollout -> {
+                if (rollout.status().needsDriver()) {
+                  progress.report(RolloutOutput.formatProgress(rollout));
+                }
+              });
       System.err.println(RolloutOutput.formatProgress(last));
       return last.status() == RolloutStatus.DONE || last.status() == RolloutStatus.PAUSED
           ? ExitStatus.SUCCESS
