@@ -90,11 +90,8 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
       }
       return !server.process.isAlive();
     });
-    boolean connected =
-        !simulation.isFaultPhase()
-            && servers.stream().anyMatch(server -> server.process.member().canPropose());
     for (Router router : routers) {
-      if (!connected || router.isCurrent()) {
+      if (simulation.isFaultPhase() || router.isCurrent()) {
         router.deadlineMillis = nowMillis() + PROMISED_MILLIS;
       } else if (nowMillis() > router.deadlineMillis) {
         throw new AssertionError("a saved change is not visible after " + PROMISED_MILLIS + " ms");
