@@ -56,7 +56,12 @@ final class WriteGatherer {
       return new Outcome.Written(affectedRows, lastInsertId);
     }
     if (failures.size() == outcomes.length) {
-      return failures.getFirst();
+      // A retryable failure may have rolled back a branch, so the transaction must not continue.
+      return failures.stream()
+          .filter(failure ->
+              failure instanceof Outcome.Failed failed && failed.error().error().isRetryable())
+          .findFirst()
+          .orElse(failures.getFirst());
     }
     return new Outcome.Failed(
         new SqlException(
