@@ -27,6 +27,17 @@ public final class RoutingErrors {
         : new SqlException(SqlError.INTERNAL_ERROR, cause.toString(), cause);
   }
 
+  /** After 40001 a client would repeat the transaction that a schema change has committed. */
+  public static SqlException createFailureAfterCommit(SqlException error) {
+    return error.error().isRetryable()
+        ? new SqlException(
+            SqlError.PARTIAL_FAILURE,
+            "The open transaction was committed, but the schema change failed: "
+                + error.getMessage(),
+            error)
+        : error;
+  }
+
   static SqlException createNoPrimary(int shard) {
     return new SqlException(
         SqlError.NO_PRIMARY,

@@ -211,10 +211,11 @@ final class Session implements SessionHandler {
   private void executeSchemaChange(String sql) {
     Target target = state.getTarget();
     requireWritable(target);
-    state.commit(() -> applySchemaChange(target, sql));
+    boolean commits = state.isInTransaction();
+    state.commit(() -> applySchemaChange(target, sql, commits));
   }
 
-  private void applySchemaChange(Target target, String sql) {
+  private void applySchemaChange(Target target, String sql, boolean committed) {
     SchemaChangeService service = context.getSchemaChanges();
     QueryRouter router = context.getRouter();
     (target.isOneShard()
@@ -223,7 +224,9 @@ final class Session implements SessionHandler {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
-                connection.sendError(RoutingErrors.toSqlException(failure));
+                SqlException error = RoutingErrors.toSqlException(failure);
+                connection.sendError(
+                    committed ? RoutingErrors.createFailureAfterCommit(error) : error);
               } else {
                 // With a stale view, a lagging replica would show this client the old structure.
                 router.refreshViews(target, _ -> connection.sendOk(0, 0));
