@@ -1,0 +1,68 @@
+# Safety review
+
+An independent reading of the write path, the router's retries, replication, storage, the transport, the tracker and
+the stream sessions, looking for wrong answers, lost or doubled writes, stale reads, forks and permanent stalls. Each
+defect below has a test that failed before its fix.
+
+## Defects
+
+| Defect | Effect | Fix | Test |
+|---|---|---|---|
+| `setReading(false)` did nothing. Netty's `ByteToMessageDecoder` requests another read whenever `decode` has emitted no message, and ours delivers frames directly. | No service had backpressure. Every earlier test used a fake connection. | Override `channelReadComplete`. | `BackpressureTest`, with and without TLS |
+| A router kept its query connection to a replaced server's old address. The kernel of a paused process answers keepalives. | The shard stalled for that router once the replacement was primary. | `AddressMonitor` closes connections whose address has changed in the cluster file. | `NewAddressTest` |
+| After a failed `fsync`, Linux keeps the pages cached but clean. The restarted server read those records, synced successfully and acknowledged them. | An entry counted as durable without being on disk. The simulated disk kept such pages dirty, so no seed could show it. | Rewrite the last segment, at most about 16 MiB, when the log opens. | `SegmentLogTest`, on a simulated disk |
+| `BEGIN`, a write, then DDL that failed as retryable. The DDL had committed the transaction. | 40001 promises a rollback, so a client's retry doubled the write. | Error 9007, which says that the transaction was committed. | `ImplicitCommitTest` |
+| `SELECT *` took a rename between unequal column ids for a drop and an add, if it was pruned or the old name was reused. | A column was silently omitted. | Omit only on evidence; see below. | `ShardsDifferTest` |
+| A multi-shard write that failed everywhere reported its first error, even if another shard had rolled back its branch. | The transaction continued, and its commit was partial. | Prefer the retryable error. | `WriteGathererTest` |
+| A long scan that failed ran again under a read index with its old step count, and released its slot twice. | The limit on concurrent long scans, and so on result memory, rose with each failure. | Reset the count. | `WritePathTest` |
+
+### Renames
+
+The check looked for a rename in the history and omitted the column if it found none. Now it omits a column only if the
+other shard has dropped that name, or the retained history covers the life of the columns in question.
+
+The strictest rule, to refuse unless both columns' whole lives are retained, was rejected: after one reverted drop, ids
+differ for good, and every later `ADD` would be refused during its rollout. So one case remains open. With unequal ids
+for `y`, one shard runs `DROP y, RENAME x TO y` and is pruned past that, while another still retains the earlier `ADD x`.
+That takes a manual `prune` or the size limit; pruning by age removes the older event first.
+
+## Suspicions that were wrong
+
+These were settled by reading the code, not by new tests.
+
+| Suspicion | Why it does not happen |
+|---|---|
+| A retry is told "no effect" although a deposed primary's entry commits later. | A primary answers only after its own no-op has committed, and the id is looked up before the guard. |
+| `Overloaded` or `ServerBehind` turns an unknown outcome into 40001. | The ticket keeps the unknown term for exactly those responses. |
+| A shared witness probe predates a read. | Reads join only a probe that is unsent. |
+| A deposed primary's error is accepted on a witness's word. | The server repeats any failing read under a read index. |
+| A transaction commits rows that a validation has not seen. | Its commit waits at the table's gate, and applying the change aborts it before the gate opens. |
+| Two threads sync one segment, and the error reaches only one. | Either one stops the member before the durable index moves. |
+| A batch is lost or repeated when a reader changes server. | Only delivery moves the cursor, and each batch names its predecessor. |
+
+The MySQL packets (greeting, EOF and OK forms, NULL bitmaps, temporal values, long data) were read against knowledge of the
+protocol, not against each driver's source, and showed no mismatch. MVStore is no longer used; see
+[row-store.md](row-store.md).
+
+## Open, by reading
+
+- A server orders a router's connections by the end of their handshakes. If the network delayed the last handshake
+  packet of a lost connection past its successor's, a write on it could run after its retry was refused.
+- A repair whose sync fails has the same clean-page problem in a sealed segment. The damage is found again once the
+  page leaves the cache, and counts as that shard's one damaged disk meanwhile.
+- The parent of a new data directory is not synced. Losing the directory is an empty disk.
+
+## Changed fault tests
+
+| Commit | Change | Verdict |
+|---|---|---|
+| c0e0d80 | The tracker simulation times visibility from when a router falls behind, not from the last proposal. | The old check was wrong, since the promise starts when a change is saved. The new one runs at every step and has a planted fault, but it restarted its deadline whenever there was no primary. That exemption is now removed; seeds 0 to 5,999 and 44,000 to 46,999 pass. |
+| 3e94c30 | The 2 s bound on blocked queries grew with the run's own p99. | Not as strict: a defect could raise its own bound. 02a7386 restores it. The same commit lowered the demo's rate on small machines, and `DemoTest`'s minimum of checked answers from 1,000 to 100; that stands. |
+| 09cbc17 | The kill test waits for the restarted server before the next kill. | Accepted. A restart while another server is down waits by design, which `AvailabilityTest` checks. |
+| ce70807 | A planted fault may first stall some seeds. | Accepted. It must still violate a safety invariant. |
+| 6a97476 | The default seed count went from 3,000 to 2,000. | Accepted. The same commit fixed the defect that a seed had found, and added replayed messages. |
+| 43d1b80, 281577c, 28397a6, 76d7846, 57b9e20, 96fab1c | Refactoring and added cases. | No check is weaker. |
+
+Scenarios Q5 to Q7 are in `NotificationFaultTest` (Q5 also in `FailoverTest`), C1 in `IsolatedPrimaryTest`, C2 and C6 in
+`ServerScenarioTest`, and C8 in `DiskFaultTest`. Replacement at a new address and a slow subscriber
+(`PublisherSessionTest`) had no test before.
