@@ -3,6 +3,7 @@ package io.schemalog.acceptance;
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
@@ -97,18 +98,13 @@ public final class ReplicationBenchmark implements StateMachine {
       for (NodeName name : NodeName.serversOf(0)) {
         processes.add(
             new ProcessBuilder(
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                    "-XX:+UseSerialGC",
-                    "-Xmn8m",
-                    "--enable-native-access=ALL-UNNAMED",
-                    "-Dio.netty.leakDetection.level=disabled",
-                    "-cp",
-                    System.getProperty("java.class.path"),
-                    ReplicationBenchmark.class.getName(),
-                    writeCount,
-                    rate,
-                    path.toString(),
-                    name.toString())
+                    JavaCommand.create(
+                        List.of("-Xmn8m", "-Dio.netty.leakDetection.level=disabled"),
+                        ReplicationBenchmark.class.getName(),
+                        writeCount,
+                        rate,
+                        path.toString(),
+                        name.toString()))
                 .inheritIO()
                 .start());
       }

@@ -87,16 +87,14 @@ public final class LocalCluster {
     // All at first, so that a busy port does not leave some nodes running.
     stopped.forEach(this::requirePortsFree);
     AtomicInteger listeningCount = new AtomicInteger(nodes.size() - stopped.size());
-    var _ =
-        Futures.mapConcurrently(
-            groupIntoProcesses(stopped),
-            Runtime.getRuntime().availableProcessors() + 1,
-            group -> {
-              Process process = launch(group);
-              group.forEach(node -> waitUntilListening(node, process));
-              progressListener.accept(listeningCount.addAndGet(group.size()));
-              return process;
-            });
+    Futures.forEachConcurrently(
+        groupIntoProcesses(stopped),
+        Runtime.getRuntime().availableProcessors() + 1,
+        group -> {
+          Process process = launch(group);
+          group.forEach(node -> waitUntilListening(node, process));
+          progressListener.accept(listeningCount.addAndGet(group.size()));
+        });
   }
 
   /** Starts {@code node} unless it is running, and returns at once. */

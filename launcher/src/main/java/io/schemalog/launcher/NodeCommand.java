@@ -4,7 +4,6 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import java.io.File;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -55,7 +54,7 @@ final class NodeCommand {
     boolean isServer = nodes.getFirst().isServer();
     Settings settings = directory.config().settings();
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JavaCommand.EXECUTABLE);
     command.addAll(COMMON_OPTIONS);
     command.addAll(aotOptions);
     command.addAll(isServer ? SERVER_OPTIONS : ROUTER_OPTIONS);

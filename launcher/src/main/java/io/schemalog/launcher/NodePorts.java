@@ -2,6 +2,7 @@ package io.schemalog.launcher;
 
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -46,13 +47,13 @@ public final class NodePorts {
 
   /** A killed process holds its sockets for a moment after it has stopped looking alive. */
   private static void waitUntilFree(NodeConfig node, Address address) {
-    long deadline = System.nanoTime() + RELEASE_TIMEOUT.toNanos();
+    Deadline deadline = Deadline.after(RELEASE_TIMEOUT);
     while (true) {
       try (ServerSocket socket = new ServerSocket()) {
         socket.bind(address.resolve());
         return;
       } catch (IOException e) {
-        if (System.nanoTime() - deadline > 0) {
+        if (deadline.hasPassed()) {
           throw new LaunchException(
               node.name() + " cannot listen on " + address + ": " + e.getMessage());
         }

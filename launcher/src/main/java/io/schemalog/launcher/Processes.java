@@ -1,5 +1,6 @@
 package io.schemalog.launcher;
 
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,9 +53,9 @@ final class Processes {
 
   /** Returns the processes that are still running after {@link #STOP_TIMEOUT}. */
   private static List<ProcessHandle> waitForExit(List<ProcessHandle> processes) {
-    long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    Deadline deadline = Deadline.after(STOP_TIMEOUT);
     List<ProcessHandle> running = new ArrayList<>(processes);
-    while (!running.isEmpty() && System.nanoTime() - deadline < 0) {
+    while (!running.isEmpty() && !deadline.hasPassed()) {
       Futures.sleep(POLL_INTERVAL);
       running.removeIf(process -> !isRunning(process));
     }

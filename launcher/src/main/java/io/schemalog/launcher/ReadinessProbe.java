@@ -9,6 +9,7 @@ import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.time.Duration;
@@ -49,30 +50,29 @@ public final class ReadinessProbe {
    * @return the routers that are down
    */
   public List<NodeName> waitUntilServing(Duration timeout, Consumer<String> progressListener) {
-    long deadline = System.nanoTime() + timeout.toNanos();
+    Deadline deadline = Deadline.after(timeout);
     Set<Integer> waitingShards =
         new TreeSet<>(IntStream.range(0, config.shardCount()).boxed().toList());
-    long routerDeadline = System.nanoTime() + ROUTER_START_TIMEOUT.toNanos();
+    Deadline routerDeadline = Deadline.after(ROUTER_START_TIMEOUT);
     while (true) {
       List<String> problems = findShardProblems(waitingShards);
       if (problems.isEmpty()) {
         List<NodeName> downRouters = new ArrayList<>();
         problems = findRouterProblems(downRouters);
-        long now = System.nanoTime();
         if (problems.isEmpty()
             || (problems.size() == downRouters.size()
-                && (now - routerDeadline > 0 || now - deadline > 0))) {
+                && (routerDeadline.hasPassed() || deadline.hasPassed()))) {
           return downRouters;
         }
       } else {
-        routerDeadline = System.nanoTime() + ROUTER_START_TIMEOUT.toNanos();
+        routerDeadline = Deadline.after(ROUTER_START_TIMEOUT);
       }
       String description =
           problems.stream().limit(MAX_PROBLEMS_SHOWN).collect(Collectors.joining("; "))
               + (problems.size() > MAX_PROBLEMS_SHOWN
                   ? "; and " + (problems.size() - MAX_PROBLEMS_SHOWN) + " more"
                   : "");
-      if (System.nanoTime() - deadline > 0) {
+      if (deadline.hasPassed()) {
         throw new LaunchException(
             "the cluster does not serve after " + Durations.format(timeout) + ": " + description);
       }

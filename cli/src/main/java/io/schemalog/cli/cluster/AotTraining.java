@@ -2,6 +2,7 @@ package io.schemalog.cli.cluster;
 
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -15,7 +16,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Records an {@link AotCache} by running a short load on a temporary one-shard cluster. */
@@ -102,17 +102,7 @@ final class AotTraining {
   }
 
   private Process startCommand(String arguments) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                "io.schemalog.cli.Main"));
-    command.addAll(List.of(arguments.split(" ", -1)));
+    List<String> command = JavaCommand.createSchemalogCommand(arguments.split(" ", -1));
     command.addAll(List.of("--cluster", directory.toString()));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)

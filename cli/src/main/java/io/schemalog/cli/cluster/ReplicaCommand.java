@@ -9,6 +9,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.time.Duration;
@@ -52,9 +53,9 @@ public final class ReplicaCommand {
       if (!isPrimary(control, requireServer(loop, node))) {
         control.callPrimary(node.shard(), new ControlRequest.TransferLeadership(node.member()));
       }
-      long deadline = System.nanoTime() + PROMOTION_TIMEOUT.toNanos();
+      Deadline deadline = Deadline.after(PROMOTION_TIMEOUT);
       while (!isPrimary(control, node)) {
-        if (System.nanoTime() - deadline > 0) {
+        if (deadline.hasPassed()) {
           throw new CommandException(
               ExitStatus.FAILURE,
               node

@@ -6,6 +6,7 @@ import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.EventLoop;
@@ -44,13 +45,13 @@ public final class ControlClient {
 
   /** Like {@link #call}, but finds the shard's primary and follows it through failovers. */
   public ControlResponse callPrimary(int shard, ControlRequest request) {
-    long deadline = System.nanoTime() + DEFAULT_TIMEOUT.toNanos();
+    Deadline deadline = Deadline.after(DEFAULT_TIMEOUT);
     Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
     int member = primaryMembers.getOrDefault(shard, 0);
     for (int attempt = 1; ; attempt++) {
       String problem = "no server is primary";
       int nextMember = (member + 1) % NodeName.MEMBER_COUNT;
-      long started = System.nanoTime();
+      Deadline attemptDeadline = Deadline.after(attemptTimeout);
       try {
         ControlResponse response = call(NodeName.server(shard, member), request, attemptTimeout);
         if (!(response instanceof ControlResponse.NotPrimary redirect)) {
@@ -60,11 +61,11 @@ public final class ControlClient {
         nextMember = redirect.primaryMember() < 0 ? nextMember : redirect.primaryMember();
       } catch (UncheckedIOException e) {
         problem = String.valueOf(e.getMessage());
-        if (System.nanoTime() - started >= attemptTimeout.toNanos()) {
+        if (attemptDeadline.hasPassed()) {
           attemptTimeout = attemptTimeout.multipliedBy(2);
         }
       }
-      if (System.nanoTime() - deadline > 0) {
+      if (deadline.hasPassed()) {
         String message =
             "the primary of shard "
                 + shard

@@ -2,6 +2,7 @@ package io.schemalog.protocol.admin;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.EventLoop;
@@ -71,17 +72,17 @@ public final class RolloutClient {
 
   /** Waits until the rollout is done, paused, failed or cancelled; outlasts the loss of a node. */
   public Rollout waitForRollout(String id, Consumer<Rollout> progressListener) {
-    long lastAnswered = System.nanoTime();
+    Deadline outageDeadline = Deadline.after(OUTAGE_TIMEOUT);
     while (true) {
       try {
         Rollout rollout = getRollout(id);
-        lastAnswered = System.nanoTime();
+        outageDeadline = Deadline.after(OUTAGE_TIMEOUT);
         progressListener.accept(rollout);
         if (!rollout.status().needsDriver()) {
           return rollout;
         }
       } catch (UncheckedIOException | RolloutException e) {
-        if (System.nanoTime() - lastAnswered > OUTAGE_TIMEOUT.toNanos()) {
+        if (outageDeadline.hasPassed()) {
           throw e;
         }
       }

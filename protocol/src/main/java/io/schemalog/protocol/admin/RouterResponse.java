@@ -24,11 +24,11 @@ public sealed interface RouterResponse {
   record Status(long processId, @Nullable String problem) implements RouterResponse {
     private void encode(ByteWriter writer) {
       writer.writeVarLong(processId);
-      writer.writeNullable(problem, (text, output) -> output.writeString(text));
+      writer.writeNullableString(problem);
     }
 
     private static Status decode(ByteReader reader) {
-      return new Status(reader.readVarLong(), reader.readNullable(ByteReader::readString));
+      return new Status(reader.readVarLong(), reader.readNullableString());
     }
   }
 
@@ -36,12 +36,11 @@ public sealed interface RouterResponse {
   record Rollouts(List<Rollout> rollouts, List<String> notes) implements RouterResponse {
     private void encode(ByteWriter writer) {
       writer.writeList(rollouts, Rollout::encode);
-      writer.writeList(notes, (note, output) -> output.writeString(note));
+      writer.writeStrings(notes);
     }
 
     private static Rollouts decode(ByteReader reader) {
-      return new Rollouts(
-          reader.readList(Rollout::decode), reader.readList(ByteReader::readString));
+      return new Rollouts(reader.readList(Rollout::decode), reader.readStrings());
     }
   }
 

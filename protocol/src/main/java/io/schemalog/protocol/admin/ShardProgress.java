@@ -40,7 +40,7 @@ public record ShardProgress(
     writer.writeString(state.name());
     writer.writeVarInt(completedStatements);
     writer.writeNullable(position, LogPosition::encode);
-    writer.writeNullable(reason, (text, output) -> output.writeString(text));
+    writer.writeNullableString(reason);
   }
 
   static ShardProgress decode(ByteReader reader) {
@@ -49,6 +49,6 @@ public record ShardProgress(
         State.valueOf(reader.readString()),
         reader.readVarInt(),
         reader.readNullable(LogPosition::decode),
-        reader.readNullable(ByteReader::readString));
+        reader.readNullableString());
   }
 }

@@ -2,6 +2,7 @@ package io.schemalog.protocol.cluster;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.schemalog.catalog.Catalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * needs only those of its own role. Thread-safe.
  */
 public final class ClusterDirectory {
-  public static final String DATABASE = "orders";
+  public static final String DATABASE = Catalog.DATABASE_NAME;
   public static final String APPLICATION_USER = "app";
 
   private final Path path;
