@@ -11,7 +11,27 @@
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-codec</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-common</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-buffer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-base</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -11,7 +11,23 @@
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-sql</artifactId>
+      <artifactId>schemalog-codec</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-plan</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-monitoring</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
@@ -19,19 +35,34 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-mysql</artifactId>
+      <artifactId>schemalog-sql</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-monitoring</artifactId>
+      <artifactId>schemalog-mysql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

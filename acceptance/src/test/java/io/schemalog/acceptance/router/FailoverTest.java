@@ -86,7 +86,7 @@ class FailoverTest {
         });
   }
 
-  /** Includes scenario Q5: the old primary returns with a schema that is out of date. */
+  /** The old primary returns with a schema that is out of date. */
   @Test
   void thePrimaryIsPausedAndReturnsAfterASchemaChange() throws Exception {
     runCounters(

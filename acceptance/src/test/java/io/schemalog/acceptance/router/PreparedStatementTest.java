@@ -146,7 +146,7 @@ class PreparedStatementTest {
             "declared 3", "id a b", "error 40001", "declared 0", "id b a", "declared 3", "id b a");
   }
 
-  /** Scenario Q4, with the change racing its notification; the router's unit tests withhold it. */
+  /** The change races its notification; {@code ReplanningTest} withholds the notification. */
   @Test
   void aChangeThroughAnotherRouterIsVisibleAtOnce() throws SQLException {
     cluster.execute(

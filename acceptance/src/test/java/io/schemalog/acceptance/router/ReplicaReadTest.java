@@ -92,7 +92,7 @@ class ReplicaReadTest {
     assertThat(queryRows(reader, "SELECT b FROM renewed")).containsExactly("null");
   }
 
-  /** Scenario Q3, with equal shapes, so that no fingerprint tells the two tables apart. */
+  /** The shapes are equal, so that no fingerprint tells the two tables apart. */
   @Test
   void aSwappedTableIsNeverMissingAndNeverGoesBack() throws Exception {
     createTable("basket");

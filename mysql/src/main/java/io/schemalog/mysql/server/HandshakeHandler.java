@@ -18,7 +18,7 @@ import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketAssembler;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
-import io.schemalog.mysql.wire.ServerStatus;
+import io.schemalog.mysql.wire.StatusFlag;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.concurrent.Future;
@@ -143,7 +143,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     writer.beginPacket().writeInt1(PROTOCOL_VERSION).writeNulTerminatedString(MysqlServer.VERSION);
     writer.writeInt4(connectionId).writeBytes(nonce, 0, 8).writeInt1(0);
     writer.writeInt2(capabilities).writeInt1(DEFAULT_COLLATION_ID);
-    writer.writeInt2(ServerStatus.AUTOCOMMIT).writeInt2(capabilities >>> 16);
+    writer.writeInt2(StatusFlag.AUTOCOMMIT).writeInt2(capabilities >>> 16);
     writer.writeInt1(NONCE_LENGTH + 1).writeZeros(10);
     writer.writeBytes(nonce, 8, NONCE_LENGTH - 8).writeInt1(0);
     writer.writeNulTerminatedString(PLUGIN_NAME).endPacket();
@@ -195,7 +195,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     }
     writer.beginPacket().writeInt1(Marker.AUTH_MORE_DATA);
     writer.writeInt1(CachingSha2Password.FAST_AUTH_SUCCESS).endPacket();
-    StatusPackets.writeOk(writer, 0, 0, ServerStatus.AUTOCOMMIT);
+    StatusPackets.writeOk(writer, 0, 0, StatusFlag.AUTOCOMMIT);
     context.writeAndFlush(writer.drain(context.alloc()));
     context.pipeline().replace(this, null, commands);
   }

@@ -15,7 +15,7 @@ import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketAssembler;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
-import io.schemalog.mysql.wire.ServerStatus;
+import io.schemalog.mysql.wire.StatusFlag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -185,7 +185,7 @@ final class ScriptedClient implements SessionHandler {
 
   @Override
   public int getStatusFlags() {
-    return ServerStatus.AUTOCOMMIT;
+    return StatusFlag.AUTOCOMMIT;
   }
 
   @Override

@@ -52,7 +52,7 @@ record RolloutSpec(
   void encode(ByteWriter writer) {
     writer.writeString(origin.name());
     writer.writeList(scripts, Script::encode);
-    writer.writeList(tables, (table, output) -> output.writeString(table));
+    writer.writeStrings(tables);
     writer.writeVarLong(duration.toMillis());
     writer.writeVarInt(pauseAfter);
     writer.writeBoolean(allowBreaking);
@@ -62,7 +62,7 @@ record RolloutSpec(
     return new RolloutSpec(
         Origin.valueOf(reader.readString()),
         reader.readList(Script::decode),
-        reader.readList(ByteReader::readString),
+        reader.readStrings(),
         Duration.ofMillis(reader.readVarLong()),
         reader.readVarInt(),
         reader.readBoolean());

@@ -86,9 +86,7 @@ final class RolloutStore {
         });
     List<String> queueTables =
         spec.tables().size() <= MAX_QUEUE_ENTRY_TABLES ? spec.tables() : List.of();
-    byte[] queueValue =
-        encode(
-            writer -> writer.writeList(queueTables, (table, output) -> output.writeString(table)));
+    byte[] queueValue = encode(writer -> writer.writeStrings(queueTables));
     creationLock.lock();
     try {
       while (true) {
@@ -184,8 +182,7 @@ final class RolloutStore {
         .sorted(Comparator.comparingLong(SystemRecord::version))
         .map(record ->
             new QueueEntry(
-                parseId(Kind.ACTIVE, record),
-                decode(record, reader -> reader.readList(ByteReader::readString))))
+                parseId(Kind.ACTIVE, record), decode(record, reader -> reader.readStrings())))
         .toList();
   }
 

@@ -12,16 +12,14 @@ record UndoScript(List<Integer> shards, List<Revert> reverts) {
     writer.writeList(
         reverts,
         (revert, output) -> {
-          output.writeList(revert.statements(), (sql, target) -> target.writeString(sql));
-          output.writeList(revert.notes(), (note, target) -> target.writeString(note));
+          output.writeStrings(revert.statements());
+          output.writeStrings(revert.notes());
         });
   }
 
   static UndoScript decode(ByteReader reader) {
     return new UndoScript(
         reader.readList(ByteReader::readVarInt),
-        reader.readList(input ->
-            new Revert(
-                input.readList(ByteReader::readString), input.readList(ByteReader::readString))));
+        reader.readList(input -> new Revert(input.readStrings(), input.readStrings())));
   }
 }

@@ -4,7 +4,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.query.QueryResponse;
-import java.util.concurrent.CompletionException;
+import io.schemalog.protocol.rpc.Futures;
 
 /** The errors that routing itself raises. */
 public final class RoutingErrors {
@@ -18,10 +18,7 @@ public final class RoutingErrors {
 
   /** Returns the SQL error with which a future failed, or error 1105 for any other failure. */
   public static SqlException toSqlException(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+    Throwable cause = Futures.unwrapFailure(failure);
     return cause instanceof SqlException error
         ? error
         : new SqlException(SqlError.INTERNAL_ERROR, cause.toString(), cause);

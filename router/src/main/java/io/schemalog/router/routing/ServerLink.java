@@ -7,13 +7,12 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +47,10 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private final EventLoop loop;
   private final NodeName node;
   private final ShardClient shard;
+  private final Backoff backoff = new Backoff(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
   private Map<Long, Receiver> receivers = new HashMap<>();
   private State state = State.IDLE;
   private @Nullable Connection<QueryMessage> connection;
-  private Duration reconnectDelay = MIN_RECONNECT_DELAY;
   private long lastCorrelationId;
   private int connectionCount;
   private int silentTicks;
@@ -115,7 +114,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     state = State.OPEN;
     connectionCount++;
     silentTicks = 0;
-    reconnectDelay = MIN_RECONNECT_DELAY;
+    backoff.reset();
     shard.onLinkRecovered(this);
   }
 
@@ -144,12 +143,11 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   public void onClose(Connection<QueryMessage> closed, @Nullable Throwable cause) {
     state = State.BACKING_OFF;
     loop.schedule(
-        reconnectDelay,
+        backoff.nextDelay(),
         () -> {
           state = State.IDLE;
           shard.connectToReachableServers();
         });
-    reconnectDelay = Collections.min(List.of(reconnectDelay.multipliedBy(2), MAX_RECONNECT_DELAY));
     Map<Long, Receiver> lost = receivers;
     receivers = new HashMap<>();
     lost.values().forEach(Receiver::onConnectionLost);

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A result that the router computes itself. Each column takes its type from its values. */
 final class LocalResult {
-  private static final int MAX_DECIMAL_PRECISION = 65;
-  private static final int MAX_DECIMAL_SCALE = 30;
   private static final int TEXT_LENGTH = 16_383;
 
   private final List<String> labels;
@@ -59,12 +57,12 @@ final class LocalResult {
       case Long _ -> ColumnType.BIGINT;
       case Float _ -> ColumnType.of(TypeKind.FLOAT);
       case Double _ -> ColumnType.DOUBLE;
-      case BigDecimal number when number.scale() > MAX_DECIMAL_SCALE ->
+      case BigDecimal number when number.scale() > ColumnType.MAX_SCALE ->
           throw new SqlException(
               SqlError.SCALE_TOO_BIG,
-              "A decimal can have " + MAX_DECIMAL_SCALE + " fractional digits");
+              "A decimal can have " + ColumnType.MAX_SCALE + " fractional digits");
       case BigDecimal number ->
-          ColumnType.decimal(MAX_DECIMAL_PRECISION, Math.max(number.scale(), 0));
+          ColumnType.decimal(ColumnType.MAX_DECIMAL_PRECISION, Math.max(number.scale(), 0));
       case byte[] _ -> ColumnType.of(TypeKind.LONGBLOB);
       case LocalDate _ -> ColumnType.of(TypeKind.DATE);
       case Duration time -> ColumnType.of(TypeKind.TIME, 0, time.toNanosPart() == 0 ? 0 : 6);

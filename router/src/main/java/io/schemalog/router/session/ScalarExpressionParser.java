@@ -1,5 +1,6 @@
 package io.schemalog.router.session;
 
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.Values;
@@ -22,7 +23,7 @@ final class ScalarExpressionParser {
   private static final int MAX_OPERAND_COUNT = 256;
 
   private static final int MAX_CONCATENATED_LENGTH = 65_535;
-  private static final int MAX_NUMBER_LENGTH = 65;
+  private static final int MAX_NUMBER_LENGTH = ColumnType.MAX_DECIMAL_PRECISION;
 
   private final TokenCursor cursor;
   private int parameterCount;

@@ -1,7 +1,7 @@
 package io.schemalog.router.session;
 
 import io.schemalog.mysql.server.ClientConnection;
-import io.schemalog.mysql.wire.ServerStatus;
+import io.schemalog.mysql.wire.StatusFlag;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryRouter;
@@ -133,8 +133,8 @@ final class SessionState {
   }
 
   int getStatusFlags() {
-    return (variables.isAutocommit() ? ServerStatus.AUTOCOMMIT : 0)
-        | (transaction == null ? 0 : ServerStatus.IN_TRANSACTION)
-        | (transaction != null && isReadOnly() ? ServerStatus.IN_READ_ONLY_TRANSACTION : 0);
+    return (variables.isAutocommit() ? StatusFlag.AUTOCOMMIT : 0)
+        | (transaction == null ? 0 : StatusFlag.IN_TRANSACTION)
+        | (transaction != null && isReadOnly() ? StatusFlag.IN_READ_ONLY_TRANSACTION : 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.router.session;
 
+import io.schemalog.catalog.value.WildcardSyntax;
 import io.schemalog.plan.Refusals;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
@@ -57,7 +58,12 @@ final class ShowParser {
     if (cursor.isAt("WHERE")) {
       throw Refusals.create("this form of SHOW ... WHERE");
     }
-    return cursor.accept("LIKE") ? new LikePattern(cursor.readString(), ignoreCase) : _ -> true;
+    if (!cursor.accept("LIKE")) {
+      return _ -> true;
+    }
+    String pattern = cursor.readString();
+    WildcardSyntax syntax = ignoreCase ? WildcardSyntax.LIKE_IGNORING_CASE : WildcardSyntax.LIKE;
+    return name -> syntax.matches(pattern, name);
   }
 
   private Predicate<String> readVariableFilter() {

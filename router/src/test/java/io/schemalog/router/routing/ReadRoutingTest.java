@@ -17,9 +17,9 @@ class ReadRoutingTest {
   private static final String SELECT = "SELECT a FROM item";
 
   private final RoutingFixture fixture = new RoutingFixture();
-  private final ScriptedServer primary = fixture.getServer(0, 0);
-  private final ScriptedServer firstReplica = fixture.getServer(0, 1);
-  private final ScriptedServer secondReplica = fixture.getServer(0, 2);
+  private final ScriptedQueryServer primary = fixture.getServer(0, 0);
+  private final ScriptedQueryServer firstReplica = fixture.getServer(0, 1);
+  private final ScriptedQueryServer secondReplica = fixture.getServer(0, 2);
 
   @Test
   void rowsOfADeposedPrimaryAreDiscarded() {
@@ -53,7 +53,7 @@ class ReadRoutingTest {
     firstReplica.silent = true;
     var outcome = fixture.execute(PRIMARY, SELECT);
     primary.respondWithNoRows(primary.takeExecute());
-    fixture.loop.advance(Duration.ofMillis(150));
+    fixture.loop.runFor(Duration.ofMillis(150));
     primary.respondWithNoRows(primary.takeExecute());
     assertColumns(outcome, "a");
 
@@ -68,7 +68,7 @@ class ReadRoutingTest {
   void replicasAreTriedByLagAndThenThePrimary() {
     setLags(90_000, 0);
     var outcome = fixture.execute(REPLICA, SELECT);
-    for (ScriptedServer replica : List.of(secondReplica, firstReplica)) {
+    for (ScriptedQueryServer replica : List.of(secondReplica, firstReplica)) {
       replica.respond(
           new QueryResponse.ServerBehind(replica.takeExecute().correlationId(), 0, null));
     }
@@ -87,10 +87,10 @@ class ReadRoutingTest {
   void aReadLeavesASilentReplicaButNotASlowOne() {
     setLags(0, 5_000);
     var outcome = fixture.execute(REPLICA, SELECT);
-    fixture.loop.advance(Duration.ofSeconds(2));
+    fixture.loop.runFor(Duration.ofSeconds(2));
     assertThat(secondReplica.requests).isEmpty();
     firstReplica.silent = true;
-    fixture.loop.advance(Duration.ofMillis(150));
+    fixture.loop.runFor(Duration.ofMillis(150));
     secondReplica.respondWithNoRows(secondReplica.takeExecute());
     assertColumns(outcome, "a");
   }
@@ -116,6 +116,6 @@ class ReadRoutingTest {
   private void setLags(long firstMillis, long secondMillis) {
     firstReplica.lagMillis = firstMillis;
     secondReplica.lagMillis = secondMillis;
-    fixture.loop.advance(Duration.ofSeconds(2));
+    fixture.loop.runFor(Duration.ofSeconds(2));
   }
 }

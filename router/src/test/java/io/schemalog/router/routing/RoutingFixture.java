@@ -27,7 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** A real router and tracker over two shards of {@link ScriptedServer}s, in simulated time. */
+/** A real router and tracker over two shards of {@link ScriptedQueryServer}s, in simulated time. */
 final class RoutingFixture {
   static final Target PRIMARY = new Target(0, false);
   static final Target REPLICA = new Target(0, true);
@@ -35,15 +35,16 @@ final class RoutingFixture {
 
   private static final int SHARD_COUNT = 2;
 
-  final ManualLoop loop = new ManualLoop(this::acceptConnection);
+  final InMemoryLoop loop = new InMemoryLoop(this::acceptConnection);
   final QueryRouter router;
-  private final Map<NodeName, ScriptedServer> servers = new TreeMap<>();
+  private final Map<NodeName, ScriptedQueryServer> servers = new TreeMap<>();
   private final PlanCache plans = new PlanCache();
   private long lastLogIndex;
 
   RoutingFixture() {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      NodeName.serversOf(shard).forEach(name -> servers.put(name, new ScriptedServer(loop, name)));
+      NodeName.serversOf(shard)
+          .forEach(name -> servers.put(name, new ScriptedQueryServer(loop, name)));
       applySilently(shard, "CREATE TABLE item (id INT PRIMARY KEY, a INT)");
     }
     servers.values().forEach(server -> server.publisher.start());
@@ -55,10 +56,10 @@ final class RoutingFixture {
         new QueryRouter(
             new RoutingContext(loop, tracker, plans, settings, new RoutingMetrics()), 42);
     router.start();
-    loop.advance(Duration.ofSeconds(2));
+    loop.runFor(Duration.ofSeconds(2));
   }
 
-  ScriptedServer getServer(int shard, int member) {
+  ScriptedQueryServer getServer(int shard, int member) {
     return servers.get(NodeName.server(shard, member));
   }
 
@@ -78,7 +79,7 @@ final class RoutingFixture {
   /** Applies {@code ddl} and waits for the heartbeats that bring it to the router. */
   void apply(int shard, String ddl) {
     applySilently(shard, ddl);
-    loop.advance(Duration.ofSeconds(5));
+    loop.runFor(Duration.ofSeconds(5));
   }
 
   CompletableFuture<Outcome> execute(Target target, String sql) {
@@ -93,7 +94,7 @@ final class RoutingFixture {
         query,
         new QueryOptions(target, transaction, false),
         result -> assertThat(outcome.complete(result)).isTrue());
-    loop.advance(Duration.ZERO);
+    loop.runFor(Duration.ZERO);
     return outcome;
   }
 
@@ -114,7 +115,7 @@ final class RoutingFixture {
   }
 
   private ConnectionHandler<?> acceptConnection(NodeName node, Service service) {
-    ScriptedServer server = servers.get(node);
+    ScriptedQueryServer server = servers.get(node);
     return service == Service.QUERY ? server : server.publisher.newConnectionHandler();
   }
 }

@@ -19,8 +19,8 @@ class WriteRoutingTest {
   private static final String UPDATE = "UPDATE item SET a = a + 1 WHERE id = 1";
 
   private final RoutingFixture fixture = new RoutingFixture();
-  private final ScriptedServer primary = fixture.getServer(0, 0);
-  private final ScriptedServer successor = fixture.getServer(0, 1);
+  private final ScriptedQueryServer primary = fixture.getServer(0, 0);
+  private final ScriptedQueryServer successor = fixture.getServer(0, 1);
 
   @Test
   void aWriteInFlightOnASupersededPrimaryIsResentUnderItsId() {
@@ -53,10 +53,10 @@ class WriteRoutingTest {
     var unknown = fixture.execute(PRIMARY, UPDATE);
     primary.takeExecute();
     primary.closeQueryConnection();
-    fixture.loop.advance(Duration.ofSeconds(1));
+    fixture.loop.runFor(Duration.ofSeconds(1));
     primary.respond(new QueryResponse.Overloaded(primary.takeExecute().correlationId()));
     assertThat(unknown).isNotDone();
-    fixture.loop.advance(QUERY_TIMEOUT);
+    fixture.loop.runFor(QUERY_TIMEOUT);
     assertFailed(unknown, SqlError.OUTCOME_UNKNOWN);
   }
 
@@ -79,11 +79,11 @@ class WriteRoutingTest {
   void aLongOutageFailsWritesAtOnceAndEndsWithANewPrimary() {
     primary.silent = true;
     var sent = fixture.execute(PRIMARY, UPDATE);
-    fixture.loop.advance(Duration.ofSeconds(1));
+    fixture.loop.runFor(Duration.ofSeconds(1));
     var held = fixture.execute(PRIMARY, UPDATE);
-    fixture.loop.advance(QUERY_TIMEOUT.minusSeconds(2));
+    fixture.loop.runFor(QUERY_TIMEOUT.minusSeconds(2));
     assertThat(held).isNotDone();
-    fixture.loop.advance(Duration.ofMillis(2_100));
+    fixture.loop.runFor(Duration.ofMillis(2_100));
     assertThat(primary.requests).hasSize(1);
     assertFailed(sent, SqlError.OUTCOME_UNKNOWN);
     assertFailed(held, SqlError.NO_PRIMARY);
@@ -99,10 +99,10 @@ class WriteRoutingTest {
     fixture.execute(PRIMARY, UPDATE);
     primary.respond(
         new QueryResponse.NotPrimary(primary.takeExecute().correlationId(), 1, -1, false));
-    fixture.loop.advance(QueryRouter.TICK);
+    fixture.loop.runFor(QueryRouter.TICK);
     SqlException duplicate = new SqlException(SqlError.DUPLICATE_ENTRY, "duplicate");
     primary.respond(new QueryResponse.Failed(primary.takeExecute().correlationId(), duplicate));
-    fixture.loop.advance(QUERY_TIMEOUT.multipliedBy(2));
+    fixture.loop.runFor(QUERY_TIMEOUT.multipliedBy(2));
 
     var held = fixture.execute(PRIMARY, UPDATE);
     primary.respond(
@@ -135,7 +135,7 @@ class WriteRoutingTest {
     var second = fixture.execute(PRIMARY, transaction, UPDATE);
     assertThat(successor.takeExecute().beginsTransaction()).isFalse();
     successor.closeQueryConnection();
-    fixture.loop.advance(Duration.ZERO);
+    fixture.loop.runFor(Duration.ZERO);
     assertFailed(second, SqlError.NO_PRIMARY);
     assertThat(transaction.isEnded()).isTrue();
   }

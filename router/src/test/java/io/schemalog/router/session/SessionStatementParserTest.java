@@ -11,8 +11,6 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
-import net.jqwik.api.constraints.Chars;
-import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 
 class SessionStatementParserTest {
@@ -44,13 +42,5 @@ class SessionStatementParserTest {
     assertThatThrownBy(
             () -> new SessionStatementParser("SELECT 1" + "+1".repeat(90_000)).parseStatement())
         .hasMessageContaining("operands");
-  }
-
-  @Property
-  void likeAgreesWithARegularExpression(
-      @ForAll @Chars({'a', 'b', '%', '_'}) @StringLength(max = 6) String pattern,
-      @ForAll @Chars({'a', 'b', '%'}) @StringLength(max = 6) String text) {
-    assertThat(new LikePattern(pattern, false).test(text))
-        .isEqualTo(text.matches(pattern.replace("%", ".*").replace('_', '.')));
   }
 }

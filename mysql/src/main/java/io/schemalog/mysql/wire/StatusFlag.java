@@ -1,10 +1,10 @@
 package io.schemalog.mysql.wire;
 
 /** Status flags of OK and EOF packets. */
-public final class ServerStatus {
+public final class StatusFlag {
   public static final int IN_TRANSACTION = 1;
   public static final int AUTOCOMMIT = 1 << 1;
   public static final int IN_READ_ONLY_TRANSACTION = 1 << 13;
 
-  private ServerStatus() {}
+  private StatusFlag() {}
 }

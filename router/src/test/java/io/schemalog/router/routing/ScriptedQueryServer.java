@@ -19,7 +19,7 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /** A server with a real schema publisher, whose answers to queries the test gives one by one. */
-final class ScriptedServer implements PublisherHost, ConnectionHandler<QueryMessage> {
+final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<QueryMessage> {
   final SchemaPublisher publisher;
   final Deque<QueryRequest> requests = new ArrayDeque<>();
   SchemaHistory history;
@@ -30,10 +30,10 @@ final class ScriptedServer implements PublisherHost, ConnectionHandler<QueryMess
   /** Whether it ignores requests for its term, as a paused process does. */
   boolean silent;
 
-  private final ManualLoop loop;
+  private final InMemoryLoop loop;
   private Connection<QueryMessage> connection;
 
-  ScriptedServer(ManualLoop loop, NodeName name) {
+  ScriptedQueryServer(InMemoryLoop loop, NodeName name) {
     this.loop = loop;
     this.history = SchemaHistory.empty(name.shard());
     this.role = name.member() == 0 ? ServerRole.PRIMARY : ServerRole.REPLICA;
@@ -41,7 +41,7 @@ final class ScriptedServer implements PublisherHost, ConnectionHandler<QueryMess
   }
 
   <R extends QueryRequest> R takeRequest(Class<R> expectedType) {
-    loop.advance(Duration.ZERO);
+    loop.runFor(Duration.ZERO);
     assertThat(requests).isNotEmpty();
     return expectedType.cast(requests.remove());
   }
@@ -52,7 +52,7 @@ final class ScriptedServer implements PublisherHost, ConnectionHandler<QueryMess
 
   void respond(QueryResponse response) {
     connection.send(response);
-    loop.advance(Duration.ZERO);
+    loop.runFor(Duration.ZERO);
   }
 
   void respondWithNoRows(QueryRequest.Execute request) {
@@ -60,7 +60,7 @@ final class ScriptedServer implements PublisherHost, ConnectionHandler<QueryMess
   }
 
   void closeQueryConnection() {
-    loop.advance(Duration.ZERO);
+    loop.runFor(Duration.ZERO);
     connection.close();
   }
 
@@ -68,7 +68,7 @@ final class ScriptedServer implements PublisherHost, ConnectionHandler<QueryMess
     role = ServerRole.PRIMARY;
     term = newTerm;
     publisher.onRoleChanged();
-    loop.advance(Duration.ZERO);
+    loop.runFor(Duration.ZERO);
   }
 
   @Override

@@ -16,11 +16,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The router's side of the guard, with notifications withheld. */
-class QueryGuardTest {
+class ReplanningTest {
   private final RoutingFixture fixture = new RoutingFixture();
-  private final ScriptedServer primary = fixture.getServer(0, 0);
+  private final ScriptedQueryServer primary = fixture.getServer(0, 0);
 
-  /** Scenario Q4. */
   @Test
   void aRouterThatIsBehindCatchesUpAndReplans() {
     long index = fixture.applySilently(0, "ALTER TABLE item ADD b INT AFTER id");
@@ -77,7 +76,7 @@ class QueryGuardTest {
   void aFailedShardDoesNotWithholdAnErrorOfAnother() {
     fixture.getServer(1, 0).role = ServerRole.RECOVERING;
     var outcome = fixture.execute(Target.DEFAULT, "SELECT * FROM absent");
-    fixture.loop.advance(Duration.ofSeconds(1));
+    fixture.loop.runFor(Duration.ofSeconds(1));
     assertFailed(outcome, SqlError.NO_SUCH_TABLE);
   }
 

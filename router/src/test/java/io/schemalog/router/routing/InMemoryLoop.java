@@ -3,60 +3,21 @@ package io.schemalog.router.routing;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
-import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import io.schemalog.protocol.transport.SteppedLoop;
 
-/** An event loop that a test advances by hand, with in-memory connections. */
-final class ManualLoop implements EventLoop {
+/** A stepped loop whose connections deliver messages in memory, without encoding them. */
+final class InMemoryLoop extends SteppedLoop {
   /** Returns the server's handler for a new connection, or null to refuse it. */
   interface Acceptor {
     ConnectionHandler<?> accept(NodeName node, Service service);
   }
 
-  private record Task(long dueNanos, long sequence, Runnable action) {}
-
-  private final Queue<Task> tasks =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
   private final Acceptor acceptor;
-  private long nowNanos;
-  private long lastSequence;
 
-  ManualLoop(Acceptor acceptor) {
+  InMemoryLoop(Acceptor acceptor) {
     this.acceptor = acceptor;
-  }
-
-  /** Runs every task that is due within {@code duration}. */
-  void advance(Duration duration) {
-    long endNanos = nowNanos + duration.toNanos();
-    while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
-      Task task = tasks.remove();
-      nowNanos = task.dueNanos();
-      task.action().run();
-    }
-    nowNanos = endNanos;
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(Duration.ZERO, task);
-  }
-
-  @Override
-  public Timer schedule(Duration delay, Runnable action) {
-    Task task = new Task(nowNanos + delay.toNanos(), ++lastSequence, action);
-    tasks.add(task);
-    return () -> tasks.remove(task);
-  }
-
-  @Override
-  public long nanoTime() {
-    return nowNanos;
   }
 
   @Override
