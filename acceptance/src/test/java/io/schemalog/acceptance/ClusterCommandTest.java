@@ -95,6 +95,9 @@ class ClusterCommandTest {
 
     getNodes().kill(NodeName.parse("shard0-a"));
     getNodes().kill(NodeName.parse("shard0-b"));
+    ProcessHandle restarted = getNodes().start(NodeName.parse("shard0-a"));
+    assertThat(getNodes().start(NodeName.parse("shard0-a"))).isEqualTo(restarted);
+    getNodes().kill(NodeName.parse("shard0-a"));
     run("cluster start shard0-a").requireSuccess();
     assertThat(run("cluster wait --timeout 1s").errors()).contains("shard 0 has no primary");
 

@@ -11,10 +11,13 @@ import java.util.stream.IntStream;
 
 /** Finds ports for a temporary cluster. */
 public final class FreePorts {
-  /** Below the range from which Linux assigns the ports of outgoing connections. */
-  private static final int FIRST_PORT = 14_000;
+  /**
+   * Below the default base port, and below the ports of outgoing connections, which on some systems
+   * start at 16384.
+   */
+  private static final int FIRST_PORT = 10_000;
 
-  private static final int LAST_PORT = 19_999;
+  private static final int LAST_PORT = 13_299;
   private static final int MAX_ATTEMPTS = 100;
 
   private FreePorts() {}

@@ -8,6 +8,7 @@ import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.File;
@@ -34,6 +35,7 @@ import java.util.function.IntConsumer;
  */
 public final class LocalCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration EXEC_TIMEOUT = Duration.ofMinutes(1);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
 
@@ -238,10 +240,29 @@ public final class LocalCluster {
       for (NodeName node : nodes) {
         writePidFile(node, process);
       }
+      waitUntilFound(nodes.getFirst(), process);
       return process;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot start " + nodes + ": " + e, e);
     }
+  }
+
+  /** While setsid executes the JVM, {@link #findProcess} would let a second start go ahead. */
+  private void waitUntilFound(NodeName node, Process process) {
+    Deadline deadline = Deadline.after(EXEC_TIMEOUT);
+    while (process.isAlive() && !isJvm(node, process)) {
+      if (deadline.hasPassed()) {
+        process.destroyForcibly();
+        throw new LaunchException(
+            "cannot identify the process of " + node + " by its command line");
+      }
+      Futures.sleep(Duration.ofMillis(1));
+    }
+  }
+
+  /** The command line of setsid names the node too, and is empty for a moment during exec. */
+  private boolean isJvm(NodeName node, Process process) {
+    return process.info().command().orElse("").endsWith("/java") && findProcess(node).isPresent();
   }
 
   private void requirePortsFree(NodeName node) {

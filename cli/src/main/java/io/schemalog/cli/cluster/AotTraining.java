@@ -86,7 +86,7 @@ final class AotTraining {
 
   /** Has the recorded server act as a primary and as a replica. */
   private void runLoad() throws IOException {
-    waitFor(startCommand("cluster wait"));
+    waitFor(startCommand("cluster wait --timeout 1m"));
     waitFor(startCommand("replica promote shard0-a"));
     waitFor(startCommand("bench prepare --tables 100 --rows 5000"));
     List<Process> load =
