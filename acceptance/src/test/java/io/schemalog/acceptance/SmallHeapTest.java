@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.stream.Collectors;
@@ -43,8 +44,8 @@ class SmallHeapTest {
   @Test
   void refusesJsonDocumentsBeyondLimits() throws SQLException {
     cluster.execute("orders", "CREATE TABLE document (id INT PRIMARY KEY, body JSON)");
-    assertRefused(1197, () -> insertDocument("[" + "{},".repeat(2_000_000) + "1]"));
-    assertRefused(9008, () -> insertDocument("[" + "1e14,".repeat(1_000_000) + "1]"));
+    assertRefused(9008, () -> insertDocument("[" + "{},".repeat(2_000_000) + "1]"));
+    assertRefused(1197, () -> insertDocument("[" + "1e14,".repeat(400_000) + "1]"));
     assertRefused(
         9008,
         () ->
@@ -57,6 +58,22 @@ class SmallHeapTest {
     assertThat(cluster.queryRows("orders", "SELECT body FROM document").getFirst())
         .startsWith("[{\"a\": [], \"b\": 1}, {")
         .endsWith("}, 1]");
+  }
+
+  @Test
+  void refusesPreparedStatementsBeyondTheirShareOfTheHeap() throws SQLException {
+    try (Connection connection =
+        cluster.connect("orders", "useServerPrepStmts=true", "emulateUnsupportedPstmts=false")) {
+      String prefix = "SELECT id FROM document WHERE id IN (" + "?,".repeat(5000);
+      assertRefused(
+          1461,
+          () -> {
+            for (int index = 0; index < 2000; index++) {
+              connection.prepareStatement(prefix + "?,".repeat(index) + "0)");
+            }
+          });
+      assertThat(TestCluster.queryRows(connection, "SELECT 1")).containsExactly("1");
+    }
   }
 
   @Test

@@ -62,6 +62,13 @@ class SessionTest {
         .isEqualTo("2\n");
   }
 
+  @Test
+  void theMysqlClientRunsAScriptWithCommentLines() {
+    String script = "-- header\n# note\n/* block */;\n/*!99999 SET future = 1 */;\nSELECT 7;";
+    assertThat(runMysqlClient(cluster, "--comments", "--execute", script).requireSuccess())
+        .isEqualTo("7\n");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -69,6 +76,7 @@ class SessionTest {
       textBlock =
           """
           orders         | SELECT $$                                       | SYNTAX_ERROR
+          orders         | SELECT 2 * 3                                    | NOT_SUPPORTED
           orders         | SELECT @@no_such_variable                       | UNKNOWN_SYSTEM_VARIABLE
           orders         | SET sql_mode = ''                               | WRONG_VALUE_FOR_VARIABLE
           orders         | SET time_zone = '+02:00'                        | WRONG_VALUE_FOR_VARIABLE

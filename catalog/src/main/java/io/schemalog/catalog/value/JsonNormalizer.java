@@ -20,8 +20,11 @@ import java.util.regex.Pattern;
  */
 final class JsonNormalizer {
   private static final int MAX_DEPTH = 100;
+
+  /** A document is normalized in one step, which must end well within an election timeout. */
+  private static final int MAX_VALUE_COUNT = 500_000;
+
   private static final int MAX_BUFFERED_MEMBERS = 100_000;
-  private static final int MAX_NORMALIZED_LENGTH = 16 << 20;
   private static final int MAX_INTEGER_LENGTH = 20;
   private static final String ESCAPE_LETTERS = "\"\\bfnrt/";
   private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t/";
@@ -36,8 +39,8 @@ final class JsonNormalizer {
   private final Matcher scalarMatcher;
   private final StringBuilder output = new StringBuilder();
   private int offset;
+  private int valueCount;
   private int bufferedMemberCount;
-  private int bufferedLength;
 
   private JsonNormalizer(String text, CoercionTarget target) {
     this.text = text;
@@ -63,6 +66,10 @@ final class JsonNormalizer {
   }
 
   private void copyValue(int depth) {
+    if (++valueCount > MAX_VALUE_COUNT) {
+      throw target.createError(
+          SqlError.LIMIT_EXCEEDED, "JSON has more than " + MAX_VALUE_COUNT + " values");
+    }
     if (accept('"')) {
       output.append(quote(readString()));
     } else if (accept('[')) {
@@ -71,10 +78,6 @@ final class JsonNormalizer {
       copyObject(checkDepth(depth + 1));
     } else {
       output.append(readScalar());
-    }
-    if (output.length() + bufferedLength > MAX_NORMALIZED_LENGTH) {
-      throw target.createError(
-          SqlError.LIMIT_EXCEEDED, "JSON is longer than " + MAX_NORMALIZED_LENGTH + " characters");
     }
   }
 
@@ -101,7 +104,6 @@ final class JsonNormalizer {
   /** Members are buffered until the object ends, because they must be sorted. */
   private void copyObject(int depth) {
     int outerMemberCount = bufferedMemberCount;
-    int outerLength = bufferedLength;
     int start = output.length();
     Map<byte[], String> members = new TreeMap<>(KEY_ORDER);
     if (!accept('}')) {
@@ -117,14 +119,12 @@ final class JsonNormalizer {
         output.append(quote(key)).append(": ");
         copyValue(depth);
         members.put(key.getBytes(UTF_8), output.substring(start));
-        bufferedLength += output.length() - start;
         output.setLength(start);
       } while (accept(','));
       expect('}');
     }
     output.append('{').append(String.join(", ", members.values())).append('}');
     bufferedMemberCount = outerMemberCount;
-    bufferedLength = outerLength;
   }
 
   private String readScalar() {

@@ -23,7 +23,7 @@ final class PreparedStatements {
 
   private static final class Entry {
     final SessionHandler.Statement statement;
-    final int sqlLength;
+    final long reservedBytes;
     final boolean transcoded;
 
     /** Clients send the types only when they change. */
@@ -37,9 +37,9 @@ final class PreparedStatements {
     /** Sending long data has no reply, so its failure is reported by the next execution. */
     @Nullable SqlException longDataError;
 
-    Entry(SessionHandler.Statement statement, int sqlLength, boolean transcoded) {
+    Entry(SessionHandler.Statement statement, long reservedBytes, boolean transcoded) {
       this.statement = statement;
-      this.sqlLength = sqlLength;
+      this.reservedBytes = reservedBytes;
       this.transcoded = transcoded;
       this.parameterTypes = new int[statement.getParameterCount()];
     }
@@ -81,15 +81,20 @@ final class PreparedStatements {
           SqlError.TOO_MANY_PLACEHOLDERS,
           "Prepared statement contains more than " + MAX_PARAMETER_COUNT + " placeholders");
     }
+    long reservedBytes =
+        STATEMENT_OVERHEAD_BYTES
+            + sqlLength
+            + Integer.BYTES * (long) statement.getParameterCount()
+            + statement.estimateParsedBytes();
     if (entries.size() >= limits.maxPreparedStatements()
-        || !statementBudget.tryReserve(STATEMENT_OVERHEAD_BYTES + (long) sqlLength)) {
+        || !statementBudget.tryReserve(reservedBytes)) {
       throw new SqlException(
           SqlError.TOO_MANY_PREPARED_STATEMENTS,
           "A connection can hold %d prepared statements, and all connections %d bytes of them"
               .formatted(limits.maxPreparedStatements(), limits.maxPreparedBytes()));
     }
 
-    Entry entry = new Entry(statement, sqlLength, connection.isStatementTranscoded());
+    Entry entry = new Entry(statement, reservedBytes, connection.isStatementTranscoded());
     entry.cachedNames = connection.cachesColumnNames() ? new CachedColumnNames(columns) : null;
 
     connection.sendPrepared(entries.add(entry), statement.getParameterCount(), columns);
@@ -161,7 +166,7 @@ final class PreparedStatements {
     Entry entry = entries.remove(id);
     if (entry != null) {
       discardLongData(entry);
-      statementBudget.release(STATEMENT_OVERHEAD_BYTES + (long) entry.sqlLength);
+      statementBudget.release(entry.reservedBytes);
     }
   }
 

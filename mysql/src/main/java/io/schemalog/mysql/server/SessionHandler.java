@@ -12,6 +12,11 @@ public interface SessionHandler {
   interface Statement {
     int getParameterCount();
 
+    /** Estimates the heap that preparing this statement allocated, besides its text. */
+    default long estimateParsedBytes() {
+      return 0;
+    }
+
     /** Returns the columns that an execution would have now, or null if none or unknown. */
     @Nullable ResultLayout predictColumns();
 

@@ -70,11 +70,11 @@ class CommandTest {
     MysqlServer server = ScriptedClient.createServer();
     ScriptedClient first = ScriptedClient.logIn(server);
     ScriptedClient second = ScriptedClient.logIn(server);
-    first.prepareStatement(1_000);
-    second.send(packet -> packet.writeInt1(Command.STMT_PREPARE).writeZeros(1_000));
+    first.prepareStatement(300);
+    second.send(packet -> packet.writeInt1(Command.STMT_PREPARE).writeZeros(300));
     second.expectError(SqlError.TOO_MANY_PREPARED_STATEMENTS);
     first.channel.close();
-    second.prepareStatement(1_000);
+    second.prepareStatement(300);
   }
 
   @Test

@@ -42,6 +42,9 @@ final class ScalarExpressionParser {
     while (cursor.isAtAny("+", "-")) {
       sum = createSum(sum, cursor.readToken().matches("-"), readOperand());
     }
+    if (cursor.isAtAny("*", "/", "%", "=", "<", ">", "<=", ">=", "<>", "!=")) {
+      throw Refusals.create("the operator " + cursor.readToken().value() + " without a table");
+    }
     return sum;
   }
 

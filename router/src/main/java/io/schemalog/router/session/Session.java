@@ -18,7 +18,10 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
+import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.query.MergedResult;
+import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;
@@ -36,9 +39,16 @@ import org.jspecify.annotations.Nullable;
 final class Session implements SessionHandler {
   private final class QueryStatement implements Statement {
     private final PreparedQuery query;
+    private final long parsedBytes;
 
-    QueryStatement(PreparedQuery query) {
+    QueryStatement(PreparedQuery query, long parsedBytes) {
       this.query = query;
+      this.parsedBytes = parsedBytes;
+    }
+
+    @Override
+    public long estimateParsedBytes() {
+      return parsedBytes;
     }
 
     @Override
@@ -101,8 +111,13 @@ final class Session implements SessionHandler {
 
   @Override
   public Statement prepare(byte[] sql, int offset, int length) {
+    // Pooled connections prepare the same statements, and only the first has to parse each.
+    long parsedBytes =
+        context.isPrepared(sql, offset, length) ? 0 : (long) PlanCache.BYTES_PER_TEXT_BYTE * length;
     PreparedQuery query = context.prepareQuery(sql, offset, length);
-    return query == null ? prepareOther(sql, offset, length) : new QueryStatement(query);
+    return query == null
+        ? prepareOther(sql, offset, length)
+        : new QueryStatement(query, parsedBytes);
   }
 
   @Override
@@ -137,6 +152,10 @@ final class Session implements SessionHandler {
     String text = decodeUtf8(sql, offset, length);
     if (QueryParser.classify(sql, offset, length) == StatementClass.SCHEMA_CHANGE) {
       return new OtherStatement(0, _ -> executeSchemaChange(text));
+    }
+    if (!text.isBlank() && new SqlLexer(text).readToken().kind() == Token.Kind.END) {
+      // The mysql client sends each comment line of a script as a statement.
+      return new OtherStatement(0, _ -> connection.sendOk(0, 0));
     }
     SessionStatementParser parser = new SessionStatementParser(text);
     SessionStatement statement = parser.parseStatement();

@@ -58,9 +58,19 @@ public final class SessionContext {
 
   /** Returns null if the statement is not a query on a table. */
   @Nullable PreparedQuery prepareQuery(byte[] sql, int offset, int length) {
-    // One character per byte, so that the key is lossless even where the text is not valid UTF-8.
-    String text = new String(sql, offset, length, ISO_8859_1);
-    return preparedQueries.asMap().computeIfAbsent(text, _ -> parser.prepare(sql, offset, length));
+    return preparedQueries
+        .asMap()
+        .computeIfAbsent(createKey(sql, offset, length), _ -> parser.prepare(sql, offset, length));
+  }
+
+  /** Returns whether {@link #prepareQuery} would share an earlier result instead of parsing. */
+  boolean isPrepared(byte[] sql, int offset, int length) {
+    return preparedQueries.asMap().containsKey(createKey(sql, offset, length));
+  }
+
+  /** One character per byte, so that the key is lossless even where the text is not valid UTF-8. */
+  private static String createKey(byte[] sql, int offset, int length) {
+    return new String(sql, offset, length, ISO_8859_1);
   }
 
   SchemaChangeService getSchemaChanges() {

@@ -3,6 +3,7 @@ package io.schemalog.sql.query;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.HeapLimits;
 
 /**
  * Parsed shapes, and their plans for each table definition. Thread-safe and bounded. Nothing is
@@ -10,12 +11,14 @@ import io.schemalog.catalog.TableDefinition;
  * a rollout, and tables with equal definitions share theirs.
  */
 public final class PlanCache {
-  private static final long MAX_CACHED_SHAPE_BYTES = 16 * 1024 * 1024;
-  private static final long MAX_PLAN_BYTES = 48 * 1024 * 1024;
+  /** Estimates the heap use of a parsed statement, or of a plan, from its text. */
+  public static final int BYTES_PER_TEXT_BYTE = 16;
+
+  private static final long MAX_CACHED_SHAPE_BYTES = HeapLimits.MAX_STATEMENT_BYTES / 2;
+  private static final long MAX_PLAN_BYTES = 3 * MAX_CACHED_SHAPE_BYTES;
 
   // Estimates of heap use, for the limits above.
   private static final int BYTES_PER_ENTRY = 400;
-  private static final int BYTES_PER_TEXT_BYTE = 16;
   private static final int BYTES_PER_RESULT_COLUMN = 64;
 
   private record PlanKey(Shape shape, TableDefinition definition, boolean partial) {}
