@@ -1,6 +1,7 @@
 package io.schemalog.cli;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
@@ -18,13 +19,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +39,6 @@ import picocli.CommandLine.Option;
 final class StreamCommand implements Callable<Integer> {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(500);
-  private static final Pattern SHARD_RANGE = Pattern.compile("(\\d{1,6})(?:-(\\d{1,6}))?");
 
   private enum End {
     NOW
@@ -120,15 +116,15 @@ final class StreamCommand implements Callable<Integer> {
       throws IOException, StreamRefusedException, InterruptedException {
     JsonEventWriter writer = new JsonEventWriter(new FileOutputStream(FileDescriptor.out));
     Checkpoint saved = reader.getCheckpoint();
-    long nextSaveNanos = System.nanoTime();
+    Deadline nextSave = Deadline.after(Duration.ZERO);
     try {
       while (!reader.isFinished() && !stop.isRequested()) {
         List<ChangeEvent> events = reader.poll(POLL_TIMEOUT);
         writer.write(events);
         events.forEach(StreamCommand::reportSignal);
-        if (System.nanoTime() - nextSaveNanos >= 0 && !reader.getCheckpoint().equals(saved)) {
+        if (nextSave.hasPassed() && !reader.getCheckpoint().equals(saved)) {
           saved = saveCheckpoint(reader);
-          nextSaveNanos = System.nanoTime() + CHECKPOINT_INTERVAL.toNanos();
+          nextSave = Deadline.after(CHECKPOINT_INTERVAL);
         }
       }
     } catch (StreamRefusedException e) {
@@ -186,7 +182,7 @@ final class StreamCommand implements Callable<Integer> {
       }
     }
     if (shards != null) {
-      options.shards(parseShards(shards));
+      options.shards(ShardRanges.parse(shards));
     }
     if (tables != null) {
       options.tables(tables);
@@ -217,20 +213,5 @@ final class StreamCommand implements Callable<Integer> {
               + " 2027-01-07T12:00:00Z, or positions such as 0:3:902,1:2:77",
           e);
     }
-  }
-
-  private static List<Integer> parseShards(String text) {
-    List<Integer> shards = new ArrayList<>();
-    for (String item : text.split(",", -1)) {
-      Matcher range = SHARD_RANGE.matcher(item);
-      int first = range.matches() ? Integer.parseInt(range.group(1)) : -1;
-      int last = first >= 0 && range.group(2) != null ? Integer.parseInt(range.group(2)) : first;
-      if (first < 0 || last < first) {
-        throw new IllegalArgumentException(
-            "invalid --shards '" + text + "': expected numbers and ranges, such as 0,4-7");
-      }
-      IntStream.rangeClosed(first, last).forEach(shards::add);
-    }
-    return shards;
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record Checkpoint(
     String clusterId,
     SortedMap<Integer, StartPoint> shards,
-    Map<String, PendingChange> pendingChanges) {
+    Map<String, PartlyPassedChange> pendingChanges) {
   public Checkpoint {
     if (shards.isEmpty() || shards.firstKey() < 0) {
       throw new IllegalArgumentException("expected shard numbers, found " + shards.keySet());

@@ -41,7 +41,7 @@ final class CheckpointJson {
       }
       json.writeEndObject();
       json.writeObjectFieldStart("pending_changes");
-      for (Map.Entry<String, PendingChange> change : checkpoint.pendingChanges().entrySet()) {
+      for (Map.Entry<String, PartlyPassedChange> change : checkpoint.pendingChanges().entrySet()) {
         json.writeObjectFieldStart(change.getKey());
         if (change.getValue().rolloutId() != null) {
           json.writeStringField("rollout", change.getValue().rolloutId());
@@ -77,7 +77,7 @@ final class CheckpointJson {
     int version = 0;
     String clusterId = null;
     SortedMap<Integer, StartPoint> shards = new TreeMap<>();
-    Map<String, PendingChange> pendingChanges = new LinkedHashMap<>();
+    Map<String, PartlyPassedChange> pendingChanges = new LinkedHashMap<>();
     expectToken(json, JsonToken.START_OBJECT);
     while (json.nextFieldName() != null) {
       switch (json.currentName()) {
@@ -109,7 +109,7 @@ final class CheckpointJson {
     return new Checkpoint(clusterId, shards, pendingChanges);
   }
 
-  private static PendingChange readPendingChange(JsonParser json) throws IOException {
+  private static PartlyPassedChange readPendingChange(JsonParser json) throws IOException {
     String rolloutId = null;
     String shardMask = "";
     expectToken(json, JsonToken.START_OBJECT);
@@ -123,7 +123,7 @@ final class CheckpointJson {
     if (shardMask.isEmpty() || shardMask.length() > MAX_MASK_DIGITS) {
       throw new IllegalArgumentException("shard_mask needs 1 to " + MAX_MASK_DIGITS + " digits");
     }
-    return new PendingChange(rolloutId, new BigInteger(shardMask, MASK_RADIX));
+    return new PartlyPassedChange(rolloutId, new BigInteger(shardMask, MASK_RADIX));
   }
 
   private static String formatStart(StartPoint start) {

@@ -16,7 +16,7 @@ final class ConsumedState {
 
   private final String clusterId;
   private final SortedMap<Integer, StartPoint> shards;
-  private final SequencedMap<String, PendingChange> pendingChanges;
+  private final SequencedMap<String, PartlyPassedChange> pendingChanges;
 
   ConsumedState(Checkpoint start) {
     clusterId = start.clusterId();
@@ -48,12 +48,12 @@ final class ConsumedState {
 
   private void markPassed(
       String changeId, @Nullable String rolloutId, LogPosition position, List<ChangeEvent> output) {
-    PendingChange previous =
-        pendingChanges.getOrDefault(changeId, new PendingChange(null, BigInteger.ZERO));
+    PartlyPassedChange previous =
+        pendingChanges.getOrDefault(changeId, new PartlyPassedChange(null, BigInteger.ZERO));
     String knownRolloutId = rolloutId != null ? rolloutId : previous.rolloutId();
     BigInteger shardMask = previous.shardMask().setBit(position.shard());
     if (shardMask.bitCount() < shards.size()) {
-      pendingChanges.put(changeId, new PendingChange(knownRolloutId, shardMask));
+      pendingChanges.put(changeId, new PartlyPassedChange(knownRolloutId, shardMask));
       if (pendingChanges.size() > MAX_PENDING_CHANGES) {
         pendingChanges.pollFirstEntry();
       }

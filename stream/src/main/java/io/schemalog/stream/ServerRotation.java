@@ -1,6 +1,7 @@
 package io.schemalog.stream;
 
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.Backoff;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,15 +16,15 @@ import org.jspecify.annotations.Nullable;
  * readers evenly, with the primary last and a growing delay between rounds.
  */
 final class ServerRotation {
-  private static final long FIRST_BACKOFF_MILLIS = 20;
-  private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(20);
+  private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(500);
 
   /** One connection to make, after {@code delay}. */
   record Attempt(NodeName server, boolean acceptsPrimary, Duration delay) {}
 
   private final int shard;
   private final Deque<Attempt> round = new ArrayDeque<>();
-  private int failedRoundCount;
+  private final Backoff backoff = new Backoff(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
 
   ServerRotation(int shard) {
     this.shard = shard;
@@ -32,7 +33,7 @@ final class ServerRotation {
 
   /** Starts afresh, leaving {@code excluded} out of the first round. */
   void restart(NodeName excluded) {
-    failedRoundCount = 0;
+    backoff.reset();
     startRound(excluded);
   }
 
@@ -45,8 +46,7 @@ final class ServerRotation {
     if (!round.isEmpty()) {
       return round.remove();
     }
-    long backoffMillis =
-        Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failedRoundCount++, 10));
+    long backoffMillis = backoff.nextDelay().toMillis();
     startRound(null);
     long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
     return new Attempt(round.remove().server(), false, Duration.ofMillis(delayMillis));

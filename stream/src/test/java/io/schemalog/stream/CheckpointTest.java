@@ -41,7 +41,7 @@ class CheckpointTest {
                   new StartPoint.Snapshot(true),
                   4,
                   new StartPoint.Time(Instant.parse("2027-01-07T12:00:00Z")))),
-          Map.of("r42.0", new PendingChange("r42", BigInteger.valueOf(17))));
+          Map.of("r42.0", new PartlyPassedChange("r42", BigInteger.valueOf(17))));
 
   @Test
   void readsAndWritesVersion1() {

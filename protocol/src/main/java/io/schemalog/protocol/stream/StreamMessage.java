@@ -186,11 +186,11 @@ public sealed interface StreamMessage {
   record Subscribed(LogPosition position, List<String> passedChangeIds) implements Response {
     private void encode(ByteWriter writer) {
       position.encode(writer);
-      writer.writeList(passedChangeIds, (id, output) -> output.writeString(id));
+      writer.writeStrings(passedChangeIds);
     }
 
     private static Subscribed decode(ByteReader reader) {
-      return new Subscribed(LogPosition.decode(reader), reader.readList(ByteReader::readString));
+      return new Subscribed(LogPosition.decode(reader), reader.readStrings());
     }
   }
 

@@ -115,7 +115,7 @@ public sealed interface StreamRecord {
       writer.writeVarLong(timestampMillis);
       writer.writeString(changeId);
       writer.writeString(sql);
-      writer.writeNullable(rolloutId, (id, output) -> output.writeString(id));
+      writer.writeNullableString(rolloutId);
       writer.writeList(tables, TableEffect::encode);
     }
 
@@ -125,7 +125,7 @@ public sealed interface StreamRecord {
           reader.readVarLong(),
           reader.readString(),
           reader.readString(),
-          reader.readNullable(ByteReader::readString),
+          reader.readNullableString(),
           reader.readList(TableEffect::decode));
     }
   }
@@ -145,7 +145,7 @@ public sealed interface StreamRecord {
       writer.writeString(name);
       writer.writeNullable(before, Fingerprint::encode);
       writer.writeNullable(after, Fingerprint::encode);
-      writer.writeNullable(rowSource, (source, output) -> output.writeString(source));
+      writer.writeNullableString(rowSource);
     }
 
     private static TableEffect decode(ByteReader reader) {
@@ -153,7 +153,7 @@ public sealed interface StreamRecord {
           reader.readString(),
           reader.readNullable(Fingerprint::decode),
           reader.readNullable(Fingerprint::decode),
-          reader.readNullable(ByteReader::readString));
+          reader.readNullableString());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.protocol.stream;
 
+import io.schemalog.catalog.value.WildcardSyntax;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.util.HashSet;
@@ -49,49 +50,19 @@ public final class TableFilter {
 
   public boolean matches(String table) {
     for (String glob : wildcardGlobs) {
-      if (matchesGlob(glob, table)) {
+      if (WildcardSyntax.GLOB.matches(glob, table)) {
         return true;
       }
     }
     return globs.contains(table);
   }
 
-  /** Backtracks only to the last star, so the cost is quadratic at worst, unlike a regex's. */
-  private static boolean matchesGlob(String glob, String name) {
-    int globIndex = 0;
-    int nameIndex = 0;
-    int starIndex = -1;
-    int starEnd = 0;
-    while (nameIndex < name.length()) {
-      int symbol = globIndex < glob.length() ? glob.charAt(globIndex) : -1;
-      if (symbol == '*') {
-        starIndex = globIndex++;
-        starEnd = nameIndex;
-        if (globIndex == glob.length()) {
-          return true;
-        }
-      } else if (symbol == '?' || symbol == name.charAt(nameIndex)) {
-        globIndex++;
-        nameIndex++;
-      } else if (starIndex >= 0) {
-        globIndex = starIndex + 1;
-        nameIndex = ++starEnd;
-      } else {
-        return false;
-      }
-    }
-    while (globIndex < glob.length() && glob.charAt(globIndex) == '*') {
-      globIndex++;
-    }
-    return globIndex == glob.length();
-  }
-
   void encode(ByteWriter writer) {
-    writer.writeList(globs, (glob, output) -> output.writeString(glob));
+    writer.writeStrings(globs);
   }
 
   static TableFilter decode(ByteReader reader) {
-    TableFilter filter = new TableFilter(reader.readList(ByteReader::readString));
+    TableFilter filter = new TableFilter(reader.readStrings());
     return filter.equals(ALL) ? ALL : filter;
   }
 

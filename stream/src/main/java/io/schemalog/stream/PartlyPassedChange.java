@@ -10,4 +10,4 @@ import org.jspecify.annotations.Nullable;
  *     the others by starting after it
  * @param shardMask bit N is set if the reader has passed the statement on shard N
  */
-public record PendingChange(@Nullable String rolloutId, BigInteger shardMask) {}
+public record PartlyPassedChange(@Nullable String rolloutId, BigInteger shardMask) {}
