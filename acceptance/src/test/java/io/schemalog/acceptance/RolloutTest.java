@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableVersion;
-import io.schemalog.catalog.TypeKind;
-import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.protocol.admin.HistoryPages;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutClient;
@@ -45,7 +42,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -451,12 +447,7 @@ final class RolloutTest {
   }
 
   private static void insertOnShard(int shard, String template) throws SQLException {
-    ColumnType keyType = ColumnType.of(TypeKind.INT);
-    long key =
-        LongStream.iterate(1, id -> id + 1)
-            .filter(id -> ShardHash.computeShard(id, keyType, SHARD_COUNT) == shard)
-            .findFirst()
-            .orElseThrow();
+    long key = ShardKeys.findKeys(SHARD_COUNT, shard, 1)[0];
     cluster.execute("orders", template.replace("%d", Long.toString(key)));
   }
 

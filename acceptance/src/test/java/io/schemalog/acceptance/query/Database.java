@@ -5,9 +5,9 @@ import java.util.List;
 /** Something that runs SQL. */
 interface Database {
   /** Runs {@code sql} as a text statement if {@code arguments} is null, and else prepared. */
-  Outcome execute(String sql, List<Object> arguments);
+  StatementOutcome execute(String sql, List<Object> arguments);
 
-  default Outcome execute(String sql) {
+  default StatementOutcome execute(String sql) {
     return execute(sql, null);
   }
 }

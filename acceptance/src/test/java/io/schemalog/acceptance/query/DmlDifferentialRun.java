@@ -29,7 +29,7 @@ record DmlDifferentialRun(Database reference, Database candidate) {
       RandomQueries.Generated query = queries.generateQuery();
       boolean prepared = index % 2 == 1;
       boolean isWrite = !query.sql().startsWith("SELECT");
-      Outcome actual =
+      StatementOutcome actual =
           prepared
               ? candidate.execute(query.preparedSql(), query.arguments())
               : candidate.execute(query.sql());
@@ -49,7 +49,8 @@ record DmlDifferentialRun(Database reference, Database candidate) {
     return differences;
   }
 
-  private static String findDifference(Outcome expected, Outcome actual, boolean ordered) {
+  private static String findDifference(
+      StatementOutcome expected, StatementOutcome actual, boolean ordered) {
     if (ordered ? expected.equals(actual) : expected.sortRows().equals(actual.sortRows())) {
       return null;
     }
@@ -57,7 +58,7 @@ record DmlDifferentialRun(Database reference, Database candidate) {
         .formatted(describeOutcome(expected, actual), describeOutcome(actual, expected));
   }
 
-  private static String describeOutcome(Outcome outcome, Outcome other) {
+  private static String describeOutcome(StatementOutcome outcome, StatementOutcome other) {
     return "error %d, %d affected, %d rows%s, only here: %s"
         .formatted(
             outcome.errorNumber(),

@@ -97,28 +97,28 @@ final class InMemoryCluster implements Database {
   }
 
   @Override
-  public Outcome execute(String sql, List<Object> arguments) {
+  public StatementOutcome execute(String sql, List<Object> arguments) {
     try {
       return run(sql, arguments, null);
     } catch (SqlException failure) {
-      return Outcome.ofError(failure.error().number());
+      return StatementOutcome.ofError(failure.error().number());
     }
   }
 
   /** Like {@link #execute}, but throws the error. */
-  Outcome run(String sql) {
+  StatementOutcome run(String sql) {
     return run(sql, null, null);
   }
 
-  Outcome runOnShard(int shard, String sql) {
+  StatementOutcome runOnShard(int shard, String sql) {
     return run(sql, null, new Route.OneShard(shard));
   }
 
-  private Outcome run(String sql, List<Object> arguments, Route target) {
+  private StatementOutcome run(String sql, List<Object> arguments, Route target) {
     byte[] text = sql.getBytes(UTF_8);
     if (QueryParser.classify(text, 0, text.length) == StatementClass.SCHEMA_CHANGE) {
       IntStream.range(0, shards.size()).forEach(shard -> changeSchema(shard, sql));
-      return Outcome.ofWrite(0);
+      return StatementOutcome.ofWrite(0);
     }
     Query query =
         arguments == null
@@ -132,17 +132,17 @@ final class InMemoryCluster implements Database {
     };
   }
 
-  private Outcome runWhole(Query query, int shard) {
+  private StatementOutcome runWhole(Query query, int shard) {
     QueryPlan plan = cache.getPlan(query, getTable(shard, query.tableName()).definition());
     return switch (runPlan(plan, query, shard)) {
       case ExecutionResult.Rows rows -> toOutcome(plan.columns(), rows.rowCount(), rows.rows());
-      case ExecutionResult.Changes changes -> Outcome.ofWrite(changes.affectedRows());
+      case ExecutionResult.Changes changes -> StatementOutcome.ofWrite(changes.affectedRows());
     };
   }
 
-  private Outcome runParts(Query query, List<Route.Part> parts) {
+  private StatementOutcome runParts(Query query, List<Route.Part> parts) {
     if (query.kind().isWrite()) {
-      return Outcome.ofWrite(
+      return StatementOutcome.ofWrite(
           parts.stream()
               .mapToLong(part -> runWhole(part.query(), part.shard()).affectedRows())
               .sum());
@@ -174,7 +174,7 @@ final class InMemoryCluster implements Database {
     return lastResult;
   }
 
-  private Outcome toOutcome(List<ResultColumn> columns, int rowCount, byte[] encodedRows) {
+  private StatementOutcome toOutcome(List<ResultColumn> columns, int rowCount, byte[] encodedRows) {
     lastColumns = columns;
     List<ColumnType> types = columns.stream().map(ResultColumn::type).toList();
     ByteReader reader = new ByteReader(encodedRows);
@@ -182,10 +182,10 @@ final class InMemoryCluster implements Database {
     for (int index = 0; index < rowCount; index++) {
       rows.add(
           Arrays.stream(RowCodec.decode(types, reader.readBytes()))
-              .map(Outcome::formatValue)
+              .map(StatementOutcome::formatValue)
               .collect(Collectors.joining("|")));
     }
     reader.requireEnd();
-    return Outcome.ofRows(columns.stream().map(ResultColumn::name).toList(), rows);
+    return StatementOutcome.ofRows(columns.stream().map(ResultColumn::name).toList(), rows);
   }
 }

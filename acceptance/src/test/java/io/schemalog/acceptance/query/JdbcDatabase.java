@@ -19,7 +19,7 @@ record JdbcDatabase(Connection connection) implements Database {
       "useServerPrepStmts=true&emulateUnsupportedPstmts=false&yearIsDateType=false";
 
   @Override
-  public Outcome execute(String sql, List<Object> arguments) {
+  public StatementOutcome execute(String sql, List<Object> arguments) {
     try (Statement statement =
         arguments == null ? connection.createStatement() : connection.prepareStatement(sql)) {
       boolean hasRows =
@@ -28,12 +28,12 @@ record JdbcDatabase(Connection connection) implements Database {
               : executePrepared((PreparedStatement) statement, arguments);
       return hasRows
           ? readRows(statement.getResultSet())
-          : Outcome.ofWrite(statement.getLargeUpdateCount());
+          : StatementOutcome.ofWrite(statement.getLargeUpdateCount());
     } catch (SQLException failure) {
       if (failure.getErrorCode() == 0) {
         throw new AssertionError("the driver failed on " + sql, failure);
       }
-      return Outcome.ofError(failure.getErrorCode());
+      return StatementOutcome.ofError(failure.getErrorCode());
     }
   }
 
@@ -45,7 +45,7 @@ record JdbcDatabase(Connection connection) implements Database {
     return statement.execute();
   }
 
-  private static Outcome readRows(ResultSet results) throws SQLException {
+  private static StatementOutcome readRows(ResultSet results) throws SQLException {
     ResultSetMetaData columns = results.getMetaData();
     List<String> labels = new ArrayList<>();
     for (int column = 1; column <= columns.getColumnCount(); column++) {
@@ -62,10 +62,10 @@ record JdbcDatabase(Connection connection) implements Database {
               case Types.TIMESTAMP -> results.getObject(column, LocalDateTime.class);
               default -> results.getObject(column);
             };
-        row.add(Outcome.formatValue(results.wasNull() ? null : value));
+        row.add(StatementOutcome.formatValue(results.wasNull() ? null : value));
       }
       rows.add(row.toString());
     }
-    return Outcome.ofRows(labels, rows);
+    return StatementOutcome.ofRows(labels, rows);
   }
 }

@@ -275,11 +275,11 @@ final class RandomQueries {
     return switch (value) {
       case Double number -> number + "e0";
       case null -> "NULL";
-      case Number _ -> Outcome.formatValue(value);
+      case Number _ -> StatementOutcome.formatValue(value);
       case byte[] bytes -> "x'" + HexFormat.of().formatHex(bytes) + "'";
       default ->
           "'"
-              + Outcome.formatValue(value)
+              + StatementOutcome.formatValue(value)
                   .replace("\\", "\\\\")
                   .replace("'", "''")
                   .replace("\n", "\\n")

@@ -74,7 +74,7 @@ class ShardsDifferTest {
         CompletableFuture.runAsync(() -> {
           boolean sawNewColumn = false;
           while (!finished.get()) {
-            Outcome outcome = orders.execute("SELECT * FROM " + table);
+            StatementOutcome outcome = orders.execute("SELECT * FROM " + table);
             sawNewColumn |= outcome.labels().contains("weight");
             assertValuesMatchLabels(
                 outcome,
@@ -277,8 +277,8 @@ class ShardsDifferTest {
         .orElseThrow();
   }
 
-  private static Outcome queryBothWays(String sql) {
-    Outcome text = orders.execute(sql);
+  private static StatementOutcome queryBothWays(String sql) {
+    StatementOutcome text = orders.execute(sql);
     assertThat(orders.execute(sql, List.of())).as("prepared " + sql).isEqualTo(text);
     return text;
   }
@@ -287,7 +287,7 @@ class ShardsDifferTest {
     assertThat(queryBothWays(sql).errorNumber()).as(sql).isEqualTo(RETRYABLE);
   }
 
-  private static void assertValuesMatchLabels(Outcome outcome, String... labels) {
+  private static void assertValuesMatchLabels(StatementOutcome outcome, String... labels) {
     assertThat(outcome.errorNumber()).isZero();
     assertThat(outcome.labels()).containsExactlyInAnyOrder(labels);
     assertThat(outcome.rows())

@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -17,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Calls that the router's acceptance tests share. */
@@ -27,11 +25,7 @@ final class RouterFixtures {
   /** Returns the {@code ordinal}th positive integer key, from 0, that lives on {@code shard}. */
   static long findKey(TestCluster cluster, int shard, int ordinal) {
     int shardCount = cluster.getDirectory().config().shardCount();
-    return LongStream.iterate(1, key -> key + 1)
-        .filter(key -> ShardHash.computeShard(key, ColumnType.BIGINT, shardCount) == shard)
-        .skip(ordinal)
-        .findFirst()
-        .orElseThrow();
+    return ShardKeys.findKeys(shardCount, shard, ordinal + 1)[ordinal];
   }
 
   static void execute(Connection connection, String... statements) throws SQLException {

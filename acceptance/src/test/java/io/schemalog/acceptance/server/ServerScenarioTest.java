@@ -3,10 +3,9 @@ package io.schemalog.acceptance.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SchemaChange;
-import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
@@ -329,10 +328,6 @@ class ServerScenarioTest {
 
   /** Returns the lowest positive keys that belong to shard 0. */
   private static List<Long> findKeys(int count) {
-    return LongStream.iterate(1, key -> key + 1)
-        .filter(key -> ShardHash.computeShard(key, ColumnType.BIGINT, 2) == 0)
-        .limit(count)
-        .boxed()
-        .toList();
+    return LongStream.of(ShardKeys.findKeys(2, 0, count)).boxed().toList();
   }
 }

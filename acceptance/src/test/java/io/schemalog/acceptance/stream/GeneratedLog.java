@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.stream;
 
+import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
@@ -9,7 +10,6 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.RowCodec;
-import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * A six-hour log, written straight to a shard's disks: table creations, then single-row writes with
@@ -86,14 +85,6 @@ public record GeneratedLog(long entryCount, int tableCount, int changeCount) {
   /** Returns whether the entry at {@code index} is a term's first, which has no event. */
   boolean isNoOp(long index) {
     return getTerm(index) != getTerm(index - 1);
-  }
-
-  /** Returns the first {@code count} positive integer keys that belong to {@code shard}. */
-  static long[] findKeys(int shardCount, int shard, int count) {
-    return LongStream.iterate(1, key -> key + 1)
-        .filter(key -> ShardHash.computeShard(key, ColumnType.BIGINT, shardCount) == shard)
-        .limit(count)
-        .toArray();
   }
 
   static void checkRow(ChangeEvent.RowChanged event) {
@@ -176,7 +167,7 @@ public record GeneratedLog(long entryCount, int tableCount, int changeCount) {
     private int alterCount;
 
     Tables(int shard, int shardCount) {
-      keys = findKeys(shardCount, shard, MAX_ROWS_PER_TABLE);
+      keys = ShardKeys.findKeys(shardCount, shard, MAX_ROWS_PER_TABLE);
     }
 
     LogRecord create(long index) {

@@ -4,32 +4,25 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
-import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.Protocol;
+import io.schemalog.protocol.transport.SteppedLoop;
 import io.schemalog.server.stream.StreamService;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** One event loop for a reader and its servers, in simulated time. Messages are really encoded. */
-final class SimulatedLoop implements EventLoop {
-  private record Task(long nanos, long sequence, Runnable action) {}
+final class SimulatedLoop extends SteppedLoop {
 
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::nanos).thenComparingLong(Task::sequence));
   private final Map<NodeName, StreamService> services = new HashMap<>();
   private final Set<NodeName> silentServers = new HashSet<>();
   private final Set<Endpoint> clients = new LinkedHashSet<>();
   private UnaryOperator<StreamMessage> interceptor = message -> message;
-  private long nowNanos;
-  private long nextSequence;
 
   void listen(NodeName server, StreamService service) {
     services.put(server, service);
@@ -57,33 +50,6 @@ final class SimulatedLoop implements EventLoop {
         client.peer.close();
       }
     }
-  }
-
-  void runFor(Duration duration) {
-    long endNanos = nowNanos + duration.toNanos();
-    while (!tasks.isEmpty() && tasks.peek().nanos() <= endNanos) {
-      Task task = tasks.remove();
-      nowNanos = task.nanos();
-      task.action().run();
-    }
-    nowNanos = endNanos;
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(Duration.ZERO, task);
-  }
-
-  @Override
-  public Timer schedule(Duration delay, Runnable action) {
-    Task task = new Task(nowNanos + delay.toNanos(), nextSequence++, action);
-    tasks.add(task);
-    return () -> tasks.remove(task);
-  }
-
-  @Override
-  public long nanoTime() {
-    return nowNanos;
   }
 
   @Override

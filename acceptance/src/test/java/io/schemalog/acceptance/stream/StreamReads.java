@@ -11,6 +11,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.ReaderOptions;
@@ -48,11 +49,9 @@ final class StreamReads {
   static List<ChangeEvent> pollUntil(
       ChangeStreamReader reader, Predicate<List<ChangeEvent>> condition) throws Exception {
     List<ChangeEvent> events = new ArrayList<>();
-    long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    Deadline deadline = Deadline.after(Duration.ofMinutes(2));
     while (!condition.test(events)) {
-      assertThat(System.nanoTime() - deadline)
-          .as("timed out after %d events", events.size())
-          .isNegative();
+      assertThat(deadline.hasPassed()).as("timed out after %d events", events.size()).isFalse();
       events.addAll(reader.poll(Duration.ofMillis(100)));
     }
     return events;

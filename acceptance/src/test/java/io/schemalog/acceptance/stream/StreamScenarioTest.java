@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.launcher.ClusterInitializer;
@@ -55,7 +56,7 @@ class StreamScenarioTest {
   @BeforeAll
   static void startCluster() {
     cluster = TestCluster.start(2, 1, "stream_batch_delay=20ms");
-    keys = GeneratedLog.findKeys(2, 0, 300);
+    keys = ShardKeys.findKeys(2, 0, 300);
   }
 
   @AfterAll
@@ -114,7 +115,7 @@ class StreamScenarioTest {
 
   @Test
   void s4KeepsEachShardsStructureApart() throws Exception {
-    long otherKey = GeneratedLog.findKeys(2, 1, 1)[0];
+    long otherKey = ShardKeys.findKeys(2, 1, 1)[0];
     cluster.execute("orders", "CREATE TABLE mixed (id INT PRIMARY KEY, a INT, b INT)");
     try (ChangeStreamReader reader = open(cluster, createOptions("mixed").from(StartPoint.now()))) {
       execute("ALTER TABLE mixed MODIFY b INT AFTER id");

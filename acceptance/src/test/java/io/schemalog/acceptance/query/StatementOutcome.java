@@ -9,17 +9,18 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** What a client sees of one statement. A row is its values as text, joined by '|'. */
-record Outcome(int errorNumber, List<String> labels, List<String> rows, long affectedRows) {
-  static Outcome ofError(int errorNumber) {
-    return new Outcome(errorNumber, List.of(), List.of(), 0);
+record StatementOutcome(
+    int errorNumber, List<String> labels, List<String> rows, long affectedRows) {
+  static StatementOutcome ofError(int errorNumber) {
+    return new StatementOutcome(errorNumber, List.of(), List.of(), 0);
   }
 
-  static Outcome ofWrite(long affectedRows) {
-    return new Outcome(0, List.of(), List.of(), affectedRows);
+  static StatementOutcome ofWrite(long affectedRows) {
+    return new StatementOutcome(0, List.of(), List.of(), affectedRows);
   }
 
-  static Outcome ofRows(List<String> labels, List<String> rows) {
-    return new Outcome(0, labels, rows, 0);
+  static StatementOutcome ofRows(List<String> labels, List<String> rows) {
+    return new StatementOutcome(0, labels, rows, 0);
   }
 
   /** Formats a value so that two drivers or protocols agree exactly if the values are equal. */
@@ -34,7 +35,7 @@ record Outcome(int errorNumber, List<String> labels, List<String> rows, long aff
     };
   }
 
-  Outcome sortRows() {
-    return new Outcome(errorNumber, labels, rows.stream().sorted().toList(), affectedRows);
+  StatementOutcome sortRows() {
+    return new StatementOutcome(errorNumber, labels, rows.stream().sorted().toList(), affectedRows);
   }
 }
