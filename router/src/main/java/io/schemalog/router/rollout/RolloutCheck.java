@@ -58,27 +58,26 @@ record RolloutCheck(
   static RolloutCheck run(ControlClient control, RolloutPlan plan) {
     Map<Group, Members> groups = new LinkedHashMap<>();
     ColumnIdFloors.Builder floors = new ColumnIdFloors.Builder();
-    var _ =
-        Futures.mapConcurrently(
-            plan.scriptsByShard().keySet(),
-            Math.clamp(
-                MAX_CONCURRENT_TABLES / plan.spec().tables().size(),
-                2,
-                RolloutPlan.MAX_CONCURRENT_SHARDS),
-            shard -> {
-              Map<String, TableVersion> tables = inspectShard(control, plan, shard);
-              floors.addShard(tables);
-              Map<String, Fingerprint> fingerprints = new HashMap<>();
-              tables.forEach((name, version) -> fingerprints.put(name, version.fingerprint()));
-              synchronized (groups) {
-                return groups
-                    .computeIfAbsent(
-                        new Group(plan.getScript(shard), fingerprints),
-                        _ -> new Members(new ArrayList<>(), tables))
-                    .shards()
-                    .add(shard);
-              }
-            });
+    Futures.forEachConcurrently(
+        plan.scriptsByShard().keySet(),
+        Math.clamp(
+            MAX_CONCURRENT_TABLES / plan.spec().tables().size(),
+            2,
+            RolloutPlan.MAX_CONCURRENT_SHARDS),
+        shard -> {
+          Map<String, TableVersion> tables = inspectShard(control, plan, shard);
+          floors.addShard(tables);
+          Map<String, Fingerprint> fingerprints = new HashMap<>();
+          tables.forEach((name, version) -> fingerprints.put(name, version.fingerprint()));
+          synchronized (groups) {
+            groups
+                .computeIfAbsent(
+                    new Group(plan.getScript(shard), fingerprints),
+                    _ -> new Members(new ArrayList<>(), tables))
+                .shards()
+                .add(shard);
+          }
+        });
     Set<String> breakingChanges = new LinkedHashSet<>();
     List<UndoScript> undoScripts = new ArrayList<>();
     groups.forEach((group, members) ->

@@ -157,18 +157,16 @@ final class RolloutDriver {
     Duration interval = plan.spec().duration().dividedBy(shards.size());
     AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
     long start = System.nanoTime();
-    var _ =
-        Futures.mapConcurrently(
-            IntStream.range(0, targets.size()).boxed().toList(),
-            isPaced ? 1 : RolloutPlan.MAX_CONCURRENT_SHARDS,
-            index -> {
-              if (failure.get() == null) {
-                lease.sleep(interval.multipliedBy(index).minusNanos(System.nanoTime() - start));
-                migrateShard(targets.get(index), isPaced, endIndex)
-                    .ifPresent(error -> failure.compareAndSet(null, error));
-              }
-              return index;
-            });
+    Futures.forEachConcurrently(
+        IntStream.range(0, targets.size()).boxed().toList(),
+        isPaced ? 1 : RolloutPlan.MAX_CONCURRENT_SHARDS,
+        index -> {
+          if (failure.get() == null) {
+            lease.sleep(interval.multipliedBy(index).minusNanos(System.nanoTime() - start));
+            migrateShard(targets.get(index), isPaced, endIndex)
+                .ifPresent(error -> failure.compareAndSet(null, error));
+          }
+        });
     if (failure.get() != null) {
       lease.setStatus(RolloutStatus.FAILED, failure.get());
     } else {
@@ -226,20 +224,17 @@ final class RolloutDriver {
   /** Fences every unfinished shard, and only then reports the rollout as stopped. */
   private void halt(RolloutStatus status) {
     Rollout rollout = lease.getRollout();
-    var _ =
-        Futures.mapConcurrently(
-            rollout.started() ? listUnsaved(rollout.shards()) : List.<ShardProgress>of(),
-            RolloutPlan.MAX_CONCURRENT_SHARDS,
-            known -> {
-              ShardMigration migration =
-                  new ShardMigration(
-                      control, known.shard(), plan.getScript(known.shard()), id, epoch);
-              retryWhileUnreachable(() -> migration.recover(known));
-              if (known.state() != ShardProgress.State.FAILED) {
-                lease.setProgress(migration.getProgress());
-              }
-              return known;
-            });
+    Futures.forEachConcurrently(
+        rollout.started() ? listUnsaved(rollout.shards()) : List.<ShardProgress>of(),
+        RolloutPlan.MAX_CONCURRENT_SHARDS,
+        known -> {
+          ShardMigration migration =
+              new ShardMigration(control, known.shard(), plan.getScript(known.shard()), id, epoch);
+          retryWhileUnreachable(() -> migration.recover(known));
+          if (known.state() != ShardProgress.State.FAILED) {
+            lease.setProgress(migration.getProgress());
+          }
+        });
     lease.setStatus(
         listUnsaved(lease.getRollout().shards()).isEmpty() ? RolloutStatus.DONE : status, null);
   }
