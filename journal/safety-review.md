@@ -63,6 +63,6 @@ protocol, not against each driver's source, and showed no mismatch. MVStore is n
 | 6a97476 | The default seed count went from 3,000 to 2,000. | Accepted. The same commit fixed the defect that a seed had found, and added replayed messages. |
 | 43d1b80, 281577c, 28397a6, 76d7846, 57b9e20, 96fab1c | Refactoring and added cases. | No check is weaker. |
 
-Scenarios Q5 to Q7 are in `NotificationFaultTest` (Q5 also in `FailoverTest`), C1 in `IsolatedPrimaryTest`, C2 and C6 in
-`ServerScenarioTest`, and C8 in `DiskFaultTest`. Replacement at a new address and a slow subscriber
+Lost, repeated and stale notifications are covered by `NotificationFaultTest` and `FailoverTest`, an isolated primary by
+`IsolatedPrimaryTest`, an interrupted change and the table limit by `ServerScenarioTest`, and damaged records by `DiskFaultTest`. Replacement at a new address and a slow subscriber
 (`PublisherSessionTest`) had no test before.

@@ -5,7 +5,7 @@ import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions and comparisons between the Java classes of SQL numbers. */
-public final class Numbers {
+final class Numbers {
   private static final int MAX_PARSED_LENGTH = 100;
   private static final int MAX_PARSED_SCALE = 400;
 

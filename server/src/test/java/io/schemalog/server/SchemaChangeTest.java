@@ -68,7 +68,11 @@ class SchemaChangeTest {
                 server.resolveDdl("ALTER TABLE item ADD UNIQUE (code)"),
                 server.resolveDdl("ALTER TABLE item MODIFY code TINYINT")));
     List<ChangeOutcome> outcomes =
-        ((ControlResponse.ChangeOutcomes) server.call(request.toValidation())).outcomes();
+        ((ControlResponse.ChangeOutcomes)
+                server.call(
+                    new ControlRequest.ApplySchemaChanges(
+                        request.epoch(), true, request.encodedChanges())))
+            .outcomes();
     assertThat(outcomes).hasExactlyElementsOfTypes(NoEffect.class, Rejected.class);
     assertThat(server.log.lastIndex()).isEqualTo(lastIndex);
     assertThat(server.state.rows().sizeBytes()).isEqualTo(sizeBytes);

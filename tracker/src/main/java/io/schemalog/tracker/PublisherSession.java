@@ -124,7 +124,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
             new Confirmed(
                 request.requestId(),
                 history.schemaPosition().index(),
-                TablePast.of(history, request.table())));
+                TableLineage.of(history, request.table())));
       }
     });
   }

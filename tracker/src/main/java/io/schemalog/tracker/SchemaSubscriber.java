@@ -65,7 +65,7 @@ public final class SchemaSubscriber {
   }
 
   /**
-   * Returns a view with every change that was saved before this call, and the past of {@code
+   * Returns a view with every change that was saved before this call, and the lineage of {@code
    * table}.
    */
   public CompletableFuture<ConfirmedTable> confirmTable(int shard, String table) {
@@ -76,8 +76,8 @@ public final class SchemaSubscriber {
             .confirm(table)
             .thenCompose(reply ->
                 catchUp(shard, reply.schemaIndex())
-                    .thenAccept(
-                        shardView -> result.complete(new ConfirmedTable(shardView, reply.past()))))
+                    .thenAccept(shardView ->
+                        result.complete(new ConfirmedTable(shardView, reply.lineage()))))
             .exceptionally(wrapper -> {
               result.completeExceptionally(requireNonNull(wrapper.getCause()));
               return null;

@@ -139,7 +139,7 @@ public sealed interface TrackerMessage
   /**
    * A linearizable read of the schema index, which only a confirmed primary answers.
    *
-   * @param table the name whose past to report, or the empty string
+   * @param table the name whose lineage to report, or the empty string
    */
   record Confirm(long requestId, String table) implements TrackerMessage {
     private void encode(ByteWriter writer) {
@@ -153,15 +153,16 @@ public sealed interface TrackerMessage
   }
 
   /** Every change saved before the {@link Confirm} was sent is at or before {@code schemaIndex}. */
-  record Confirmed(long requestId, long schemaIndex, TablePast past) implements TrackerMessage {
+  record Confirmed(long requestId, long schemaIndex, TableLineage lineage)
+      implements TrackerMessage {
     private void encode(ByteWriter writer) {
       writer.writeVarLong(requestId);
       writer.writeVarLong(schemaIndex);
-      past.encode(writer);
+      lineage.encode(writer);
     }
 
     private static Confirmed decode(ByteReader reader) {
-      return new Confirmed(reader.readVarLong(), reader.readVarLong(), TablePast.decode(reader));
+      return new Confirmed(reader.readVarLong(), reader.readVarLong(), TableLineage.decode(reader));
     }
   }
 }

@@ -189,7 +189,7 @@ class NotificationFaultTest {
             new TrackerMessage.Fetch(1, List.of(catalog.hash()), List.of()),
             new Fetched(1, List.of(catalog.toManifest()), List.of(definition)),
             new TrackerMessage.Confirmed(
-                1, 2, new TablePast(1, 1, List.of(new TablePast.ColumnName(1, "id")))));
+                1, 2, new TableLineage(1, 1, List.of(new TableLineage.ColumnName(1, "id")))));
     TrackerMessage message = messages.get(random.nextInt(messages.size()));
     Codec<TrackerMessage> codec = TrackerMessage.PROTOCOL.codec();
     byte[] bytes = codec.toBytes(message);

@@ -54,15 +54,15 @@ class SchemaSubscriberTest {
   }
 
   @Test
-  void tellsAColdRouterWhatWasDroppedFromWhatIsYetToArrive() {
+  void aColdRouterDistinguishesDroppedFromNotYetReceived() {
     cluster.save(0, history -> TestChanges.drop(history, "table1"));
     cluster.alter(0, "table2", 500);
     SchemaSubscriber router = cluster.startLoadedRouter();
-    assertThat(await(router.confirmTable(0, "table1")).past().removalCount()).isEqualTo(1);
-    assertThat(await(router.confirmTable(0, "table9")).past().removalCount()).isZero();
-    TablePast past = await(router.confirmTable(0, "table2")).past();
-    assertThat(past.hadColumn(Column.of(2, "COLUMN2", ColumnType.INT, true))).isTrue();
-    assertThat(past.hadColumn(Column.of(3, "column2", ColumnType.INT, true))).isFalse();
+    assertThat(await(router.confirmTable(0, "table1")).lineage().removalCount()).isEqualTo(1);
+    assertThat(await(router.confirmTable(0, "table9")).lineage().removalCount()).isZero();
+    TableLineage lineage = await(router.confirmTable(0, "table2")).lineage();
+    assertThat(lineage.hadColumn(Column.of(2, "COLUMN2", ColumnType.INT, true))).isTrue();
+    assertThat(lineage.hadColumn(Column.of(3, "column2", ColumnType.INT, true))).isFalse();
   }
 
   @Test

@@ -39,7 +39,7 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
     lossPercent = 10 * random.nextInt(3);
     int maxLatencyMillis = 2 + 30 * random.nextInt(2);
     transport = new SimulatedTransport(this, () -> 1 + random.nextInt(maxLatencyMillis));
-    transport.setInterceptor((_, _, message) -> disturb(message));
+    transport.setInterceptor((_, _, message) -> injectMessageFault(message));
     simulation.addInvariant(this);
     IntStream.range(0, ROUTER_COUNT).forEach(_ -> routers.add(new Router()));
     scheduleRouterEvent();
@@ -114,7 +114,7 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
     simulation.scheduler().schedule(delayMillis, task);
   }
 
-  private List<TrackerMessage> disturb(TrackerMessage message) {
+  private List<TrackerMessage> injectMessageFault(TrackerMessage message) {
     if (!simulation.isFaultPhase()) {
       return List.of(message);
     }

@@ -80,7 +80,7 @@ class ResultMergerTest {
   }
 
   @Test
-  void tellsADropAndAnAddFromARename() {
+  void distinguishesADropAndAnAddFromARename() {
     cluster.run("CREATE TABLE t (id INT PRIMARY KEY, v INT, w INT)");
     cluster.changeSchema(1, "ALTER TABLE t DROP v, ADD u INT AFTER id");
     assertThat(cluster.run("SELECT *, w AS again FROM t").labels())

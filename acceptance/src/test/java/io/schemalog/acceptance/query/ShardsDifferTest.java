@@ -141,7 +141,7 @@ class ShardsDifferTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void tellsARenameFromADropAndAnAddWhenColumnIdsDiffer(int shard) throws SQLException {
+  void distinguishesARenameFromADropAndAnAddWhenColumnIdsDiffer(int shard) throws SQLException {
     String table = createParcels("restored", shard);
     cluster.execute("orders", "ALTER TABLE " + table + " ADD weight INT");
     alterTable(table, 0, "DROP weight, ADD weight INT");
@@ -211,7 +211,7 @@ class ShardsDifferTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void tellsATableYetToArriveFromADroppedOne(int shard) throws SQLException {
+  void distinguishesATableYetToArriveFromADroppedOne(int shard) throws SQLException {
     String table = "arriving" + shard;
     String create = "CREATE TABLE " + table + " (id INT PRIMARY KEY)";
     String select = "SELECT * FROM " + table;

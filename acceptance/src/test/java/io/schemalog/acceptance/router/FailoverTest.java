@@ -60,7 +60,7 @@ class FailoverTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"SIGKILL", "SIGTERM"})
-  void thePrimaryEnds(String signal) throws Exception {
+  void failsOverWhenThePrimaryExits(String signal) throws Exception {
     Consumer<NodeName> endProcess =
         signal.equals("SIGKILL") ? cluster.getNodes()::kill : cluster.getNodes()::stop;
     runCounters(

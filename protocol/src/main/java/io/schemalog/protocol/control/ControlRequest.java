@@ -84,10 +84,6 @@ public sealed interface ControlRequest {
           epoch, false, changes.stream().map(ApplySchemaChanges::encodeChange).toList());
     }
 
-    public ApplySchemaChanges toValidation() {
-      return new ApplySchemaChanges(epoch, true, encodedChanges);
-    }
-
     public static byte[] encodeChange(SchemaChange change) {
       ByteWriter writer = new ByteWriter(1024);
       change.encode(writer);

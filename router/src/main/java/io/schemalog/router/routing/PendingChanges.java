@@ -48,7 +48,7 @@ final class PendingChanges {
 
   /** Names recur, so this shard is ahead only if it has removed the name more often. */
   private void compareRemovals(int other, Consumer<@Nullable SqlException> listener) {
-    if (failure.table().past().removalCount() == 0) {
+    if (failure.table().lineage().removalCount() == 0) {
       listener.accept(createError("table '" + table + "'", other));
       return;
     }
@@ -60,8 +60,8 @@ final class PendingChanges {
               boolean pending =
                   error != null
                       || (confirmed.view().findTable(table) != null
-                          && confirmed.past().removalCount()
-                              >= failure.table().past().removalCount());
+                          && confirmed.lineage().removalCount()
+                              >= failure.table().lineage().removalCount());
               listener.accept(pending ? createError("table '" + table + "'", other) : null);
             },
             context.loop());
@@ -75,7 +75,7 @@ final class PendingChanges {
               ? failure.error().error() == SqlError.WRONG_VALUE_COUNT
                   && here.findColumn(column.name()) == null
               : column.name().equalsIgnoreCase(unknownColumn);
-      if (explainsError && !failure.table().past().hadColumn(column)) {
+      if (explainsError && !failure.table().lineage().hadColumn(column)) {
         return column;
       }
     }

@@ -4,7 +4,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.query.ResultMerger;
-import io.schemalog.tracker.TablePast;
+import io.schemalog.tracker.TableLineage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,20 +19,20 @@ import org.jspecify.annotations.Nullable;
  * or a drop, not merely the absence of a rename.
  */
 final class RenameCheck {
-  /** One definition, with the past of a shard that has it. */
-  private record Side(TableDefinition definition, TablePast past) {
+  /** One definition, with the lineage of a shard that has it. */
+  private record Side(TableDefinition definition, TableLineage lineage) {
     Stream<String> listNames(Column column) {
-      return past.columns().stream()
+      return lineage.columns().stream()
           .filter(former -> former.id() == column.id())
-          .map(TablePast.ColumnName::name);
+          .map(TableLineage.ColumnName::name);
     }
 
     boolean hasAdded(Column column) {
-      return column.id() > past.lastInitialColumnId();
+      return column.id() > lineage.lastInitialColumnId();
     }
 
     boolean hasDropped(String name) {
-      return past.columns().stream()
+      return lineage.columns().stream()
           .anyMatch(former ->
               former.name().equalsIgnoreCase(name)
                   && definition.findColumnById(former.id()) == null);
@@ -56,7 +56,7 @@ final class RenameCheck {
                 context
                     .tracker()
                     .confirmTable(entry.getValue(), table)
-                    .thenApply(confirmed -> new Side(entry.getKey(), confirmed.past())))
+                    .thenApply(confirmed -> new Side(entry.getKey(), confirmed.lineage())))
             .toList();
     CompletableFuture.allOf(sides.toArray(CompletableFuture<?>[]::new))
         .thenRun(() ->

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ViewRefresh {
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(500);
 
-  /** Only the view is needed, not a table's past. */
+  /** Only the view is needed, not a table's lineage. */
   private static final String NO_TABLE = "";
 
   private final RoutingContext context;

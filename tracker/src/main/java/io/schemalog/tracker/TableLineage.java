@@ -11,13 +11,14 @@ import java.util.Locale;
 
 /**
  * What one table name has been on one shard, as far as its history is retained. When another shard
- * has a table or column that this one lacks, it tells "dropped here" from "yet to arrive here".
+ * has a table or column that this one lacks, it distinguishes "dropped here" from "not yet received
+ * here".
  *
  * @param removalCount how often the name was dropped or renamed away
- * @param lastInitialColumnId a column with a higher id was added within this past, so {@code
+ * @param lastInitialColumnId a column with a higher id was added within this lineage, so {@code
  *     columns} has all of its names. Another column may have had more, in history that is pruned.
  */
-public record TablePast(int removalCount, int lastInitialColumnId, List<ColumnName> columns) {
+public record TableLineage(int removalCount, int lastInitialColumnId, List<ColumnName> columns) {
   /** Only the newest versions count: an older one is not part of a rollout that is under way. */
   private static final int MAX_VERSION_COUNT = 64;
 
@@ -28,14 +29,14 @@ public record TablePast(int removalCount, int lastInitialColumnId, List<ColumnNa
     }
   }
 
-  static TablePast of(SchemaHistory history, String table) {
+  static TableLineage of(SchemaHistory history, String table) {
     List<TableDefinition> definitions =
         history.getVersions(table).stream()
             .limit(MAX_VERSION_COUNT)
             .map(TableVersion::definition)
             .distinct()
             .toList();
-    return new TablePast(
+    return new TableLineage(
         history.countRemovals(table),
         definitions.stream()
             .mapToInt(
@@ -65,8 +66,8 @@ public record TablePast(int removalCount, int lastInitialColumnId, List<ColumnNa
         });
   }
 
-  static TablePast decode(ByteReader reader) {
-    return new TablePast(
+  static TableLineage decode(ByteReader reader) {
+    return new TableLineage(
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readList(input -> new ColumnName(input.readVarInt(), input.readString())));
