@@ -15,6 +15,7 @@ defect below has a test that failed before its fix.
 | `SELECT *` took a rename between unequal column ids for a drop and an add, if it was pruned or the old name was reused. | A column was silently omitted. | Omit only on evidence; see below. | `ShardsDifferTest` |
 | A multi-shard write that failed everywhere reported its first error, even if another shard had rolled back its branch. | The transaction continued, and its commit was partial. | Prefer the retryable error. | `WriteGathererTest` |
 | A long scan that failed ran again under a read index with its old step count, and released its slot twice. | The limit on concurrent long scans, and so on result memory, rose with each failure. | Reset the count. | `WritePathTest` |
+| A server ordered a router's connections by the end of their handshakes. | If the network delayed the last handshake packet of a lost connection past its successor's, a write on it could run after its retry was refused. | Order them by the start of the handshake, which precedes anything that the router sends. | `TransportTest` checks the order of the steps; the delay itself is not reproduced |
 
 ### Renames
 
@@ -46,8 +47,6 @@ protocol, not against each driver's source, and showed no mismatch. MVStore is n
 
 ## Open, by reading
 
-- A server orders a router's connections by the end of their handshakes. If the network delayed the last handshake
-  packet of a lost connection past its successor's, a write on it could run after its retry was refused.
 - A repair whose sync fails has the same clean-page problem in a sealed segment. The damage is found again once the
   page leaves the cache, and counts as that shard's one damaged disk meanwhile.
 - The parent of a new data directory is not synced. Losing the directory is an empty disk.
@@ -57,7 +56,7 @@ protocol, not against each driver's source, and showed no mismatch. MVStore is n
 | Commit | Change | Verdict |
 |---|---|---|
 | c0e0d80 | The tracker simulation times visibility from when a router falls behind, not from the last proposal. | The old check was wrong, since the promise starts when a change is saved. The new one runs at every step and has a planted fault, but it restarted its deadline whenever there was no primary. That exemption is now removed; seeds 0 to 5,999 and 44,000 to 46,999 pass. |
-| 3e94c30 | The 2 s bound on blocked queries grew with the run's own p99. | Not as strict: a defect could raise its own bound. 02a7386 restores it. The same commit lowered the demo's rate on small machines, and `DemoTest`'s minimum of checked answers from 1,000 to 100; that stands. |
+| 3e94c30 | The 2 s bound on blocked queries grew with the run's own p99. | Not as strict: a defect could raise its own bound. 02a7386 restores it. The same commit lowered the demo's rate on small machines, and `DemoTest`'s minimum of checked answers from 1,000 to 100. The minimum is restored; the rate stands. |
 | 09cbc17 | The kill test waits for the restarted server before the next kill. | Accepted. A restart while another server is down waits by design, which `AvailabilityTest` checks. |
 | ce70807 | A planted fault may first stall some seeds. | Accepted. It must still violate a safety invariant. |
 | 6a97476 | The default seed count went from 3,000 to 2,000. | Accepted. The same commit fixed the defect that a seed had found, and added replayed messages. |

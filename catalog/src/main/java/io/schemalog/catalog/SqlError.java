@@ -114,7 +114,8 @@ public enum SqlError {
   CONSTRAINT_NOT_FOUND(3940, "HY000"),
   SCHEMA_MISMATCH(9001, "40001"),
   NO_PRIMARY(9002, "40001"),
-  CONFLICT(9003, "40001"),
+  /** MySQL's number for a deadlock, which clients and frameworks already retry. */
+  CONFLICT(1213, "40001"),
   OVERLOADED(9004, "40001"),
   OUTCOME_UNKNOWN(9005, "08007"),
   ROLLOUT_STOPPED(9020, "HY000"),

@@ -14,6 +14,8 @@ import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.HandshakeException;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.Protocol;
@@ -26,7 +28,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +111,46 @@ final class TransportTest {
     assertThatThrownBy(() -> echo(ClusterDirectory.open(other.path()), new byte[1]))
         .isInstanceOf(HandshakeException.class)
         .hasMessageContaining("different ADMIN secret");
+  }
+
+  @Test
+  void createsAHandlerBeforeTheHandshakeEndsButOpensItOnlyForAValidProof() throws IOException {
+    NodeName peer = NodeName.server(0, 1);
+    List<String> events = new CopyOnWriteArrayList<>();
+    server.listen(
+        peer,
+        new ServiceRegistry()
+            .add(
+                new Protocol<>(Service.CONTROL, BYTES),
+                () -> {
+                  events.add("created");
+                  return new ConnectionHandler<>() {
+                    @Override
+                    public void onOpen(Connection<byte[]> connection) {
+                      events.add("opened");
+                    }
+
+                    @Override
+                    public void onMessage(Connection<byte[]> connection, byte[] message) {
+                      events.add("message");
+                    }
+
+                    @Override
+                    public void onClose(Connection<byte[]> connection, Throwable cause) {
+                      events.add("closed");
+                    }
+                  };
+                }));
+    var _ = directory.getSecret(Credential.ADMIN);
+    Files.writeString(ClusterDirectory.getSecretFile(directory.path(), Credential.ADMIN), "other");
+
+    try (NettyEventLoop client =
+        NettyEventLoop.start(ClusterDirectory.open(directory.path()), Credential.ADMIN, "test")) {
+      assertThatThrownBy(
+              () -> Futures.await(new RpcClient<>(client, ECHO).call(peer, new byte[1], TIMEOUT)))
+          .isInstanceOf(HandshakeException.class);
+    }
+    assertThat(events).containsExactly("created");
   }
 
   @Test

@@ -21,7 +21,7 @@ final class DemoTest {
     CommandResult result = runDemo(System.getProperty("java.class.path"));
     assertThat(result.requireSuccess())
         .containsPattern("violations +0\n")
-        .containsPattern("answers checked +[1-9]\\d{2}")
+        .containsPattern("answers checked +[1-9]\\d{3}")
         .containsPattern("row events checked +[1-9]\\d{2}")
         .containsPattern("faults: KILL_PRIMARY +1\n");
     try (Stream<Path> remainingFiles = Files.list(directory)) {

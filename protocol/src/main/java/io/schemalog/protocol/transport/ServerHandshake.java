@@ -13,8 +13,7 @@ import org.slf4j.LoggerFactory;
 final class ServerHandshake implements FrameReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(ServerHandshake.class);
 
-  private record Challenge(
-      String clientName, ServiceRegistry.Binding<?> binding, byte[] expectedProof) {}
+  private record Challenge(NettyConnection<?> connection, byte[] expectedProof) {}
 
   private final NettyEventLoop loop;
   private final Channel channel;
@@ -33,9 +32,12 @@ final class ServerHandshake implements FrameReceiver {
   public FrameReceiver onFrame(ByteReader frame) {
     if (challenge != null) {
       if (!MessageDigest.isEqual(frame.readBytes(), challenge.expectedProof())) {
-        throw new HandshakeException(challenge.clientName() + " holds a different secret");
+        throw new HandshakeException(
+            challenge.connection().getPeerName() + " holds a different secret");
       }
-      return openConnection(challenge.clientName(), challenge.binding());
+      challenge.connection().attach(channel);
+      challenge.connection().open();
+      return challenge.connection();
     }
     try {
       challenge = sendChallenge(Hello.decode(frame));
@@ -77,16 +79,13 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
         });
     return new Challenge(
-        hello.clientName(), binding, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
+        createConnection(hello.clientName(), binding),
+        hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }
 
-  private <M> NettyConnection<M> openConnection(
+  private <M> NettyConnection<M> createConnection(
       String clientName, ServiceRegistry.Binding<M> binding) {
-    NettyConnection<M> connection =
-        new NettyConnection<>(loop, binding.protocol(), binding.handlers().get(), clientName);
-    connection.attach(channel);
-    connection.open();
-    return connection;
+    return new NettyConnection<>(loop, binding.protocol(), binding.handlers().get(), clientName);
   }
 
   @Override

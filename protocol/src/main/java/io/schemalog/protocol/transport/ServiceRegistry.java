@@ -11,7 +11,12 @@ public final class ServiceRegistry {
 
   private final Map<Service, Binding<?>> bindings = new EnumMap<>(Service.class);
 
-  /** Offers a service; {@code handlers} is called once for each accepted connection. */
+  /**
+   * Offers a service. {@code handlers} is called once for each connection, before the client learns
+   * that it may send, so a client's successive connections get their handlers in order even if the
+   * network delays the end of a handshake. A handler whose client fails to authenticate is never
+   * called.
+   */
   public <M> ServiceRegistry add(
       Protocol<M> protocol, Supplier<? extends ConnectionHandler<M>> handlers) {
     if (bindings.putIfAbsent(protocol.service(), new Binding<>(protocol, handlers)) != null) {

@@ -145,11 +145,16 @@ public final class QueryService {
   }
 
   private final class Handler implements ConnectionHandler<QueryMessage> {
+    /**
+     * Taken now, not on opening: only handlers are created in the order of a router's connections.
+     */
+    private final long number = ++connectionCount;
+
     private @Nullable RouterConnection router;
 
     @Override
     public void onOpen(Connection<QueryMessage> connection) {
-      router = new RouterConnection(connection, ++connectionCount, counters);
+      router = new RouterConnection(connection, number, counters);
     }
 
     @Override
