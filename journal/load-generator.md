@@ -40,7 +40,7 @@ generator's own router showed in `SHOW SHARD VERSIONS`.
 Wrong guess: capping the connections that one shard may hold would isolate a stalled shard. Multi-shard reads were charged to their
 first shard, so those waiting for another shard, or retrying through a column rename, could fill a healthy shard's quota. The fault
 harness reported up to 6.5 s until writes resumed after a kill (70 kills, two faults at a time). They now have a quota of their own.
-With that and one fault at a time, the worst of 13 kills was 0.33 s; the two changes were not measured apart.
+In a later run, with three faults at a time and a newer product build, the worst of 66 kills was 0.22 s.
 
 ## Cost
 
