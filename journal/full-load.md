@@ -1,0 +1,65 @@
+# Kiwano's load on separate machines
+
+## Problem
+
+Target 1 asks for a read p99 of 5 ms at 300,000 queries/s. The first run, a quarter of that on ten 8-core
+virtual machines, had a p50 of 7 s. Part of that was the JVMs (`jvm-options.md`). This entry is about the rest.
+
+## The roofline is the network
+
+These machines reach each other through a user-space tunnel, one thread on each. The expected round trip was
+1.4 ms with a p99 of 2.4 ms. `benchmarks/round-trip`, a C echo with nothing else running, gave this on four of ten machines:
+
+| Requests/s a machine | Connections | Packets sent/s | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 500 | 192 | 2,000 | 1.8 to 2.8 | 4.6 to 7.0 |
+| 7,500 | 192 | 18,500 | 2.7 to 6.5 | 13 to 19 |
+| 14,000 | 192 | 32,000 | 4.4 to 10.5 | 19 to 32 |
+| 14,000 | 768 | 38,000 | 5.1 to 12.1 | 41 to 88 |
+| 14,000 | 9 | 27,000 | 3.3 to 7.0 | 13 to 21 |
+
+One Kiwano router sends 7,500 requests/s over 768 connections or more, and about 13,000 with term witnesses. So no program
+meets target 1 here, at any rate. From then on the echo ran at 100 to 200 requests/s beside every load, as its reference.
+
+Packets set the latency. A connection that carries a request every 100 ms pays for a separate acknowledgement, so a round
+trip is nearly three packets. The figures above came from an earlier, less tidy copy of the echo with the same loop.
+
+| Per operation | Round trips in sequence | Floor here |
+|---|---|---|
+| Replica read, or primary read with a witness | 1 (the slower of 2 in parallel with a witness) | 1 echo |
+| Primary read with a read index | 2, and the wait for the previous round | 2 to 2.5 echoes |
+| Write | 2, and one sync | 2 echoes |
+| Notification | The commit, half of one, and 1 for a new definition | 81 bytes a router |
+| Stream event | The batch delay, 200 ms | 240 bytes a consumer |
+
+## CPU is wake-ups
+
+Work for a point select takes 0.5 µs in the router and 0.4 µs in the server. Here a query cost the routers 140 to 160 µs
+and the servers 450 to 500 µs. Of a server's event loop, a system-wide profile put 58% in the kernel; the rest was flat, as
+code is when every message finds the caches cold. Doubling the rate from 75,000 to 150,000 queries/s raised the servers from 37 to
+46 cores, so the marginal query costs 115 µs, and the rest is the cost of being awake.
+
+## Layouts
+
+| Layout | Rate | Result |
+|---|---|---|
+| A quarter on 10 machines of 8 cores, everything together | 75,000 | Never caught up. The tunnel took 1.3 cores of each machine, and the slowest machine held all connections. |
+| The same | 45,000 | p50 12 ms, p99 9.6 s. |
+| A quarter, routers on 10 machines and servers on 12, 8 cores each | 75,000 | p99 28 to 36 ms. |
+| All, routers on 40 machines of 6 cores and servers on 96 of 4 | 300,000 | p99 77 to 128 ms. |
+
+Smaller server machines were meant to halve each tunnel's packets. Latency was worse at full size all the same, because each
+router has four times the connections, each with a quarter of the traffic.
+
+## Considered and not built
+
+| Idea | Why not |
+|---|---|
+| One connection between each pair of machines | The last row of the first table shows what it could gain: two thirds of the p99. But it needs a relay process on each machine, which adds two wake-ups to every query and a shared point of failure. It is the next thing to try on such a network. |
+| A leader lease | It would remove 180,000 confirmations a second, but makes safety depend on a clock. |
+| Sleeping 1 ms between polls, to batch wake-ups | It would trade latency for CPU on a good network too. |
+
+## A launch that failed
+
+One of 136 machines never started its servers. Its ephemeral port range began at 16384, and an outgoing connection took a
+port that the launcher had just chosen for the ahead-of-time training cluster. Temporary clusters now use ports below 13300.
