@@ -3,6 +3,7 @@ package io.schemalog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.HeapLimits;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.query.QueryRequest;
@@ -201,6 +202,36 @@ class TransactionTest {
     server.loop.advanceClock(Duration.ofMillis(10));
     assertThat(((NotPrimary) server.await(held)).outcomeUnknown()).isFalse();
     assertThat(((NotPrimary) server.await(heldWrite)).outcomeUnknown()).isFalse();
+  }
+
+  @Test
+  void shedsNewTransactionsAtTheCountLimitUntilOneEnds() {
+    String read = "SELECT balance FROM account WHERE id = 1";
+    for (int count = 0; count < 10_000; count++) {
+      assertThat(first.begin().queryRows(read)).containsExactly("0");
+    }
+    assertThat(second.begin().call(read)).isInstanceOf(QueryResponse.Overloaded.class);
+    new RouterFixture(server).write(createIncrement(2));
+    assertThat(first.queryRows(read)).containsExactly("0");
+
+    first.rollBack();
+    assertThat(second.begin().queryRows(read)).containsExactly("0");
+  }
+
+  @Test
+  void shedsNewTransactionsAtTheByteLimitUntilOneEnds() {
+    server.applyDdl("CREATE TABLE page (id INT PRIMARY KEY, body LONGTEXT)");
+    String body = "x".repeat(HeapLimits.MAX_STATEMENT_BYTES / 8);
+    // Sixteen eighths of one transaction's limit reach the limit for all of them.
+    for (int id = 1; id <= 16; id++) {
+      first.begin().write("INSERT INTO page VALUES (%d, '%s')".formatted(id, body));
+    }
+    assertThat(second.begin().call(createIncrement(1)))
+        .isInstanceOf(QueryResponse.Overloaded.class);
+
+    first.rollBack();
+    second.begin().write(createIncrement(1));
+    assertThat(second.commit()).isInstanceOf(Written.class);
   }
 
   private QueryResponse resendCommit(QueryRequest.Commit commit) {
