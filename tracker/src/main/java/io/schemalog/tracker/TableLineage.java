@@ -1,13 +1,18 @@
 package io.schemalog.tracker;
 
+import static java.util.function.Predicate.not;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * What one table name has been on one shard, as far as its history is retained. When another shard
@@ -17,6 +22,7 @@ import java.util.Locale;
  * @param removalCount how often the name was dropped or renamed away
  * @param lastInitialColumnId a column with a higher id was added within this lineage, so {@code
  *     columns} has all of its names. Another column may have had more, in history that is pruned.
+ * @param columns each name once for every run of consecutive versions that have it
  */
 public record TableLineage(int removalCount, int lastInitialColumnId, List<ColumnName> columns) {
   /** Only the newest versions count: an older one is not part of a rollout that is under way. */
@@ -34,7 +40,6 @@ public record TableLineage(int removalCount, int lastInitialColumnId, List<Colum
         history.getVersions(table).stream()
             .limit(MAX_VERSION_COUNT)
             .map(TableVersion::definition)
-            .distinct()
             .toList();
     return new TableLineage(
         history.countRemovals(table),
@@ -43,16 +48,28 @@ public record TableLineage(int removalCount, int lastInitialColumnId, List<Colum
                 definition -> definition.columns().stream().mapToInt(Column::id).max().orElse(0))
             .min()
             .orElse(0),
-        definitions.stream()
-            .flatMap(definition -> definition.columns().stream())
-            .map(ColumnName::of)
-            .distinct()
-            .toList());
+        listColumnNames(definitions));
+  }
+
+  private static List<ColumnName> listColumnNames(List<TableDefinition> definitions) {
+    List<ColumnName> names = new ArrayList<>();
+    Set<ColumnName> adjacentNames = Set.of();
+    for (TableDefinition definition : definitions) {
+      List<ColumnName> versionNames = definition.columns().stream().map(ColumnName::of).toList();
+      versionNames.stream().filter(not(adjacentNames::contains)).forEach(names::add);
+      adjacentNames = Set.copyOf(versionNames);
+    }
+    return List.copyOf(names);
   }
 
   /** Returns whether the table has or had a column with this id and name on this shard. */
   public boolean hadColumn(Column column) {
     return columns.contains(ColumnName.of(column));
+  }
+
+  /** Returns how often a column with this id was given this name on this shard. */
+  public int countNamings(Column column) {
+    return Collections.frequency(columns, ColumnName.of(column));
   }
 
   void encode(ByteWriter writer) {

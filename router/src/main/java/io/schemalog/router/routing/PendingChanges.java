@@ -4,9 +4,14 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
-import java.util.HashSet;
-import java.util.Set;
+import io.schemalog.tracker.ConfirmedTable;
+import io.schemalog.tracker.TableLineage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a table or column that a shard is yet to receive from one that it will never have. */
@@ -26,60 +31,120 @@ final class PendingChanges {
   /** Passes on a retryable error if another shard has what this one awaits, and otherwise null. */
   void findRetryableError(Consumer<@Nullable SqlException> listener) {
     TableDefinition here = failure.table().view().findTable(table);
-    Set<TableDefinition> examined = new HashSet<>();
+    Map<TableDefinition, Boolean> explanations = new HashMap<>();
+    List<Integer> candidates = new ArrayList<>();
     for (int other = 0; other < context.settings().shardCount(); other++) {
       TableDefinition elsewhere = other == shard ? null : context.findTable(other, table);
-      if (elsewhere == null || !examined.add(elsewhere)) {
+      if (elsewhere == null) {
+        continue;
+      }
+      if (!explanations.containsKey(elsewhere)) {
+        SqlException error = findFirstArrival(here, elsewhere, other);
+        if (error != null) {
+          listener.accept(error);
+          return;
+        }
+        explanations.put(elsewhere, here == null || !listMissingColumns(here, elsewhere).isEmpty());
+      }
+      if (explanations.getOrDefault(elsewhere, false)) {
+        candidates.add(other);
+      }
+    }
+    if (candidates.isEmpty()) {
+      listener.accept(null);
+    } else {
+      compareLineages(here, candidates, listener);
+    }
+  }
+
+  /** A name that this shard has never had is pending, whatever the other shard's lineage. */
+  private @Nullable SqlException findFirstArrival(
+      @Nullable TableDefinition here, TableDefinition elsewhere, int other) {
+    TableLineage lineage = failure.table().lineage();
+    if (here == null) {
+      return lineage.removalCount() == 0 ? createTableError(other) : null;
+    }
+    return findColumnError(here, elsewhere, other, column -> !lineage.hadColumn(column));
+  }
+
+  /** Names recur, so this shard is behind if another has had the name more often. */
+  private void compareLineages(
+      @Nullable TableDefinition here,
+      List<Integer> candidates,
+      Consumer<@Nullable SqlException> listener) {
+    List<ConfirmedTable> answers = new ArrayList<>();
+    ViewRefresh.start(
+        context,
+        candidates,
+        table,
+        answers::add,
+        refreshError ->
+            listener.accept(
+                refreshError != null
+                    ? createUnconfirmedError(refreshError)
+                    : findRecurrence(here, answers)));
+  }
+
+  private @Nullable SqlException findRecurrence(
+      @Nullable TableDefinition here, List<ConfirmedTable> answers) {
+    TableLineage lineage = failure.table().lineage();
+    for (ConfirmedTable answer : answers) {
+      TableDefinition elsewhere = answer.view().findTable(table);
+      int other = answer.view().position().shard();
+      if (elsewhere == null) {
         continue;
       }
       if (here == null) {
-        compareRemovals(other, listener);
-        return;
+        if (answer.lineage().removalCount() >= lineage.removalCount()) {
+          return createTableError(other);
+        }
+        continue;
       }
-      Column column = findPendingColumn(here, elsewhere);
-      if (column != null) {
-        listener.accept(
-            createError("column '" + column.name() + "' of table '" + table + "'", other));
-        return;
-      }
-    }
-    listener.accept(null);
-  }
-
-  /** Names recur, so this shard is ahead only if it has removed the name more often. */
-  private void compareRemovals(int other, Consumer<@Nullable SqlException> listener) {
-    if (failure.table().lineage().removalCount() == 0) {
-      listener.accept(createError("table '" + table + "'", other));
-      return;
-    }
-    context
-        .tracker()
-        .confirmTable(other, table)
-        .whenCompleteAsync(
-            (confirmed, error) -> {
-              boolean pending =
-                  error != null
-                      || (confirmed.view().findTable(table) != null
-                          && confirmed.lineage().removalCount()
-                              >= failure.table().lineage().removalCount());
-              listener.accept(pending ? createError("table '" + table + "'", other) : null);
-            },
-            context.loop());
-  }
-
-  private @Nullable Column findPendingColumn(TableDefinition here, TableDefinition elsewhere) {
-    String unknownColumn = failure.query().findUnknownColumn(here);
-    for (Column column : elsewhere.columns()) {
-      boolean explainsError =
-          unknownColumn == null
-              ? failure.error().error() == SqlError.WRONG_VALUE_COUNT
-                  && here.findColumn(column.name()) == null
-              : column.name().equalsIgnoreCase(unknownColumn);
-      if (explainsError && !failure.table().lineage().hadColumn(column)) {
-        return column;
+      SqlException error =
+          findColumnError(
+              here,
+              elsewhere,
+              other,
+              column -> answer.lineage().countNamings(column) > lineage.countNamings(column));
+      if (error != null) {
+        return error;
       }
     }
     return null;
+  }
+
+  private @Nullable SqlException findColumnError(
+      TableDefinition here, TableDefinition elsewhere, int other, Predicate<Column> isPending) {
+    return listMissingColumns(here, elsewhere).stream()
+        .filter(isPending)
+        .findFirst()
+        .map(
+            column -> createError("column '" + column.name() + "' of table '" + table + "'", other))
+        .orElse(null);
+  }
+
+  /** Returns the columns of {@code elsewhere} whose absence {@code here} explains the failure. */
+  private List<Column> listMissingColumns(TableDefinition here, TableDefinition elsewhere) {
+    String unknownColumn = failure.query().findUnknownColumn(here);
+    return elsewhere.columns().stream()
+        .filter(column ->
+            unknownColumn == null
+                ? failure.error().error() == SqlError.WRONG_VALUE_COUNT
+                    && here.findColumn(column.name()) == null
+                : column.name().equalsIgnoreCase(unknownColumn))
+        .toList();
+  }
+
+  private SqlException createUnconfirmedError(SqlException cause) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "Table '%s' differs between shard %d and shards that did not answer"
+            .formatted(table, shard),
+        cause);
+  }
+
+  private SqlException createTableError(int other) {
+    return createError("table '" + table + "'", other);
   }
 
   private SqlException createError(String missing, int other) {

@@ -2,6 +2,7 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.tracker.ConfirmedTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,12 +35,29 @@ final class ViewRefresh {
   /** Calls {@code listener} on the loop, with an error if no shard answered. */
   static void start(
       RoutingContext context, List<Integer> shards, Consumer<@Nullable SqlException> listener) {
+    start(context, shards, NO_TABLE, _ -> {}, listener);
+  }
+
+  /** Also passes each shard's answer about {@code table} to {@code tableListener}. */
+  static void start(
+      RoutingContext context,
+      List<Integer> shards,
+      String table,
+      Consumer<ConfirmedTable> tableListener,
+      Consumer<@Nullable SqlException> listener) {
     ViewRefresh refresh = new ViewRefresh(context, shards.size(), listener);
     for (int shard : shards) {
       context
           .tracker()
-          .confirmTable(shard, NO_TABLE)
-          .whenCompleteAsync((_, failure) -> refresh.onShardAnswered(failure), context.loop());
+          .confirmTable(shard, table)
+          .whenCompleteAsync(
+              (confirmed, failure) -> {
+                if (failure == null) {
+                  tableListener.accept(confirmed);
+                }
+                refresh.onShardAnswered(failure);
+              },
+              context.loop());
     }
   }
 
