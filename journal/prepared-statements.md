@@ -47,4 +47,21 @@ Comparing every type with MySQL 8.4 through Connector/J found three differences.
 - `setObject(i, BigInteger)` above 2^63 - 1 arrives negative. The first guess was a driver bug that
   MySQL would show too; it does not. The driver sends it unsigned if the prepare flagged that parameter
   unsigned. Flagging all of them would wrap negative numbers, and flagging by the current definition
-  would do so after a change of sign. This remains, and `docs/connecting.md` gives the workaround.
+  would do so after a change of sign. It was first left as a documented difference, but `WHERE u = ?`
+  silently found no row. Now a prepare flags the parameters that meet a `BIGINT UNSIGNED` column, and an
+  execution that has an argument with its highest bit set checks the flags against the current views
+  and is refused if they are stale. The error is not retryable, because the driver's statement cache
+  would repeat it. Reinterpreting negative arguments instead would have made `setLong(i, -1)` wrong.
+
+## Generated keys
+
+Drivers report the keys of a multi-row `INSERT` as the insert id plus multiples of
+`auto_increment_increment`. A shard generates only keys that hash to itself, so all but the first were
+wrong, and could name other rows.
+
+| Option | Result |
+|---|---|
+| Search for n consecutive keys on one shard | About 256^n candidates on 256 shards. Not built. |
+| Shard by key modulo the shard count, and report that count as the increment | Moves stored rows, and skews keys that have a stride. Not built. |
+| Refuse multi-row inserts that generate keys | Breaks bulk loads that never read the keys. Not built. |
+| **Send insert id 0 for a multi-row insert** | Kept. Both JDBC drivers then report no keys, and `LAST_INSERT_ID()` still gives the first. |

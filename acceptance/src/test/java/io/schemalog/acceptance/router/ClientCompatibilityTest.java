@@ -213,10 +213,7 @@ class ClientCompatibilityTest {
             connection.prepareStatement("INSERT INTO copy VALUES (?" + ", ?".repeat(23) + ")");
         ResultSet rows = select.executeQuery()) {
       while (rows.next()) {
-        // A known difference: no parameter is declared unsigned, so a BigInteger would be sent
-        // signed.
-        insert.setBigDecimal(1, rows.getBigDecimal(1));
-        for (int column = 2; column <= 24; column++) {
+        for (int column = 1; column <= 24; column++) {
           insert.setObject(column, rows.getObject(column));
         }
         insert.execute();

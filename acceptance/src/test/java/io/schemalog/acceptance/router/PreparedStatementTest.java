@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.router;
 
+import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
 import static io.schemalog.acceptance.router.RouterFixtures.assumeInstalled;
 import static io.schemalog.acceptance.router.RouterFixtures.connectWithMariaDb;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
@@ -11,13 +12,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ReferenceMySql;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.catalog.SqlError;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,11 +32,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Cached prepared statements stay right across every kind of change, while shards differ. */
 class PreparedStatementTest {
   /** Statements for a database, and the rows they must return. $T stands for the table. */
   private record Step(String database, String sql, List<String> expectedRows) {}
+
+  private static final BigInteger LARGE_INTEGER = new BigInteger("18446744073709551610");
 
   private static TestCluster cluster;
   private static List<Step> steps;
@@ -165,6 +175,108 @@ class PreparedStatementTest {
         assertThat(formatRows(select.executeQuery())).containsExactly("id=1 " + tail);
       }
     }
+  }
+
+  @Test
+  void connectorJBindsUnsignedIntegersAsOnMySql(@TempDir Path directory) throws Exception {
+    try (ReferenceMySql reference = ReferenceMySql.start(directory)) {
+      reference.connectToEmptyDatabase().close();
+      try (Connection expected = reference.connect("orders", "useServerPrepStmts=true");
+          Connection actual = cluster.connect("orders", "useServerPrepStmts=true")) {
+        assertThat(runUnsignedStatements(actual))
+            .isEqualTo(runUnsignedStatements(expected))
+            .contains("u=" + LARGE_INTEGER + " s=-1");
+      }
+    }
+  }
+
+  @Test
+  void connectorJArgumentWithAnAmbiguousSignIsRefused() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE resigned (id INT PRIMARY KEY, u BIGINT UNSIGNED, s BIGINT)",
+        "INSERT INTO resigned VALUES (1, 0, 0)");
+    try (Connection connection = cluster.connect("orders", "useServerPrepStmts=true");
+        PreparedStatement select =
+            connection.prepareStatement("SELECT id FROM resigned WHERE u >= ? AND s <= ?")) {
+      assertFails(SqlError.WRONG_ARGUMENTS, () -> executeWith(select, -1, 0));
+      execute(connection, "ALTER TABLE resigned MODIFY u BIGINT, MODIFY s BIGINT UNSIGNED");
+      assertFails(SqlError.WRONG_ARGUMENTS, () -> executeWith(select, -1L, 0));
+      assertFails(SqlError.WRONG_ARGUMENTS, () -> executeWith(select, 0, LARGE_INTEGER));
+      assertThat(executeWith(select, 0L, 1L)).containsExactly("id=1");
+      select.setBigDecimal(1, BigDecimal.valueOf(-1));
+      select.setBigDecimal(2, new BigDecimal(LARGE_INTEGER));
+      assertThat(formatRows(select.executeQuery())).containsExactly("id=1");
+    }
+  }
+
+  @Test
+  void driversReportNoWrongGeneratedKey() throws SQLException {
+    cluster.execute("orders", "CREATE TABLE ticket (id INT AUTO_INCREMENT PRIMARY KEY, n INT)");
+    try (Connection mysql = cluster.connect("orders");
+        Connection mariaDb = connectWithMariaDb(cluster, "returnMultiValuesGeneratedIds=true")) {
+      for (Connection connection : List.of(mysql, mariaDb)) {
+        try (Statement insert = connection.createStatement()) {
+          insert.executeUpdate(
+              "INSERT INTO ticket (n) VALUES (1), (2), (3), (4)", Statement.RETURN_GENERATED_KEYS);
+          assertThat(formatRows(insert.getGeneratedKeys())).isEmpty();
+          String firstKey =
+              formatRows(insert.executeQuery("SELECT LAST_INSERT_ID() AS id")).getFirst();
+          assertThat(cluster.queryRows("orders", "SELECT n FROM ticket WHERE " + firstKey))
+              .containsExactly("1");
+
+          insert.executeUpdate(
+              "INSERT INTO ticket (n) VALUES (5)", Statement.RETURN_GENERATED_KEYS);
+          ResultSet keys = insert.getGeneratedKeys();
+          assertThat(keys.next()).isTrue();
+          assertThat(
+                  cluster.queryRows("orders", "SELECT n FROM ticket WHERE id = " + keys.getLong(1)))
+              .containsExactly("5");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aColumnThatIsYetToBeRenamedBackIsRetryable() throws SQLException {
+    String rename = "ALTER TABLE restored RENAME COLUMN a TO b";
+    cluster.execute("orders", "CREATE TABLE restored (id INT PRIMARY KEY, a INT)");
+    cluster.execute("orders:1", rename);
+    assertFails(
+        SqlError.UNKNOWN_COLUMN, () -> cluster.queryRows("orders:1", "SELECT a FROM restored"));
+    cluster.execute("orders:0", rename, "ALTER TABLE restored RENAME COLUMN b TO a");
+    assertFails(
+        SqlError.SCHEMA_MISMATCH, () -> cluster.queryRows("orders:1", "SELECT a FROM restored"));
+    assertFails(
+        SqlError.UNKNOWN_COLUMN, () -> cluster.queryRows("orders:0", "SELECT b FROM restored"));
+  }
+
+  private static List<String> runUnsignedStatements(Connection connection) throws SQLException {
+    execute(
+        connection, "CREATE TABLE wide (id INT, u BIGINT UNSIGNED, s BIGINT, PRIMARY KEY (id, s))");
+    List<String> results = new ArrayList<>();
+    for (String sql :
+        List.of(
+            "INSERT INTO wide VALUES (1, ?, -1), (1, 7, -2), (1, ?, -3)",
+            "INSERT INTO wide (s, id, u) VALUES (-2, 1, ?) ON DUPLICATE KEY UPDATE u = ?",
+            "SELECT u, s FROM wide WHERE id = 1 AND u = ? AND ? >= u ORDER BY s",
+            "UPDATE wide SET u = u - ? WHERE id = 1 AND s = -2 AND u IN (5, ?)",
+            "UPDATE wide SET u = ? WHERE id = 1 AND s = -3 AND u <= ?",
+            "SELECT u, s FROM wide WHERE u BETWEEN 0 AND ? AND NOT u > ? ORDER BY s")) {
+      try (PreparedStatement statement = connection.prepareStatement(sql)) {
+        results.addAll(executeWith(statement, LARGE_INTEGER, LARGE_INTEGER));
+      }
+    }
+    return results;
+  }
+
+  private static List<String> executeWith(PreparedStatement statement, Object first, Object second)
+      throws SQLException {
+    statement.setObject(1, first);
+    statement.setObject(2, second);
+    return statement.execute()
+        ? formatRows(statement.getResultSet())
+        : List.of("affected " + statement.getUpdateCount());
   }
 
   private static List<String> listExpectedRows() {

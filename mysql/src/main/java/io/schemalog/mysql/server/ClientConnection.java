@@ -8,6 +8,7 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,12 +137,20 @@ public final class ClientConnection {
     return handshake.cachesColumnNames();
   }
 
-  void sendPrepared(int statementId, int parameterCount, @Nullable ResultLayout columns) {
+  boolean usesDeclaredSigns() {
+    return handshake.usesDeclaredSigns();
+  }
+
+  void sendPrepared(
+      int statementId,
+      int parameterCount,
+      BitSet unsignedParameters,
+      @Nullable ResultLayout columns) {
     beginReply().beginPacket().writeInt1(Marker.OK).writeInt4(statementId);
     writer.writeInt2(columns == null ? 0 : columns.getTypes().size());
     writer.writeInt2(parameterCount).writeZeros(3).endPacket();
     if (parameterCount > 0) {
-      ResultLayout.writeParameters(writer, parameterCount);
+      ResultLayout.writeParameters(writer, parameterCount, unsignedParameters);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
     }
     if (columns != null) {

@@ -49,6 +49,11 @@ record HandshakeResponse(
     return clientName.equals("libmysql") || clientName.equals("libmariadb");
   }
 
+  /** Returns whether the client is Connector/J; see {@link DeclaredSigns}. */
+  boolean usesDeclaredSigns() {
+    return clientName.equals("MySQL Connector/J");
+  }
+
   boolean hasCapability(int capability) {
     return (capabilities & capability) == capability;
   }

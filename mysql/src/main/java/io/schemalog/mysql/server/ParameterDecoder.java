@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the binary protocol's parameters to the representation of {@link Values}. */
 final class ParameterDecoder {
-  private static final int UNSIGNED_FLAG = 0x8000;
-  private static final int TYPE_MASK = 0xFF;
+  static final int UNSIGNED_FLAG = 0x8000;
+  static final int TYPE_MASK = 0xFF;
 
   /** Bounds the digits and the exponent of a decimal, and so the work of rescaling it. */
   private static final int MAX_DECIMAL_LENGTH = 400;

@@ -8,6 +8,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.PacketReader;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's prepared statements and their commands. Owned by the channel's event loop. */
@@ -32,6 +33,7 @@ final class PreparedStatements {
     boolean hasTypes;
 
     @Nullable CachedColumnNames cachedNames;
+    @Nullable DeclaredSigns signs;
     @Nullable IntObjectMap<ByteWriter> longData;
 
     /** Sending long data has no reply, so its failure is reported by the next execution. */
@@ -97,7 +99,12 @@ final class PreparedStatements {
     Entry entry = new Entry(statement, reservedBytes, connection.isStatementTranscoded());
     entry.cachedNames = connection.cachesColumnNames() ? new CachedColumnNames(columns) : null;
 
-    connection.sendPrepared(entries.add(entry), statement.getParameterCount(), columns);
+    entry.signs = connection.usesDeclaredSigns() ? new DeclaredSigns(statement) : null;
+    BitSet unsignedParameters =
+        entry.signs == null ? new BitSet() : entry.signs.getUnsignedParameters();
+
+    connection.sendPrepared(
+        entries.add(entry), statement.getParameterCount(), unsignedParameters, columns);
   }
 
   void execute(PacketReader packet) {
@@ -111,6 +118,9 @@ final class PreparedStatements {
       arguments = readArguments(entry, packet);
     } finally {
       discardLongData(entry);
+    }
+    if (entry.signs != null) {
+      entry.signs.checkArguments(entry.parameterTypes, arguments);
     }
     connection.setCachedNames(entry.cachedNames);
     entry.statement.execute(arguments);

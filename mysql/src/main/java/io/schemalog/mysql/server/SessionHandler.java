@@ -1,5 +1,7 @@
 package io.schemalog.mysql.server;
 
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,11 @@ public interface SessionHandler {
     /** Estimates the heap that preparing this statement allocated, besides its text. */
     default long estimateParsedBytes() {
       return 0;
+    }
+
+    /** Returns the parameters that take a BIGINT UNSIGNED now, for each distinct definition. */
+    default List<BitSet> findUnsignedParameters() {
+      return List.of();
     }
 
     /** Returns the columns that an execution would have now, or null if none or unknown. */

@@ -6,7 +6,7 @@ import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -121,19 +121,27 @@ public final class QueryRouter {
    * Returns a plan for each distinct definition in the target's views that allows {@code query}.
    */
   public List<QueryPlan> listPlans(Query query, Target target) {
-    Set<TableDefinition> planned = new HashSet<>();
     List<QueryPlan> plans = new ArrayList<>();
-    for (int shard : target.listShards(shards.size())) {
-      TableDefinition definition = context.findTable(shard, query.tableName());
+    for (TableDefinition definition : listDefinitions(query.tableName(), target)) {
       try {
-        if (definition != null && planned.add(definition)) {
-          plans.add(context.plans().getPlan(query, definition));
-        }
+        plans.add(context.plans().getPlan(query, definition));
       } catch (SqlException _) {
         // An execution on that shard confirms the error and reports it.
       }
     }
     return plans;
+  }
+
+  /** Returns the distinct definitions of {@code table} in the target's views. */
+  public Set<TableDefinition> listDefinitions(String table, Target target) {
+    Set<TableDefinition> definitions = new LinkedHashSet<>();
+    for (int shard : target.listShards(shards.size())) {
+      TableDefinition definition = context.findTable(shard, table);
+      if (definition != null) {
+        definitions.add(definition);
+      }
+    }
+    return definitions;
   }
 
   /** Returns the shards in turn, skipping those without a working primary. */

@@ -29,6 +29,8 @@ import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.sql.query.StatementClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,13 @@ final class Session implements SessionHandler {
     @Override
     public @Nullable ResultLayout predictColumns() {
       return predictQueryColumns(query);
+    }
+
+    @Override
+    public List<BitSet> findUnsignedParameters() {
+      return context.getRouter().listDefinitions(query.tableName(), state.getTarget()).stream()
+          .map(query::findUnsignedParameters)
+          .toList();
     }
 
     @Override
@@ -198,10 +207,11 @@ final class Session implements SessionHandler {
     QueryOptions options =
         new QueryOptions(
             target, target.replica() ? null : transaction, connection.countsFoundRows());
-    context.getRouter().execute(query, options, outcome -> sendOutcome(query.tableName(), outcome));
+    context.getRouter().execute(query, options, outcome -> sendOutcome(query, outcome));
   }
 
-  private void sendOutcome(String table, Outcome outcome) {
+  private void sendOutcome(Query query, Outcome outcome) {
+    String table = query.tableName();
     state.onQueryFinished();
     switch (outcome) {
       case Outcome.Rows rows ->
@@ -214,7 +224,9 @@ final class Session implements SessionHandler {
               merged.rows());
       case Outcome.Written written -> {
         state.recordResult(written.affectedRows(), written.lastInsertId());
-        connection.sendOk(written.affectedRows(), written.lastInsertId());
+        // Drivers count up from the insert id, but only a single shard's keys are consecutive.
+        boolean hasKeyGaps = query.insertsManyRows() && context.getShardCount() > 1;
+        connection.sendOk(written.affectedRows(), hasKeyGaps ? 0 : written.lastInsertId());
       }
       case Outcome.Failed failed -> connection.sendError(failed.error());
     }

@@ -2,10 +2,12 @@ package io.schemalog.sql.query;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.InstantSource;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A prepared statement. It is immutable and holds no plan, so no schema change invalidates it. */
@@ -32,6 +34,15 @@ public final class PreparedQuery {
 
   public int parameterCount() {
     return scanned.placeholderCount();
+  }
+
+  public String tableName() {
+    return scanned.tableName();
+  }
+
+  /** Returns the indexes of the parameters that take a BIGINT UNSIGNED under {@code definition}. */
+  public BitSet findUnsignedParameters(TableDefinition definition) {
+    return UnsignedParameters.find(shape, scanned, definition);
   }
 
   /** Returns one execution. Arguments are as in {@link Values}, or {@link BigInteger}s. */

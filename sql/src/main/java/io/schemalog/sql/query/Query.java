@@ -52,6 +52,10 @@ public final class Query {
     return shape.statement().kind();
   }
 
+  public boolean insertsManyRows() {
+    return parameters.rows().size() > 1;
+  }
+
   /** {@code countFoundRows} is the client's {@code CLIENT_FOUND_ROWS} capability. */
   public byte[] encodeParameters(boolean countFoundRows) {
     return new Parameters(

@@ -1,0 +1,125 @@
+package io.schemalog.sql.query;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.Operator;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the placeholders that are stored in, compared with or computed with a BIGINT UNSIGNED
+ * column, which is how MySQL infers that a parameter is unsigned.
+ */
+final class UnsignedParameters {
+  private final TableDefinition definition;
+
+  /** Indexed like {@link Expression.Parameter}, so one bit serves all rows of a template. */
+  private final BitSet unsignedSlots = new BitSet();
+
+  private UnsignedParameters(TableDefinition definition) {
+    this.definition = definition;
+  }
+
+  /** Returns the indexes of those placeholders. */
+  static BitSet find(Shape shape, ScannedStatement scanned, TableDefinition definition) {
+    UnsignedParameters finder = new UnsignedParameters(definition);
+    finder.visitStatement(shape.statement());
+    int[] slots = listSlots(shape, scanned);
+    BitSet placeholders = new BitSet();
+    int placeholderIndex = 0;
+    for (int index = 0; index < slots.length; index++) {
+      if (ScannedStatement.PLACEHOLDER.equals(scanned.values()[index])) {
+        placeholders.set(placeholderIndex++, finder.unsignedSlots.get(slots[index]));
+      }
+    }
+    return placeholders;
+  }
+
+  /** Returns the shape's parameter index for each of the statement's values. */
+  private static int[] listSlots(Shape shape, ScannedStatement scanned) {
+    int[] slots = new int[scanned.values().length];
+    int index = 0;
+    if (shape.statement() instanceof Statement.Insert insert) {
+      for (int templateIndex : scanned.rowTemplates()) {
+        Statement.RowTemplate template = insert.rows().get(templateIndex);
+        for (int offset = 0; offset < template.parameterCount(); offset++) {
+          slots[index++] = template.firstParameter() + offset;
+        }
+      }
+    }
+    for (; index < slots.length; index++) {
+      slots[index] = shape.parameterCount() - slots.length + index;
+    }
+    return slots;
+  }
+
+  private void visitStatement(Statement statement) {
+    switch (statement) {
+      case Statement.Select select -> visitConditions(select.selection());
+      case Statement.Delete delete -> visitConditions(delete.selection());
+      case Statement.Update update -> {
+        visitAssignments(update.assignments());
+        visitConditions(update.selection());
+      }
+      case Statement.Insert insert -> {
+        visitRows(insert);
+        visitAssignments(insert.onDuplicateKey());
+      }
+    }
+  }
+
+  private void visitRows(Statement.Insert insert) {
+    List<String> columns =
+        insert.columns() != null
+            ? insert.columns()
+            : definition.columns().stream().map(Column::name).toList();
+    for (Statement.RowTemplate row : insert.rows()) {
+      for (int index = 0; index < Math.min(columns.size(), row.values().size()); index++) {
+        visitExpression(row.values().get(index), isUnsignedColumn(columns.get(index)));
+      }
+    }
+  }
+
+  private void visitAssignments(List<Statement.Assignment> assignments) {
+    assignments.forEach(
+        assignment -> visitExpression(assignment.value(), isUnsignedColumn(assignment.column())));
+  }
+
+  private void visitConditions(Statement.Selection selection) {
+    selection.conditions().forEach(condition -> visitExpression(condition, false));
+  }
+
+  private void visitExpression(@Nullable Expression expression, boolean expectsUnsigned) {
+    if (expression instanceof Expression.Parameter(int index)) {
+      unsignedSlots.set(index, expectsUnsigned);
+    } else if (expression instanceof Expression.Call call) {
+      boolean operandsUnsigned =
+          (call.operator() == Operator.COALESCE && expectsUnsigned)
+              || ((call.operator().isComparison() || keepsType(call.operator()))
+                  && call.operands().stream().anyMatch(this::isUnsigned));
+      call.operands().forEach(operand -> visitExpression(operand, operandsUnsigned));
+    }
+  }
+
+  private boolean isUnsigned(Expression expression) {
+    return switch (expression) {
+      case Expression.Name name -> isUnsignedColumn(name.name());
+      case Expression.Call call ->
+          keepsType(call.operator()) && call.operands().stream().anyMatch(this::isUnsigned);
+      case Expression.Constant _, Expression.Parameter _, Expression.Field _ -> false;
+    };
+  }
+
+  private static boolean keepsType(Operator operator) {
+    return operator == Operator.COALESCE
+        || (operator.isArithmetic() && operator != Operator.NEGATE && operator != Operator.DIVIDE);
+  }
+
+  private boolean isUnsignedColumn(String name) {
+    Column column = definition.findColumn(name);
+    return column != null && column.type().kind() == TypeKind.BIGINT && column.type().unsigned();
+  }
+}
