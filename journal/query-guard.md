@@ -40,8 +40,11 @@ half a second for stragglers, so a dead shard does not hold every typo for the f
 | This shard once had the other shard's definition | The same if the definition is equal; and 40001 for ever if the shards diverged before one dropped it |
 | **This shard has removed the name more often than the other** | Kept. Can misjudge while one shard has pruned a removal and the other has not. |
 
-Columns are compared by id and name. A column renamed and then renamed back gives 1054 rather than
-40001 on a shard that is yet to receive the second rename.
+Columns are compared by id and name. The first test, "this shard once had the column", gave 1054 for a
+column renamed and renamed back on a shard that was yet to receive the second rename. Columns are now
+counted like tables, with the same weakness under pruning: a shard is behind if another has given the
+column that name more often. Every shard that has the name is asked, since one that has had neither
+rename has the same definition as one that has had both.
 
 **Reads in a transaction stay on its shard.** The first version let a multi-shard read run outside a
 transaction that was still empty, because PyMySQL opens one by default. The servers detect a lost update
