@@ -31,6 +31,13 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-sql</artifactId>
       <scope>test</scope>
     </dependency>
@@ -87,13 +94,6 @@
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-protocol</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

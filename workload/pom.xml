@@ -11,11 +11,15 @@
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-mysql</artifactId>
+      <artifactId>schemalog-codec</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-stream</artifactId>
+      <artifactId>schemalog-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
@@ -23,15 +27,39 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-stream</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-mysql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-launcher</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-common</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-buffer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
     </dependency>
   </dependencies>
 </project>

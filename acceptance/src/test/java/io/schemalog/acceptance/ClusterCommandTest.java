@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -155,7 +156,7 @@ class ClusterCommandTest {
   }
 
   private static List<String> createCommand(Path cluster, String arguments) {
-    List<String> command = CommandResult.createSchemalogCommand(arguments.split(" ", -1));
+    List<String> command = JavaCommand.createSchemalogCommand(arguments.split(" ", -1));
     command.addAll(List.of("--cluster", cluster.toString()));
     return command;
   }

@@ -3,14 +3,13 @@ package io.schemalog.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -35,21 +34,9 @@ public record CommandResult(int exitStatus, String output, String errors) {
     }
   }
 
-  /** Returns the command line that runs {@code schemalog} from the test class path. */
-  public static List<String> createSchemalogCommand(String... arguments) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "--enable-native-access=ALL-UNNAMED",
-                "-Dstdout.encoding=UTF-8",
-                "-cp",
-                System.getProperty("java.class.path"),
-                "io.schemalog.cli.Main"));
-    command.addAll(List.of(arguments));
-    return command;
+  /** Runs {@code schemalog} from the test class path. */
+  public static CommandResult runSchemalog(String... arguments) {
+    return run(JavaCommand.createSchemalogCommand(arguments));
   }
 
   /** Asserts exit status 0 and returns the standard output. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -14,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,12 +80,8 @@ class ReleaseCompatibilityTest {
             target,
             FreePorts.createLayout(
                 recorded.shardCount(), recorded.routerCount(), recorded.settings()));
-    ClusterInitializer.delete(target.resolve("data"));
-    try (Stream<Path> files = Files.walk(release.resolve("data"))) {
-      for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(release.relativize(file)));
-      }
-    }
+    FileTrees.delete(target.resolve("data"));
+    FileTrees.copy(release.resolve("data"), target.resolve("data"));
     return ClusterInitializer.update(
         created,
         new ClusterConfig(recorded.clusterId(), recorded.settings(), created.config().nodes()));

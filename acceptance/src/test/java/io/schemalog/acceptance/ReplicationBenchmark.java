@@ -2,6 +2,7 @@ package io.schemalog.acceptance;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.JavaCommand;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -113,7 +114,7 @@ public final class ReplicationBenchmark implements StateMachine {
       }
     } finally {
       processes.forEach(Process::destroyForcibly);
-      ClusterInitializer.delete(path);
+      FileTrees.delete(path);
     }
   }
 

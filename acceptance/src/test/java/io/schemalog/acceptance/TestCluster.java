@@ -3,7 +3,9 @@ package io.schemalog.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.ReadinessProbe;
 import io.schemalog.protocol.admin.ControlClient;
@@ -196,7 +198,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns the command line of a schemalog command on this cluster. */
   public List<String> createCommand(String... arguments) {
-    List<String> command = CommandResult.createSchemalogCommand(arguments);
+    List<String> command = JavaCommand.createSchemalogCommand(arguments);
     command.addAll(List.of("--cluster", directory.path().toString()));
     return command;
   }
@@ -221,6 +223,6 @@ public final class TestCluster implements AutoCloseable {
             .forEach(line -> System.err.println(node.name() + ": " + line));
       }
     }
-    ClusterInitializer.delete(directory.path());
+    FileTrees.delete(directory.path());
   }
 }

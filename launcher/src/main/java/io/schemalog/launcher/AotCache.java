@@ -40,7 +40,7 @@ public final class AotCache {
   /** Replaces this cache with the one that a training cluster has recorded. */
   public void replaceWith(AotCache recorded) throws IOException {
     if (Files.exists(directory)) {
-      ClusterInitializer.delete(directory);
+      FileTrees.delete(directory);
     }
     Files.move(recorded.directory, directory);
   }

@@ -13,11 +13,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** Writes the files of a cluster directory. */
 public final class ClusterInitializer {
@@ -89,15 +87,6 @@ public final class ClusterInitializer {
         ClusterFile.parse(
             ClusterDirectory.getClusterFile(cluster.path()) + " after this change",
             ClusterFile.format(config).getBytes(UTF_8));
-  }
-
-  /** Deletes {@code path} and everything in it; for temporary clusters whose nodes have stopped. */
-  public static void delete(Path path) throws IOException {
-    try (Stream<Path> files = Files.walk(path)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
   }
 
   private static void writeClientOptions(ClusterDirectory cluster) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.protocol.admin.RolloutStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,17 +50,16 @@ final class BenchTest {
     results.getFirst().whenComplete((_, _) -> finished.set(true));
     for (int round = 1; !finished.get(); round++) {
       String script =
-          CommandResult.run(
-                  CommandResult.createSchemalogCommand(
-                      "bench",
-                      "statements",
-                      "expand",
-                      "widen",
-                      "contract",
-                      "--tables",
-                      "2",
-                      "--round",
-                      "" + round))
+          CommandResult.runSchemalog(
+                  "bench",
+                  "statements",
+                  "expand",
+                  "widen",
+                  "contract",
+                  "--tables",
+                  "2",
+                  "--round",
+                  "" + round)
               .requireSuccess();
       String id = cluster.getRollouts().startRollout(script, Duration.ofSeconds(1), true).id();
       assertThat(cluster.getRollouts().waitForRollout(id, _ -> {}).status())
@@ -69,7 +69,7 @@ final class BenchTest {
 
     Path series = directory.resolve("series.csv");
     List<String> command =
-        CommandResult.createSchemalogCommand(
+        JavaCommand.createSchemalogCommand(
             "bench",
             "report",
             getResultFile("run"),

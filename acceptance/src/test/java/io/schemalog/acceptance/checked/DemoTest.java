@@ -3,6 +3,7 @@ package io.schemalog.acceptance.checked;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.launcher.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +62,7 @@ final class DemoTest {
   /** The demo's nodes inherit its class path. */
   private CommandResult runDemo(String classPath) {
     List<String> command =
-        new ArrayList<>(CommandResult.createSchemalogCommand("demo", "--duration", "6s"));
+        new ArrayList<>(JavaCommand.createSchemalogCommand("demo", "--duration", "6s"));
     command.set(command.indexOf("-cp") + 1, classPath);
     command.add(1, "-Djava.io.tmpdir=" + directory);
     return CommandResult.run(command);

@@ -10,9 +10,8 @@ final class FaultHarnessTest {
   @Test
   void historyHoldsUnderRandomFaults() {
     CommandResult result =
-        CommandResult.run(
-            CommandResult.createSchemalogCommand(
-                "bench", "faults", "--duration", "15s", "--shards", "2", "--rate", "300"));
+        CommandResult.runSchemalog(
+            "bench", "faults", "--duration", "15s", "--shards", "2", "--rate", "300");
     assertThat(result.exitStatus()).as(result.errors() + result.output()).isZero();
     assertThat(result.output())
         .containsPattern("\nfaults +[1-9]")

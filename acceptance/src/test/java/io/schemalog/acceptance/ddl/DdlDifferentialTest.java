@@ -57,8 +57,7 @@ class DdlDifferentialTest {
       throws IOException, SQLException, URISyntaxException {
     Path file = Path.of(getClass().getResource(resource).toURI());
     String output =
-        CommandResult.run(CommandResult.createSchemalogCommand("schema", "replay", file.toString()))
-            .requireSuccess();
+        CommandResult.runSchemalog("schema", "replay", file.toString()).requireSuccess();
     try (Connection connection = mysql.connectToEmptyDatabase()) {
       JdbcTarget expected = new JdbcTarget(connection);
       for (ScriptStatement statement : MigrationScript.readFile(file).statements()) {

@@ -1,6 +1,6 @@
 package io.schemalog.acceptance.recovery;
 
-import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -47,8 +47,8 @@ record DataFiles(Path directory) {
     }
   }
 
-  void deleteAll() throws IOException {
-    ClusterInitializer.delete(directory);
+  void deleteAll() {
+    FileTrees.delete(directory);
   }
 
   void copyTo(Path target) throws IOException {

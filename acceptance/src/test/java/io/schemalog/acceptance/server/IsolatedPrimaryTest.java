@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.admin.ControlClient;
@@ -59,11 +60,7 @@ class IsolatedPrimaryTest {
         }
       }
       Path own = root.resolve(server.toString());
-      try (Stream<Path> files = Files.walk(shared.path())) {
-        for (Path file : files.toList()) {
-          Files.copy(file, own.resolve(shared.path().relativize(file)));
-        }
-      }
+      FileTrees.copy(shared.path(), own);
       launchers.add(
           new LocalCluster(ClusterInitializer.update(ClusterDirectory.open(own), config)));
       launchers.getLast().start(server);

@@ -7,6 +7,7 @@ import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.examples.BillingLedger;
 import io.schemalog.examples.SearchIndex;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.BufferedReader;
@@ -172,7 +173,7 @@ class StreamExamplesTest {
   }
 
   private static List<String> createCommand(Class<?> example, String... arguments) {
-    List<String> command = CommandResult.createSchemalogCommand();
+    List<String> command = JavaCommand.createSchemalogCommand();
     command.set(command.size() - 1, example.getName());
     command.add(cluster.getDirectory().path().toString());
     command.addAll(List.of(arguments));

@@ -14,7 +14,7 @@ import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
@@ -223,7 +223,7 @@ class StreamScenarioTest {
         "INSERT INTO moved VALUES (9, $3, 3)");
     List<NodeName> replicas = cluster.findReplicas(0);
     cluster.getNodes().kill(replicas.get(0));
-    ClusterInitializer.delete(cluster.getDirectory().getDataDirectory(replicas.get(0)));
+    FileTrees.delete(cluster.getDirectory().getDataDirectory(replicas.get(0)));
     StreamReads.startAndRecover(cluster, replicas.get(0));
     Path clusterPath = cluster.getDirectory().path();
     for (Path file :

@@ -1,6 +1,7 @@
 package io.schemalog.cli.cluster;
 
 import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LaunchException;
@@ -55,7 +56,7 @@ final class AotTraining {
   private void recordCache(LocalCluster target) throws IOException {
     if (Files.exists(directory)) {
       new LocalCluster(ClusterDirectory.open(directory)).killAll();
-      ClusterInitializer.delete(directory);
+      FileTrees.delete(directory);
     }
     Settings settings =
         target
@@ -81,7 +82,7 @@ final class AotTraining {
       throw createFailure();
     }
     target.getAotCache().replaceWith(training.getAotCache());
-    ClusterInitializer.delete(directory);
+    FileTrees.delete(directory);
   }
 
   /** Has the recorded server act as a primary and as a replica. */

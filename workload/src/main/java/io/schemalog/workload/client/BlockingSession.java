@@ -1,5 +1,6 @@
 package io.schemalog.workload.client;
 
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.transport.IoThread;
 import java.io.IOException;
 import java.time.Duration;
@@ -58,12 +59,12 @@ public final class BlockingSession implements AutoCloseable {
 
   /** Like {@link #execute}, but repeats {@code sql} after transient failures. */
   public List<List<String>> executeIdempotent(String sql) {
-    long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    Deadline deadline = Deadline.after(RETRY_TIMEOUT);
     while (true) {
       try {
         return execute(sql);
       } catch (StatementException exception) {
-        if (!exception.isTransient() || System.nanoTime() - deadline > 0) {
+        if (!exception.isTransient() || deadline.hasPassed()) {
           throw exception;
         }
         LockSupport.parkNanos(RETRY_DELAY.toNanos());

@@ -12,13 +12,7 @@ public final class ParallelTasks {
    * Runs {@code task} for each index below {@code taskCount}, waits for all and rethrows a failure.
    */
   public static void runInParallel(int taskCount, IntConsumer task) {
-    var _ =
-        Futures.mapConcurrently(
-            IntStream.range(0, taskCount).boxed().toList(),
-            Math.max(1, taskCount),
-            index -> {
-              task.accept(index);
-              return index;
-            });
+    Futures.forEachConcurrently(
+        IntStream.range(0, taskCount).boxed().toList(), Math.max(1, taskCount), task::accept);
   }
 }

@@ -6,7 +6,7 @@ import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Row;
 import io.schemalog.workload.client.Digits;
-import io.schemalog.workload.dataset.Column;
+import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.dataset.ValueType;
 import io.schemalog.workload.result.ViolationKind;
@@ -33,7 +33,7 @@ public final class EventChecker {
   private static final long INVALID = -1;
 
   /** The dataset's columns in the order of one definition. */
-  private record Layout(Column[] columns, long mask, int idOrdinal, int revisionOrdinal) {}
+  private record Layout(DatasetColumn[] columns, long mask, int idOrdinal, int revisionOrdinal) {}
 
   private final Violations violations;
   private final Map<String, Optional<Table>> tablesByName = new HashMap<>();
@@ -159,7 +159,7 @@ public final class EventChecker {
     return !cursor.hasNext();
   }
 
-  private long readValue(Column column) {
+  private long readValue(DatasetColumn column) {
     if (column.getType() == ValueType.VARCHAR) {
       return Digits.parseAfterPrefix(
           cursor.array(), cursor.offset(), cursor.length(), column.getTextPrefix());
@@ -179,17 +179,18 @@ public final class EventChecker {
   }
 
   private static Layout createLayout(TableDefinition definition) {
-    List<Column> columns =
+    List<DatasetColumn> columns =
         definition.columns().stream()
-            .map(column -> Column.findByName(column.name()))
+            .map(column -> DatasetColumn.findByName(column.name()))
             .filter(Objects::nonNull)
             .toList();
-    long mask = columns.size() == definition.columns().size() ? Column.combineMasks(columns) : 0;
+    long mask =
+        columns.size() == definition.columns().size() ? DatasetColumn.combineMasks(columns) : 0;
     return new Layout(
-        columns.toArray(Column[]::new),
+        columns.toArray(DatasetColumn[]::new),
         mask,
-        columns.indexOf(Column.ID),
-        columns.indexOf(Column.REVISION));
+        columns.indexOf(DatasetColumn.ID),
+        columns.indexOf(DatasetColumn.REVISION));
   }
 
   private static String describe(Row row) {

@@ -21,9 +21,9 @@ public enum SchemaChangeKind {
 
   /** Returns the ALTER TABLE statement. {@code round} counts from 1 and must increase. */
   public String buildStatement(Table table, int round) {
-    Column added = Column.createAdded(round);
+    DatasetColumn added = DatasetColumn.createAdded(round);
     String name = added.getName();
-    Column moved = round % 2 == 1 ? Column.SELLER_ID : Column.BUYER_ID;
+    DatasetColumn moved = round % 2 == 1 ? DatasetColumn.SELLER_ID : DatasetColumn.BUYER_ID;
     String clauses =
         switch (this) {
           case EXPAND ->

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnMask the union of the columns' masks
  */
-public record Table(int index, String name, List<Column> columns, long columnMask) {
+public record Table(int index, String name, List<DatasetColumn> columns, long columnMask) {
   /** Appended to a table's name to name the copy that a cut-over swaps in. */
   public static final String SHADOW_SUFFIX = "_shadow";
 
@@ -25,13 +25,13 @@ public record Table(int index, String name, List<Column> columns, long columnMas
   private static final List<String> NAME_PREFIXES =
       List.of("orders", "listing", "invoice", "payment", "basket", "parcel", "payout", "review");
   private static final Pattern NAME = Pattern.compile("[a-z]+_(\\d{4,6})(" + SHADOW_SUFFIX + ")?");
-  private static final List<List<Column>> SHAPES =
+  private static final List<List<DatasetColumn>> SHAPES =
       IntStream.range(0, SHAPE_COUNT).mapToObj(Table::chooseColumns).toList();
 
   public static Table ofIndex(int index) {
-    List<Column> columns = SHAPES.get(index % SHAPE_COUNT);
+    List<DatasetColumn> columns = SHAPES.get(index % SHAPE_COUNT);
     String name = NAME_PREFIXES.get(index % NAME_PREFIXES.size()) + "_" + "%04d".formatted(index);
-    return new Table(index, name, columns, Column.combineMasks(columns));
+    return new Table(index, name, columns, DatasetColumn.combineMasks(columns));
   }
 
   /** Returns the table with this name or shadow name, or null if it is not part of the dataset. */
@@ -48,7 +48,7 @@ public record Table(int index, String name, List<Column> columns, long columnMas
 
   public String buildCreate() {
     return columns.stream()
-        .map(Column::getDefinition)
+        .map(DatasetColumn::getDefinition)
         .collect(
             Collectors.joining(
                 ", ", "CREATE TABLE IF NOT EXISTS " + name + " (", ", PRIMARY KEY (id))"));
@@ -63,7 +63,7 @@ public record Table(int index, String name, List<Column> columns, long columnMas
     }
     for (int row = 0; row < ids.length; row++) {
       sql.append(row == 0 ? ") VALUES (" : "), (");
-      for (Column column : columns) {
+      for (DatasetColumn column : columns) {
         column.appendLiteral(sql, column.computeValue(index, ids[row], revision));
         sql.append(',');
       }
@@ -73,9 +73,10 @@ public record Table(int index, String name, List<Column> columns, long columnMas
   }
 
   /** Returns 13 to 17 columns. {@link Random}'s sequence is specified, so every JVM agrees. */
-  private static List<Column> chooseColumns(int shape) {
-    List<Column> optional = new ArrayList<>(Column.OPTIONAL);
+  private static List<DatasetColumn> chooseColumns(int shape) {
+    List<DatasetColumn> optional = new ArrayList<>(DatasetColumn.OPTIONAL);
     Collections.shuffle(optional, new Random(shape * 7919L));
-    return Stream.concat(Column.COMMON.stream(), optional.stream().limit(6 + shape % 5)).toList();
+    return Stream.concat(DatasetColumn.COMMON.stream(), optional.stream().limit(6 + shape % 5))
+        .toList();
   }
 }

@@ -5,6 +5,7 @@ import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.workload.client.ParallelTasks;
 import io.schemalog.workload.dataset.SchemaChangeKind;

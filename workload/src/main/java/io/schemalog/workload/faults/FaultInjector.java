@@ -1,12 +1,14 @@
 package io.schemalog.workload.faults;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.workload.history.Fault;
 import io.schemalog.workload.history.FaultKind;
@@ -123,34 +125,34 @@ public final class FaultInjector {
       case DELAY_REPLICAS -> setApplyDelay(node, REPLICA_DELAY);
       case EMPTY_DISK -> {
         cluster.kill(node);
-        Directories.deleteTree(data);
+        FileTrees.delete(data);
       }
       case PROMOTE_REPLICA -> promote(node);
       case EMPTY_DISK_WITHOUT_PRIMARY -> leaveLatestWritesOnKilledPrimary(node, random);
       case DAMAGED_FILE -> {
         cluster.kill(node);
-        Directories.damageOneFile(data, random);
+        DiskDamage.damageOneFile(data, random);
       }
       case KILL_DURING_REBUILD -> {
         applyFault(FaultKind.EMPTY_DISK, node, duration, random);
         cluster.startNodes(List.of(node), _ -> {});
         Futures.sleep(Duration.ofMillis(random.nextInt(MAX_REBUILD_MILLIS)));
-        NodeName victim = NodeName.server(node.shard(), random.nextInt(NodeName.MEMBER_COUNT));
-        cluster.kill(victim);
-        cluster.start(victim);
+        NodeName target = NodeName.server(node.shard(), random.nextInt(NodeName.MEMBER_COUNT));
+        cluster.kill(target);
+        cluster.start(target);
       }
       case OLD_DISK -> {
         Path copy = cluster.getDirectory().path().resolve(node + "-old-disk");
         if (!Files.exists(copy)) {
           cluster.kill(node);
-          Directories.copyTree(data, copy);
+          FileTrees.copy(data, copy);
           cluster.start(node);
           waitUntilServing(node);
           Futures.sleep(duration);
         }
         cluster.kill(node);
-        Directories.deleteTree(data);
-        Directories.copyTree(copy, data);
+        FileTrees.delete(data);
+        FileTrees.copy(copy, data);
       }
     }
   }

@@ -11,6 +11,7 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.workload.client.BlockingSession;
 import io.schemalog.workload.dataset.Dataset;

@@ -4,6 +4,7 @@ import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.workload.client.BlockingSession;
 import io.schemalog.workload.client.StatementException;

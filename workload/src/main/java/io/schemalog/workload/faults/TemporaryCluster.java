@@ -1,6 +1,7 @@
 package io.schemalog.workload.faults;
 
 import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -56,7 +57,7 @@ public final class TemporaryCluster implements AutoCloseable {
   private void destroy() {
     processes.killAll();
     if (!keepDirectory) {
-      Directories.deleteTree(processes.getDirectory().path());
+      FileTrees.delete(processes.getDirectory().path());
     }
   }
 }

@@ -2,7 +2,7 @@ package io.schemalog.workload.history;
 
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.load.OperationKind;
-import io.schemalog.workload.load.Outcome;
+import io.schemalog.workload.load.RequestOutcome;
 import io.schemalog.workload.result.Measurements;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -41,7 +41,8 @@ final class FailoverTimes {
             .filter(operation -> !operation.kind().isMultiShard())
             .toList();
     operations.stream()
-        .filter(operation -> operation.kind().isWrite() && operation.outcome() == Outcome.SUCCEEDED)
+        .filter(operation ->
+            operation.kind().isWrite() && operation.outcome() == RequestOutcome.SUCCEEDED)
         .filter(operation -> operation.sentNanos() > fault.startNanos() + SIGNAL_DELAY_NANOS)
         .mapToLong(CompletedOperation::completedNanos)
         .min()
@@ -53,7 +54,7 @@ final class FailoverTimes {
         "autocommit statements with an error during " + fault.kind(),
         operations.stream()
             .filter(operation ->
-                operation.lastErrorNumber() != 0 || operation.outcome() != Outcome.SUCCEEDED)
+                operation.lastErrorNumber() != 0 || operation.outcome() != RequestOutcome.SUCCEEDED)
             .count());
   }
 

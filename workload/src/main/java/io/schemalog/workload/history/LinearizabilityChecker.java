@@ -2,7 +2,7 @@ package io.schemalog.workload.history;
 
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.load.OperationKind;
-import io.schemalog.workload.load.Outcome;
+import io.schemalog.workload.load.RequestOutcome;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.ViolationKind;
 import java.util.Arrays;
@@ -36,7 +36,7 @@ final class LinearizabilityChecker {
         history.operations.stream()
             .filter(operation ->
                 operation.rowIndex() >= 0 && operation.tableIndex() < writableTableCount)
-            .filter(operation -> operation.outcome() != Outcome.FAILED)
+            .filter(operation -> operation.outcome() != RequestOutcome.FAILED)
             .collect(Collectors.groupingBy(CompletedOperation::rowIndex));
     operationsByRow.forEach((rowIndex, operations) -> {
       findViolation(operations, state.revisions()[rowIndex])
@@ -70,7 +70,8 @@ final class LinearizabilityChecker {
     Arrays.fill(latestNanos, Long.MAX_VALUE);
     Set<Long> overwrittenRevisions = new HashSet<>();
     for (CompletedOperation operation : operations) {
-      if (operation.kind() == OperationKind.UPDATE || operation.outcome() != Outcome.SUCCEEDED) {
+      if (operation.kind() == OperationKind.UPDATE
+          || operation.outcome() != RequestOutcome.SUCCEEDED) {
         continue;
       }
       boolean transaction = operation.kind() == OperationKind.TRANSACTION;
@@ -127,7 +128,7 @@ final class LinearizabilityChecker {
       }
     }
     return Stream.concat(candidates.stream(), increments.stream().skip(sentCount))
-        .filter(increment -> increment.outcome() == Outcome.SUCCEEDED)
+        .filter(increment -> increment.outcome() == RequestOutcome.SUCCEEDED)
         .findFirst()
         .map(increment ->
             "an acknowledged increment is lost: the final revision is "
@@ -137,6 +138,8 @@ final class LinearizabilityChecker {
   }
 
   private static long getDeadline(CompletedOperation increment) {
-    return increment.outcome() == Outcome.SUCCEEDED ? increment.completedNanos() : Long.MAX_VALUE;
+    return increment.outcome() == RequestOutcome.SUCCEEDED
+        ? increment.completedNanos()
+        : Long.MAX_VALUE;
   }
 }

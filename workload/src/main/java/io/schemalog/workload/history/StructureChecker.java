@@ -5,7 +5,7 @@ import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.load.OperationKind;
-import io.schemalog.workload.load.Outcome;
+import io.schemalog.workload.load.RequestOutcome;
 import io.schemalog.workload.load.ShardViewSample;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.ViolationKind;
@@ -72,7 +72,7 @@ final class StructureChecker {
   }
 
   private boolean showsStructure(CompletedOperation operation) {
-    return operation.outcome() == Outcome.SUCCEEDED
+    return operation.outcome() == RequestOutcome.SUCCEEDED
         && (operation.kind() == OperationKind.READ_ALL_COLUMNS
             || (operation.kind() == OperationKind.READ_NAMED_COLUMNS
                 && operation.tableIndex() >= writableTableCount));

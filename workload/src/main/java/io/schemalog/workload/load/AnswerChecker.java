@@ -2,7 +2,7 @@ package io.schemalog.workload.load;
 
 import io.netty.util.collection.LongObjectHashMap;
 import io.schemalog.workload.client.ResultRow;
-import io.schemalog.workload.dataset.Column;
+import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -16,13 +16,14 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * no knowledge of other processes' writes.
  */
 final class AnswerChecker {
-  private static final long NAMED_COLUMN_MASK = Column.combineMasks(TableStatements.NAMED_COLUMNS);
+  private static final long NAMED_COLUMN_MASK =
+      DatasetColumn.combineMasks(TableStatements.NAMED_COLUMNS);
 
   private final AtomicIntegerArray committedRevisions;
   private final int writableTableCount;
   private final Violations violations;
-  private final LongObjectHashMap<Column> columnsByNameHash = new LongObjectHashMap<>();
-  private Column[] columns = new Column[0];
+  private final LongObjectHashMap<DatasetColumn> columnsByNameHash = new LongObjectHashMap<>();
+  private DatasetColumn[] columns = new DatasetColumn[0];
 
   AnswerChecker(
       AtomicIntegerArray committedRevisions, int writableTableCount, Violations violations) {
@@ -47,8 +48,8 @@ final class AnswerChecker {
           ViolationKind.WRONG_COLUMN, operation + " returned the wrong set of columns: " + row);
       return;
     }
-    long id = row.getInteger(findColumn(Column.ID));
-    long revision = row.getInteger(findColumn(Column.REVISION));
+    long id = row.getInteger(findColumn(DatasetColumn.ID));
+    long revision = row.getInteger(findColumn(DatasetColumn.REVISION));
     int key = 0;
     while (key < operation.ids.length && operation.ids[key] != id) {
       key++;
@@ -125,16 +126,16 @@ final class AnswerChecker {
   /** Fills {@link #columns} and returns whether the row has exactly the expected ones. */
   private boolean resolveColumns(Operation operation, ResultRow row) {
     if (columns.length < row.getColumnCount()) {
-      columns = new Column[row.getColumnCount()];
+      columns = new DatasetColumn[row.getColumnCount()];
     }
     boolean allColumns = operation.kind.selectsAllColumns();
     long mask = 0;
     long columnsHash = 0;
     for (int index = 0; index < row.getColumnCount(); index++) {
       long nameHash = row.getNameHash(index);
-      Column column = columnsByNameHash.get(nameHash);
+      DatasetColumn column = columnsByNameHash.get(nameHash);
       if (column == null) {
-        column = Column.findByName(row.getName(index));
+        column = DatasetColumn.findByName(row.getName(index));
         if (column == null) {
           return false;
         }
@@ -151,12 +152,12 @@ final class AnswerChecker {
     return mask == (allColumns ? operation.table.columnMask() : NAMED_COLUMN_MASK);
   }
 
-  private static boolean isNamedColumn(int index, Column column) {
+  private static boolean isNamedColumn(int index, DatasetColumn column) {
     return index < TableStatements.NAMED_COLUMNS.size()
         && TableStatements.NAMED_COLUMNS.get(index).equals(column);
   }
 
-  private int findColumn(Column column) {
+  private int findColumn(DatasetColumn column) {
     int index = 0;
     while (!columns[index].equals(column)) {
       index++;

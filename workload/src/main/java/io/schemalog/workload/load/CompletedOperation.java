@@ -23,7 +23,7 @@ public record CompletedOperation(
     long intendedNanos,
     long sentNanos,
     long completedNanos,
-    Outcome outcome,
+    RequestOutcome outcome,
     long revision,
     long columnsHash,
     int lastErrorNumber) {

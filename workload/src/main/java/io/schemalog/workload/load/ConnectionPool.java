@@ -23,10 +23,10 @@ final class ConnectionPool {
   private final List<MysqlEndpoint> routers;
   private final String database;
   private final RequestTracker tracker;
-  private final Set<Session> sessions = new HashSet<>();
+  private final Set<LoadSession> sessions = new HashSet<>();
 
   /** One stack for each router, so that few connections prepare statements and stay in cache. */
-  private final List<ArrayDeque<Session>> idleSessions;
+  private final List<ArrayDeque<LoadSession>> idleSessions;
 
   private final ArrayDeque<Operation> waitingOperations = new ArrayDeque<>();
   private int nextRouterIndex;
@@ -39,7 +39,7 @@ final class ConnectionPool {
     this.routers = routers;
     this.database = database;
     this.tracker = tracker;
-    this.idleSessions = routers.stream().map(_ -> new ArrayDeque<Session>()).toList();
+    this.idleSessions = routers.stream().map(_ -> new ArrayDeque<LoadSession>()).toList();
   }
 
   /** Returns a future that completes when each connection has opened or failed once. */
@@ -55,7 +55,7 @@ final class ConnectionPool {
     dispatch();
   }
 
-  void release(Session session) {
+  void release(LoadSession session) {
     if (session.connection.isOpen()) {
       idleSessions.get(session.routerIndex).push(session);
       dispatch();
@@ -65,7 +65,7 @@ final class ConnectionPool {
   /** Fails waiting operations past their deadline, and closes connections that never answered. */
   void enforceTimeouts(long nowNanos) {
     dispatch();
-    for (Session session : List.copyOf(sessions)) {
+    for (LoadSession session : List.copyOf(sessions)) {
       Operation operation = session.getOperation();
       if (operation != null
           && nowNanos - operation.intendedNanos > RequestTracker.ANSWER_TIMEOUT.toNanos()) {
@@ -87,10 +87,10 @@ final class ConnectionPool {
     dispatching = true;
     for (Operation operation; (operation = waitingOperations.peek()) != null; ) {
       if (RequestTracker.isPastDeadline(operation)) {
-        tracker.complete(waitingOperations.remove(), Outcome.FAILED);
+        tracker.complete(waitingOperations.remove(), RequestOutcome.FAILED);
         continue;
       }
-      Session session = takeIdleSession();
+      LoadSession session = takeIdleSession();
       if (session == null) {
         break;
       }
@@ -99,10 +99,10 @@ final class ConnectionPool {
     dispatching = false;
   }
 
-  private @Nullable Session takeIdleSession() {
+  private @Nullable LoadSession takeIdleSession() {
     for (int attempt = 0; attempt < routers.size(); attempt++) {
       nextRouterIndex = (nextRouterIndex + 1) % routers.size();
-      Session session = idleSessions.get(nextRouterIndex).poll();
+      LoadSession session = idleSessions.get(nextRouterIndex).poll();
       if (session != null) {
         return session;
       }
@@ -115,7 +115,7 @@ final class ConnectionPool {
         .handleAsync(
             (connection, failure) -> {
               if (failure == null) {
-                addSession(new Session(connection, routerIndex, this, tracker));
+                addSession(new LoadSession(connection, routerIndex, this, tracker));
               } else {
                 scheduleReconnect(routerIndex);
               }
@@ -124,7 +124,7 @@ final class ConnectionPool {
             loop.getNettyLoop());
   }
 
-  private void addSession(Session session) {
+  private void addSession(LoadSession session) {
     sessions.add(session);
     session.connection.addCloseListener(() -> {
       sessions.remove(session);

@@ -56,7 +56,7 @@ final class LatencyLog {
 
   void record(CompletedOperation operation) {
     long nanos = operation.completedNanos() - operation.intendedNanos();
-    if (operation.outcome() != Outcome.SUCCEEDED) {
+    if (operation.outcome() != RequestOutcome.SUCCEEDED) {
       nanos = Math.max(nanos, RequestTracker.REQUEST_TIMEOUT.toNanos());
     }
     int flags =

@@ -44,7 +44,7 @@ final class Operation {
     this.minRevisions = new int[ids.length];
   }
 
-  CompletedOperation toCompleted(Outcome outcome, long completedNanos) {
+  CompletedOperation toCompleted(RequestOutcome outcome, long completedNanos) {
     return new CompletedOperation(
         kind,
         table.index(),

@@ -153,7 +153,7 @@ final class RequestTracker {
     if (!error.isOutcomeUnknown() || !operation.kind.isWrite()) {
       violations.add(ViolationKind.UNEXPECTED_ERROR, operation + " received " + error);
     }
-    complete(operation, committing ? Outcome.UNKNOWN : Outcome.FAILED);
+    complete(operation, committing ? RequestOutcome.UNKNOWN : RequestOutcome.FAILED);
   }
 
   void onDisconnect(Operation operation, Throwable cause, boolean committing) {
@@ -164,16 +164,16 @@ final class RequestTracker {
           operation + " received a malformed answer: " + cause.getMessage());
     }
     if (committing) {
-      complete(operation, Outcome.UNKNOWN);
+      complete(operation, RequestOutcome.UNKNOWN);
     } else {
       scheduleRetry(operation);
     }
   }
 
-  void complete(Operation operation, Outcome outcome) {
-    if (outcome == Outcome.SUCCEEDED && operation.kind.isIncrement()) {
+  void complete(Operation operation, RequestOutcome outcome) {
+    if (outcome == RequestOutcome.SUCCEEDED && operation.kind.isIncrement()) {
       checker.onIncrementAcknowledged(operation);
-    } else if (outcome == Outcome.SUCCEEDED && operation.kind == OperationKind.INSERT) {
+    } else if (outcome == RequestOutcome.SUCCEEDED && operation.kind == OperationKind.INSERT) {
       source.onInsertAcknowledged(operation);
     }
     listener.accept(operation.toCompleted(outcome, System.nanoTime()));

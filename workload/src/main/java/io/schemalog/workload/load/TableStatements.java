@@ -1,7 +1,7 @@
 package io.schemalog.workload.load;
 
 import io.schemalog.workload.client.SqlTemplate;
-import io.schemalog.workload.dataset.Column;
+import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.dataset.Table;
 import java.util.List;
 
@@ -17,17 +17,20 @@ record TableStatements(
     SqlTemplate delete) {
 
   /** The projection of the statements that name their columns, in no table's own order. */
-  static final List<Column> NAMED_COLUMNS = Column.COMMON.reversed();
+  static final List<DatasetColumn> NAMED_COLUMNS = DatasetColumn.COMMON.reversed();
 
   static TableStatements create(Table table, int multiShardKeyCount) {
     String selectAll = "SELECT * FROM " + table.name();
-    String selectNamed = "SELECT " + Column.joinNames(NAMED_COLUMNS) + " FROM " + table.name();
+    String selectNamed =
+        "SELECT " + DatasetColumn.joinNames(NAMED_COLUMNS) + " FROM " + table.name();
     String update = "UPDATE " + table.name() + " SET ";
     String oneKey = " WHERE id = ?";
     String manyKeys = " WHERE id IN (?" + ", ?".repeat(multiShardKeyCount - 1) + ")";
     // An update rewrites seller_id, which schema changes move, so a write to a wrong column shows.
     String increment =
-        "revision = revision + 1, balance = balance + " + Column.BALANCE_STEP + ", seller_id = ?";
+        "revision = revision + 1, balance = balance + "
+            + DatasetColumn.BALANCE_STEP
+            + ", seller_id = ?";
     return new TableStatements(
         new SqlTemplate(selectAll + oneKey),
         new SqlTemplate(selectNamed + oneKey),

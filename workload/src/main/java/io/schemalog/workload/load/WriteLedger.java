@@ -20,11 +20,11 @@ final class WriteLedger {
   }
 
   void record(CompletedOperation operation) {
-    if (!operation.kind().isWrite() || operation.outcome() == Outcome.FAILED) {
+    if (!operation.kind().isWrite() || operation.outcome() == RequestOutcome.FAILED) {
       return;
     }
     int table = operation.tableIndex();
-    int certainCount = operation.outcome() == Outcome.SUCCEEDED ? 1 : 0;
+    int certainCount = operation.outcome() == RequestOutcome.SUCCEEDED ? 1 : 0;
     if (operation.kind().isIncrement()) {
       minRevisionChanges[table] += certainCount;
       maxRevisionChanges[table]++;

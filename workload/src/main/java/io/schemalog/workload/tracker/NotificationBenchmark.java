@@ -4,6 +4,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
@@ -101,7 +102,7 @@ public final class NotificationBenchmark {
                   options.basePort(),
                   Settings.DEFAULTS)));
     } finally {
-      ClusterInitializer.delete(directory);
+      FileTrees.delete(directory);
     }
   }
 
@@ -170,8 +171,8 @@ public final class NotificationBenchmark {
             1,
             MAX_SHARDS_PER_PROCESS));
     // Routers start in the middle of a rollout. Its remainder is the warm-up.
-    Rollout firstHalf =
-        new Rollout(
+    RolloutSchedule firstHalf =
+        new RolloutSchedule(
             0, 1, 0, options.shardCount() / 2, 0, 0, false, expectedHistory.catalog().hash());
     for (WorkerProcess server : servers) {
       server.begin(Step.ROLL_OUT, firstHalf.toNumbers());
@@ -227,11 +228,11 @@ public final class NotificationBenchmark {
       throws IOException, InterruptedException {
     expectedHistory =
         SyntheticSchema.addColumns(
-            expectedHistory, 0, 0, tableCount, Rollout.getColumnName(rolloutNumber));
+            expectedHistory, 0, 0, tableCount, RolloutSchedule.getColumnName(rolloutNumber));
     int firstShard = rolloutNumber == 0 ? options.shardCount() / 2 : 0;
     int shardCount = options.shardCount() - firstShard;
-    Rollout rollout =
-        new Rollout(
+    RolloutSchedule rollout =
+        new RolloutSchedule(
             rolloutNumber++,
             tableCount,
             firstShard,

@@ -51,7 +51,7 @@ final class RouterWorker implements Worker {
   public long[] perform(Step step, long[] arguments) {
     return switch (step) {
       case START -> start(arguments);
-      case ROLL_OUT -> observe(Rollout.fromNumbers(arguments));
+      case ROLL_OUT -> observe(RolloutSchedule.fromNumbers(arguments));
       case READ_COUNTERS -> {
         long cpuMicros = ProcessGauges.getCpuMicros();
         counters.set(Counter.CPU_MICROS.ordinal(), cpuMicros - reportedCpuMicros);
@@ -72,7 +72,7 @@ final class RouterWorker implements Worker {
   }
 
   /** Returns each shard's highest delay, followed by the latencies of this worker's probes. */
-  private long[] observe(Rollout rollout) {
+  private long[] observe(RolloutSchedule rollout) {
     routers.forEach(router -> router.expect(rollout));
     RoundTripProbe probe = new RoundTripProbe(routers.getFirst().subscriber, rollout.startMicros());
     waitUntil(
@@ -129,7 +129,7 @@ final class RouterWorker implements Worker {
     final AtomicLongArray delayMicros = new AtomicLongArray(shardCount);
     final AtomicInteger remainingShardCount = new AtomicInteger();
     private final AtomicInteger closedFullCatalogCount = new AtomicInteger();
-    private volatile @Nullable Rollout rollout;
+    private volatile @Nullable RolloutSchedule rollout;
 
     Router(NodeName name) {
       EventLoop loop =
@@ -157,7 +157,7 @@ final class RouterWorker implements Worker {
       subscriber.start();
     }
 
-    void expect(Rollout next) {
+    void expect(RolloutSchedule next) {
       next.streamShards().forEach(shard -> delayMicros.set(shard, NOT_VISIBLE));
       remainingShardCount.set(next.endShard() - next.firstShard());
       rollout = next;
@@ -177,13 +177,13 @@ final class RouterWorker implements Worker {
 
     private void checkView(int shard) {
       ShardView view = subscriber.view().getShardView(shard);
-      Rollout current = rollout;
+      RolloutSchedule current = rollout;
       if (current != null && view != null && view.catalog().hash().equals(current.expectedHash())) {
         markVisible(shard, current);
       }
     }
 
-    private void markVisible(int shard, Rollout current) {
+    private void markVisible(int shard, RolloutSchedule current) {
       if (delayMicros.compareAndSet(
           shard,
           NOT_VISIBLE,
@@ -206,9 +206,9 @@ final class RouterWorker implements Worker {
 
       @Override
       public void onMessage(Connection<FullCatalog> connection, FullCatalog message) {
-        Rollout current = requireNonNull(rollout);
+        RolloutSchedule current = requireNonNull(rollout);
         if (requireNonNull(message.tables().get(SyntheticSchema.getTableName(0)))
-                .findColumn(Rollout.getColumnName(current.number()))
+                .findColumn(RolloutSchedule.getColumnName(current.number()))
             != null) {
           markVisible(shard, current);
         }

@@ -52,7 +52,7 @@ final class ServerWorker implements Worker {
     long[] counters = new long[Counter.values().length];
     switch (step) {
       case START -> Arrays.stream(arguments).forEach(number -> shards.add(new Shard((int) number)));
-      case ROLL_OUT -> rollOut(Rollout.fromNumbers(arguments));
+      case ROLL_OUT -> rollOut(RolloutSchedule.fromNumbers(arguments));
       case READ_COUNTERS -> {
         counters[Counter.CPU_MICROS.ordinal()] = ProcessGauges.getCpuMicros() - reportedCpuMicros;
         reportedCpuMicros += Counter.CPU_MICROS.get(counters);
@@ -62,7 +62,7 @@ final class ServerWorker implements Worker {
     return counters;
   }
 
-  private void rollOut(Rollout rollout) {
+  private void rollOut(RolloutSchedule rollout) {
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (Shard shard : shards) {
       if (shard.number >= rollout.firstShard() && shard.number < rollout.endShard()) {
@@ -104,11 +104,11 @@ final class ServerWorker implements Worker {
               .toList();
     }
 
-    void save(Rollout rollout, int firstTable, CompletableFuture<Void> saved) {
+    void save(RolloutSchedule rollout, int firstTable, CompletableFuture<Void> saved) {
       int count = Math.min(BATCH_SIZE, rollout.tableCount() - firstTable);
       history =
           SyntheticSchema.addColumns(
-              history, number, firstTable, count, Rollout.getColumnName(rollout.number()));
+              history, number, firstTable, count, RolloutSchedule.getColumnName(rollout.number()));
       servers.forEach(server -> server.publisher.onSchemaChanged());
       if (!fullCatalogConnections.isEmpty()) {
         FullCatalog message = new FullCatalog(history.catalog().toSortedMap());

@@ -15,7 +15,10 @@ interface Worker {
     /** Arguments: the numbers of the shards or routers. Returns once they serve. */
     START,
 
-    /** Arguments: a {@link Rollout}. Routers return each shard's highest delay in microseconds. */
+    /**
+     * Arguments: a {@link RolloutSchedule}. Routers return each shard's highest delay in
+     * microseconds.
+     */
     ROLL_OUT,
 
     /** Returns the values of {@link Counter}, and resets them. */

@@ -2,9 +2,11 @@ package io.schemalog.workload.tracker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.launcher.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** The parent's handle on a {@link Worker}. */
@@ -16,23 +18,20 @@ final class WorkerProcess implements AutoCloseable {
       throws IOException {
     process =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC",
-                "-Xms768m",
-                "-Dio.netty.leakDetection.level=disabled",
-                "-Xmx4g",
-                "-XX:+ExitOnOutOfMemoryError",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Worker.class.getName(),
-                role,
-                cluster.toString(),
-                design.name(),
-                Integer.toString(schema.tableCount()),
-                Integer.toString(schema.shapeCount()),
-                host)
+                JavaCommand.create(
+                    List.of(
+                        "-Xms768m",
+                        "-Dio.netty.leakDetection.level=disabled",
+                        "-Xmx4g",
+                        "-XX:+ExitOnOutOfMemoryError",
+                        "--sun-misc-unsafe-memory-access=allow"),
+                    Worker.class.getName(),
+                    role,
+                    cluster.toString(),
+                    design.name(),
+                    Integer.toString(schema.tableCount()),
+                    Integer.toString(schema.shapeCount()),
+                    host))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
   }

@@ -2,6 +2,7 @@ package io.schemalog.workload.consume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
@@ -9,7 +10,7 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Row;
-import io.schemalog.workload.dataset.Column;
+import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
@@ -39,8 +40,9 @@ final class EventCheckerTest {
 
   @Test
   void detectsDefinitionWithExchangedColumnsOfOneType() {
-    List<Column> columns = new ArrayList<>(TABLE.columns());
-    Collections.swap(columns, columns.indexOf(Column.BUYER_ID), columns.indexOf(Column.SELLER_ID));
+    List<DatasetColumn> columns = new ArrayList<>(TABLE.columns());
+    Collections.swap(
+        columns, columns.indexOf(DatasetColumn.BUYER_ID), columns.indexOf(DatasetColumn.SELLER_ID));
     checkUpdate(1, define(columns), 0, 1);
     assertThat(violations.getSummaries()).containsOnlyKeys(ViolationKind.WRONG_EVENT);
   }
@@ -79,7 +81,7 @@ final class EventCheckerTest {
         TABLE.columns().stream().map(column -> createValue(column, revision)).toArray());
   }
 
-  private static Object createValue(Column column, long revision) {
+  private static Object createValue(DatasetColumn column, long revision) {
     long value = column.computeValue(TABLE.index(), 9, revision);
     return switch (column.getType()) {
       case INT, BIGINT -> value;
@@ -90,11 +92,11 @@ final class EventCheckerTest {
     };
   }
 
-  private static TableDefinition define(List<Column> columns) {
+  private static TableDefinition define(List<DatasetColumn> columns) {
     return TableDefinition.of(
         IntStream.range(0, columns.size())
             .mapToObj(ordinal ->
-                io.schemalog.catalog.Column.of(
+                Column.of(
                     ordinal + 1,
                     columns.get(ordinal).getName(),
                     getType(columns.get(ordinal)),
@@ -103,7 +105,7 @@ final class EventCheckerTest {
         List.of());
   }
 
-  private static ColumnType getType(Column column) {
+  private static ColumnType getType(DatasetColumn column) {
     return switch (column.getType()) {
       case INT, BIGINT -> ColumnType.BIGINT;
       case DECIMAL -> ColumnType.decimal(12, 2);

@@ -13,7 +13,7 @@ import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.load.LoadSettings;
 import io.schemalog.workload.load.OperationKind;
-import io.schemalog.workload.load.Outcome;
+import io.schemalog.workload.load.RequestOutcome;
 import io.schemalog.workload.load.ShardViewSample;
 import io.schemalog.workload.load.Workload;
 import io.schemalog.workload.result.Measurements;
@@ -206,7 +206,7 @@ final class HistoryCheckerTest {
             40 * SECOND,
             40 * SECOND,
             49 * SECOND,
-            Outcome.SUCCEEDED,
+            RequestOutcome.SUCCEEDED,
             0,
             0,
             0));
@@ -241,7 +241,7 @@ final class HistoryCheckerTest {
             nanos,
             nanos,
             nanos + 1,
-            Outcome.SUCCEEDED,
+            RequestOutcome.SUCCEEDED,
             revision,
             columnsHash,
             0));
@@ -259,7 +259,7 @@ final class HistoryCheckerTest {
             9 * SECOND,
             9 * SECOND,
             completedNanos,
-            Outcome.SUCCEEDED,
+            RequestOutcome.SUCCEEDED,
             0,
             0,
             errorNumber));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.load.OperationKind;
-import io.schemalog.workload.load.Outcome;
+import io.schemalog.workload.load.RequestOutcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,13 +40,13 @@ final class LinearizabilityCheckerTest {
   @Test
   void detectsLostUpdateOfTransactions() {
     CompletedOperation transaction =
-        create(OperationKind.TRANSACTION, 10, 20, Outcome.SUCCEEDED, 0);
+        create(OperationKind.TRANSACTION, 10, 20, RequestOutcome.SUCCEEDED, 0);
     assertThat(check(2, transaction, transaction)).isPresent();
   }
 
   @Test
   void acceptsUnknownWriteThatTakesEffectLateOrNever() {
-    CompletedOperation unknown = create(OperationKind.UPDATE, 10, 20, Outcome.UNKNOWN, 0);
+    CompletedOperation unknown = create(OperationKind.UPDATE, 10, 20, RequestOutcome.UNKNOWN, 0);
     assertThat(check(0, unknown)).isEmpty();
     assertThat(check(1, unknown, read(30, 31, 0), read(50, 51, 1))).isEmpty();
   }
@@ -67,7 +67,7 @@ final class LinearizabilityCheckerTest {
                   OperationKind.UPDATE,
                   sent,
                   completed,
-                  random.nextInt(4) == 0 ? Outcome.UNKNOWN : Outcome.SUCCEEDED,
+                  random.nextInt(4) == 0 ? RequestOutcome.UNKNOWN : RequestOutcome.SUCCEEDED,
                   0));
     }
     int finalRevision = 1 + random.nextInt(3);
@@ -78,14 +78,15 @@ final class LinearizabilityCheckerTest {
   private static boolean canLinearize(
       List<CompletedOperation> remaining, int revision, int finalRevision) {
     if (revision == finalRevision
-        && remaining.stream().allMatch(operation -> operation.outcome() == Outcome.UNKNOWN)) {
+        && remaining.stream()
+            .allMatch(operation -> operation.outcome() == RequestOutcome.UNKNOWN)) {
       return true;
     }
     for (CompletedOperation next : remaining) {
       boolean preceded =
           remaining.stream()
               .anyMatch(other ->
-                  other.outcome() == Outcome.SUCCEEDED
+                  other.outcome() == RequestOutcome.SUCCEEDED
                       && other.completedNanos() < next.sentNanos());
       if (!preceded && (next.kind().isWrite() || next.revision() == revision)) {
         List<CompletedOperation> rest =
@@ -103,15 +104,16 @@ final class LinearizabilityCheckerTest {
   }
 
   private static CompletedOperation update(long sent, long completed) {
-    return create(OperationKind.UPDATE, sent, completed, Outcome.SUCCEEDED, 0);
+    return create(OperationKind.UPDATE, sent, completed, RequestOutcome.SUCCEEDED, 0);
   }
 
   private static CompletedOperation read(long sent, long completed, long revision) {
-    return create(OperationKind.READ_ALL_COLUMNS, sent, completed, Outcome.SUCCEEDED, revision);
+    return create(
+        OperationKind.READ_ALL_COLUMNS, sent, completed, RequestOutcome.SUCCEEDED, revision);
   }
 
   private static CompletedOperation create(
-      OperationKind kind, long sent, long completed, Outcome outcome, long revision) {
+      OperationKind kind, long sent, long completed, RequestOutcome outcome, long revision) {
     return new CompletedOperation(
         kind, 0, 0, 0, false, 0, sent, sent, completed, outcome, revision, 0, 0);
   }

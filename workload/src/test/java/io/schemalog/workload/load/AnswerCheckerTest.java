@@ -3,7 +3,7 @@ package io.schemalog.workload.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.workload.client.TextRows;
-import io.schemalog.workload.dataset.Column;
+import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
@@ -21,7 +21,7 @@ final class AnswerCheckerTest {
   private final AnswerChecker checker =
       new AnswerChecker(new AtomicIntegerArray(1), 10, violations);
   private final List<String> names =
-      new ArrayList<>(TABLE.columns().stream().map(Column::getName).toList());
+      new ArrayList<>(TABLE.columns().stream().map(DatasetColumn::getName).toList());
 
   @Test
   void acceptsInsertedValuesInAnyColumnOrder() {

@@ -7,11 +7,11 @@ import io.schemalog.workload.client.ResponseHandler;
 import io.schemalog.workload.client.ResultRow;
 import io.schemalog.workload.client.ServerError;
 import io.schemalog.workload.client.SqlTemplate;
-import io.schemalog.workload.dataset.Column;
+import io.schemalog.workload.dataset.DatasetColumn;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one attempt of an operation at a time on one connection. Owned by one generator thread. */
-final class Session implements ResponseHandler {
+final class LoadSession implements ResponseHandler {
   /**
    * Statements on the busiest tables are prepared and the others are text. With 5,000 tables that
    * is about half of the traffic each, and at most 8 statements per such table and connection.
@@ -35,7 +35,7 @@ final class Session implements ResponseHandler {
   private @Nullable Operation operation;
   private Step step = Step.STATEMENT;
 
-  Session(
+  LoadSession(
       MysqlConnection connection, int routerIndex, ConnectionPool pool, RequestTracker tracker) {
     this.connection = connection;
     this.routerIndex = routerIndex;
@@ -64,7 +64,7 @@ final class Session implements ResponseHandler {
       case MULTI_SHARD_READ_NAMED_COLUMNS ->
           send(next, statements.multiShardReadNamedColumns(), next.ids);
       case UPDATE -> {
-        parameters[0] = Column.SELLER_ID.computeValue(next.table.index(), next.ids[0], 0);
+        parameters[0] = DatasetColumn.SELLER_ID.computeValue(next.table.index(), next.ids[0], 0);
         parameters[1] = next.ids[0];
         send(next, statements.update(), parameters);
       }
@@ -89,7 +89,7 @@ final class Session implements ResponseHandler {
         } else {
           checker.checkRowCount(current);
         }
-        tracker.complete(releaseConnection(), Outcome.SUCCEEDED);
+        tracker.complete(releaseConnection(), RequestOutcome.SUCCEEDED);
       }
       case BEGIN -> {
         step = Step.LOCK_ROW;
@@ -100,7 +100,8 @@ final class Session implements ResponseHandler {
         step = Step.OVERWRITE;
         parameters[0] = current.observedRevision + 1;
         parameters[1] =
-            Column.BALANCE.computeValue(current.table.index(), current.ids[0], parameters[0]);
+            DatasetColumn.BALANCE.computeValue(
+                current.table.index(), current.ids[0], parameters[0]);
         parameters[2] = current.ids[0];
         send(current, tracker.getStatements(current.table).overwrite(), parameters);
       }
@@ -109,7 +110,7 @@ final class Session implements ResponseHandler {
         step = Step.COMMIT;
         connection.sendText("COMMIT", this);
       }
-      case COMMIT -> tracker.complete(releaseConnection(), Outcome.SUCCEEDED);
+      case COMMIT -> tracker.complete(releaseConnection(), RequestOutcome.SUCCEEDED);
     }
   }
 

@@ -14,26 +14,26 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A column of the dataset. Its name alone determines which values it must hold. Immutable. */
-public final class Column {
+public final class DatasetColumn {
   /** Each update adds 1 to {@code revision} and this amount to {@code balance}. */
   public static final int BALANCE_STEP = 7;
 
-  private static final Map<String, Column> BY_NAME = new LinkedHashMap<>();
+  private static final Map<String, DatasetColumn> BY_NAME = new LinkedHashMap<>();
   private static final Pattern ADDED_NAME = Pattern.compile("extra_(\\d{1,9})(_renamed)?");
 
-  public static final Column ID = define("id", ValueType.BIGINT);
-  public static final Column REVISION = define("revision", ValueType.BIGINT);
-  public static final Column BALANCE = define("balance", ValueType.BIGINT);
-  public static final Column BUYER_ID = define("buyer_id", ValueType.BIGINT);
-  public static final Column SELLER_ID = define("seller_id", ValueType.BIGINT);
-  public static final Column QUANTITY = define("quantity", ValueType.INT);
-  public static final Column NOTE = define("note", ValueType.VARCHAR);
+  public static final DatasetColumn ID = define("id", ValueType.BIGINT);
+  public static final DatasetColumn REVISION = define("revision", ValueType.BIGINT);
+  public static final DatasetColumn BALANCE = define("balance", ValueType.BIGINT);
+  public static final DatasetColumn BUYER_ID = define("buyer_id", ValueType.BIGINT);
+  public static final DatasetColumn SELLER_ID = define("seller_id", ValueType.BIGINT);
+  public static final DatasetColumn QUANTITY = define("quantity", ValueType.INT);
+  public static final DatasetColumn NOTE = define("note", ValueType.VARCHAR);
 
   /** The columns that every table has. */
-  public static final List<Column> COMMON = List.copyOf(BY_NAME.values());
+  public static final List<DatasetColumn> COMMON = List.copyOf(BY_NAME.values());
 
   /** The columns of which each table has some. */
-  static final List<Column> OPTIONAL =
+  static final List<DatasetColumn> OPTIONAL =
       Stream.of(
               defineAll(
                   ValueType.BIGINT, "shop_id listing_id cart_id payment_id address_id coupon_id"),
@@ -51,7 +51,7 @@ public final class Column {
   private final long seed;
   private final byte[] textPrefix;
 
-  private Column(String name, ValueType type, long mask, long seed) {
+  private DatasetColumn(String name, ValueType type, long mask, long seed) {
     this.name = name;
     this.type = type;
     this.mask = mask;
@@ -60,26 +60,28 @@ public final class Column {
   }
 
   /** Returns null if neither the dataset nor one of its schema changes has such a column. */
-  public static @Nullable Column findByName(String name) {
+  public static @Nullable DatasetColumn findByName(String name) {
     Matcher added = ADDED_NAME.matcher(name);
     return added.matches()
-        ? new Column(name, ValueType.BIGINT, 0, Integer.parseInt(added.group(1)))
+        ? new DatasetColumn(name, ValueType.BIGINT, 0, Integer.parseInt(added.group(1)))
         : BY_NAME.get(name);
   }
 
   /** Returns the column that schema change {@code round} adds. All rows hold its default. */
-  static Column createAdded(int round) {
+  static DatasetColumn createAdded(int round) {
     return requireNonNull(findByName("extra_" + round));
   }
 
   /** Returns the union of the masks of {@code columns}. */
-  public static long combineMasks(List<Column> columns) {
-    return columns.stream().mapToLong(Column::getMask).reduce(0, (left, right) -> left | right);
+  public static long combineMasks(List<DatasetColumn> columns) {
+    return columns.stream()
+        .mapToLong(DatasetColumn::getMask)
+        .reduce(0, (left, right) -> left | right);
   }
 
   /** Returns the names of {@code columns} as an SQL list. */
-  public static String joinNames(List<Column> columns) {
-    return columns.stream().map(Column::getName).collect(Collectors.joining(", "));
+  public static String joinNames(List<DatasetColumn> columns) {
+    return columns.stream().map(DatasetColumn::getName).collect(Collectors.joining(", "));
   }
 
   public String getName() {
@@ -146,13 +148,13 @@ public final class Column {
     return (hash ^ hash >>> 31) >>> 1;
   }
 
-  private static Column define(String name, ValueType type) {
-    Column column = new Column(name, type, 1L << BY_NAME.size(), BY_NAME.size());
+  private static DatasetColumn define(String name, ValueType type) {
+    DatasetColumn column = new DatasetColumn(name, type, 1L << BY_NAME.size(), BY_NAME.size());
     BY_NAME.put(name, column);
     return column;
   }
 
-  private static List<Column> defineAll(ValueType type, String names) {
+  private static List<DatasetColumn> defineAll(ValueType type, String names) {
     return Arrays.stream(names.split(" ", -1)).map(name -> define(name, type)).toList();
   }
 }

@@ -1,7 +1,7 @@
 package io.schemalog.workload.load;
 
 /** How a request ended. */
-public enum Outcome {
+public enum RequestOutcome {
   SUCCEEDED,
   /** The request had no effect. */
   FAILED,

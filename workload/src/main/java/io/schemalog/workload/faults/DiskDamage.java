@@ -10,20 +10,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
-/** Recursive operations on directories that this process created. */
-final class Directories {
-  private Directories() {}
-
-  /** Copies {@code source} to {@code target}, which must not exist. */
-  static void copyTree(Path source, Path target) {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
+/** Damages the data directory of a stopped server. */
+final class DiskDamage {
+  private DiskDamage() {}
 
   /** Inverts one bit in one file, other than in the zeros that may be preallocated at its end. */
   static void damageOneFile(Path root, SplittableRandom random) {
@@ -46,16 +35,6 @@ final class Directories {
       }
       content[random.nextInt(usedLength)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
       Files.write(file, content);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
-  static void deleteTree(Path root) {
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.delete(path);
-      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * @param disconnects whether each server first closes all its connections
  * @param expectedHash the catalog that every changed shard must end with
  */
-record Rollout(
+record RolloutSchedule(
     int number,
     int tableCount,
     int firstShard,
@@ -46,8 +46,8 @@ record Rollout(
     };
   }
 
-  static Rollout fromNumbers(long[] numbers) {
-    return new Rollout(
+  static RolloutSchedule fromNumbers(long[] numbers) {
+    return new RolloutSchedule(
         (int) numbers[0],
         (int) numbers[1],
         (int) numbers[2],
