@@ -35,7 +35,7 @@ final class ArchitectureTest {
             Map.entry("stream", "codec catalog protocol"),
             Map.entry("mysql", "codec catalog"),
             Map.entry("router", "codec catalog plan protocol monitoring tracker sql mysql"),
-            Map.entry("launcher", "protocol"),
+            Map.entry("launcher", "codec protocol"),
             Map.entry("examples", "catalog protocol stream"));
     allowed.forEach((module, dependencies) -> {
       String names = (module + " " + dependencies).strip().replace(' ', '|');

@@ -51,8 +51,8 @@ public final class ClusterInitializer {
       PrivateFiles.write(ClusterDirectory.getClusterFile(directory), ClusterFile.format(config));
       ClusterDirectory cluster = ClusterDirectory.open(directory);
       for (NodeConfig server : config.servers()) {
-        PrivateFiles.createDirectories(cluster.getDataDirectory(server.name()));
-        Files.createFile(cluster.getCreationMarker(server.name()));
+        // Without its marker, a server waits to recover from peers that have no log either.
+        PrivateFiles.write(cluster.getCreationMarker(server.name()), "");
       }
       writeClientOptions(cluster);
       return cluster;

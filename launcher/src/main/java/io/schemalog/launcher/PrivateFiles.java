@@ -2,8 +2,8 @@ package io.schemalog.launcher;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.codec.file.DurableDirectories;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,14 +20,13 @@ final class PrivateFiles {
     Path temporary = Files.createTempFile(directory, ".writing", null);
     Files.writeString(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    DurableDirectories.syncDirectory(directory);
   }
 
   static Path createDirectories(Path directory) throws IOException {
-    return Files.createDirectories(
+    DurableDirectories.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    return directory;
   }
 }

@@ -1,8 +1,9 @@
 package io.schemalog.stream;
 
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
+import io.schemalog.codec.file.DurableDirectories;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,8 +22,6 @@ public final class AtomicFile {
       channel.force(true);
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent(), READ)) {
-      directory.force(true);
-    }
+    DurableDirectories.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
   }
 }

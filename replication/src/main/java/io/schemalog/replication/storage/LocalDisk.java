@@ -1,5 +1,6 @@
 package io.schemalog.replication.storage;
 
+import io.schemalog.codec.file.DurableDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -26,7 +27,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
   public LocalDisk(Path directory) {
     this.directory = directory;
     try {
-      Files.createDirectories(directory);
+      DurableDirectories.createDirectories(directory);
       lockChannel =
           FileChannel.open(
               directory.resolve(LOCK_FILE_NAME),
@@ -92,11 +93,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
 
   @Override
   public void syncDirectory() {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    } catch (IOException e) {
-      throw wrapFailure("sync", directory, e);
-    }
+    perform("sync", directory, () -> DurableDirectories.syncDirectory(directory));
   }
 
   @Override
