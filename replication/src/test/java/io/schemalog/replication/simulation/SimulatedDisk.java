@@ -26,10 +26,16 @@ public final class SimulatedDisk implements Disk {
       new ArrayList<>(List.of(Map.of()));
 
   private long changesUntilFailure = Long.MAX_VALUE;
+  private boolean failsNextSync;
 
   /** Makes every change and sync fail after {@code changeCount} more, as a full disk would. */
   public void failAfter(long changeCount) {
     changesUntilFailure = changeCount;
+  }
+
+  /** Makes only the next sync of a file fail, with the effect of {@link #markPagesClean}. */
+  public void failNextSync() {
+    failsNextSync = true;
   }
 
   /** Makes all file content durable, as the kernel eventually does without being asked. */
@@ -152,6 +158,11 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void sync() {
+      if (failsNextSync) {
+        failsNextSync = false;
+        getOpenFile().markPagesClean();
+        throw new UncheckedIOException(INJECTED_FAILURE, new IOException(INJECTED_FAILURE));
+      }
       countChange();
       getOpenFile().sync();
     }

@@ -178,6 +178,22 @@ final class SegmentLogTest {
   }
 
   @Test
+  void damageIsDetectedAgainAfterARepairWhoseSyncFailed() {
+    SimulatedDisk disk = new SimulatedDisk();
+    fillLog(disk);
+    disk.flipBit(SegmentList.listSegments(disk).getFirst().fileName, 0, 0);
+    SegmentLog log = openLog(disk);
+    disk.failNextSync();
+    assertThatThrownBy(() -> log.repair(List.of(createEntry(1))))
+        .hasMessage(SimulatedDisk.INJECTED_FAILURE);
+
+    SegmentLog restarted = openLog(disk);
+    assertThatThrownBy(() -> assertHoldsEntries(restarted, 1, 1))
+        .isInstanceOf(LogReadException.class);
+    assertThat(reportedDamage).containsExactly(1L);
+  }
+
+  @Test
   void openingReadsOnlyTheLastSegment() {
     SimulatedDisk disk = new SimulatedDisk();
     fillLog(disk);
