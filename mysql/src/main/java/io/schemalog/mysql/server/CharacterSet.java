@@ -114,6 +114,19 @@ public enum CharacterSet {
     return bytes;
   }
 
+  /** Encodes an error message, with an escape for each character that this set does not have. */
+  byte[] encodeMessage(String message) {
+    StringBuilder text = new StringBuilder();
+    for (int codePoint : message.codePoints().toArray()) {
+      if (this == UTF8MB4 || Latin1.CHARACTERS.indexOf(codePoint) >= 0) {
+        text.appendCodePoint(codePoint);
+      } else {
+        text.append("\\%04X".formatted(codePoint));
+      }
+    }
+    return encode(text.toString());
+  }
+
   private static SqlException createUnsupportedError(String subject) {
     return new SqlException(
         SqlError.UNKNOWN_CHARACTER_SET,

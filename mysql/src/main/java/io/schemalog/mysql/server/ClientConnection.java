@@ -94,7 +94,7 @@ public final class ClientConnection {
     if (error.error().isRetryable()) {
       commands.getSession().rollBackTransaction();
     }
-    StatusPackets.writeError(beginReply(), error);
+    StatusPackets.writeError(beginReply(), error, resultCharacterSet);
     finishReply();
   }
 

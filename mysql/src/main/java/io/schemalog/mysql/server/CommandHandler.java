@@ -42,6 +42,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private long reservedBytes;
   private boolean truncated;
   private boolean dispatching;
+  private boolean closing;
   private boolean reading = true;
 
   CommandHandler(
@@ -102,13 +103,19 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     if (!(cause instanceof IOException)) {
       LOG.warn("Closing connection {}", connection.getId(), cause);
     }
-    context.close();
+    closeChannel();
+  }
+
+  /** With TLS the channel stays open and writable until the close alert has been flushed. */
+  private void closeChannel() {
+    closing = true;
+    channel.close();
   }
 
   private void dispatchCommands() {
     dispatching = true;
     try {
-      while (!input.isEmpty() && !connection.isReplyPending() && channel.isWritable()) {
+      while (!closing && !input.isEmpty() && !connection.isReplyPending() && channel.isWritable()) {
         PacketReader packet = assembler.readPacket(input.element(), maxPacketLength);
         if (!input.element().isReadable()) {
           input.remove().release();
@@ -125,7 +132,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
           "Got a packet bigger than max_allowed_packet (" + maxPacketLength + " bytes)";
       connection.beginCommand(assembler.getNextSequence(), /* binary= */ false);
       connection.sendError(new SqlException(SqlError.PACKET_TOO_LARGE, message));
-      channel.close();
+      closeChannel();
     } catch (RuntimeException e) {
       // The session's state is unknown, so no error reply could say what took effect.
       releaseReservation();
@@ -157,7 +164,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         connection.sendError(
             new SqlException(SqlError.MALFORMED_PACKET, "Malformed packet: " + e.getMessage()));
       } else {
-        channel.close();
+        closeChannel();
       }
     }
   }
@@ -232,7 +239,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         session.reset();
         connection.sendOk(0, 0);
       }
-      case Command.QUIT -> channel.close();
+      case Command.QUIT -> closeChannel();
       default -> throw new SqlException(SqlError.UNKNOWN_COMMAND, "Unsupported command " + command);
     }
   }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.catalog.SqlError;
@@ -86,7 +87,9 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     ServerLimits limits = server.getLimits();
     if (!admitted) {
       String message = "Too many connections: the limit is " + limits.maxConnections();
-      refuse(context, new SqlException(SqlError.TOO_MANY_CONNECTIONS, message));
+      StatusPackets.writeErrorBeforeGreeting(
+          writer, new SqlException(SqlError.TOO_MANY_CONNECTIONS, message));
+      flushAndClose(context);
       return;
     }
     timeout =
@@ -112,10 +115,12 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
       PacketReader packet = refused ? null : assembler.readPacket(input, MAX_PACKET_LENGTH);
       if (packet != null) {
         writer.setSequence(assembler.getNextSequence());
+        boolean decrypted = encrypted;
         handlePacket(context, packet);
         if (input.isReadable()) {
-          // From the head of the pipeline, since the rest may be for a handler added just now.
-          context.pipeline().fireChannelRead(input.retain());
+          // The rest may be for a handler added just now, but must not be decrypted twice.
+          ChannelPipeline pipeline = context.pipeline();
+          (decrypted ? pipeline.firstContext() : pipeline).fireChannelRead(input.retain());
         }
       }
     } catch (SqlException e) {
@@ -201,8 +206,12 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void refuse(ChannelHandlerContext context, SqlException error) {
+    StatusPackets.writeError(writer, error, CharacterSet.UTF8MB4);
+    flushAndClose(context);
+  }
+
+  private void flushAndClose(ChannelHandlerContext context) {
     refused = true;
-    StatusPackets.writeError(writer, error);
     context.writeAndFlush(writer.drain(context.alloc())).addListener(ChannelFutureListener.CLOSE);
   }
 

@@ -33,11 +33,17 @@ final class StatusPackets {
     writer.endPacket();
   }
 
-  static void writeError(PacketWriter writer, SqlException error) {
+  static void writeError(PacketWriter writer, SqlException error, CharacterSet characterSet) {
     String message = error.getMessage();
     writer.beginPacket().writeInt1(Marker.ERROR).writeInt2(error.error().number());
     writer.writeInt1('#').writeString(error.error().sqlState());
-    writer.writeString(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
-    writer.endPacket();
+    String truncated = message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
+    writer.writeBytes(characterSet.encodeMessage(truncated)).endPacket();
+  }
+
+  /** Omits the SQLSTATE: it needs protocol 4.1, which is not negotiated before the greeting. */
+  static void writeErrorBeforeGreeting(PacketWriter writer, SqlException error) {
+    writer.beginPacket().writeInt1(Marker.ERROR).writeInt2(error.error().number());
+    writer.writeString(error.getMessage()).endPacket();
   }
 }

@@ -1,12 +1,18 @@
 package io.schemalog.mysql.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.wire.Command;
 import io.schemalog.mysql.wire.FieldType;
 import io.schemalog.mysql.wire.Marker;
+import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -44,6 +50,33 @@ class CommandTest {
     client.expectError(SqlError.PACKET_TOO_LARGE);
     assertThat(client.executed).isEmpty();
     assertThat(client.sessionClosed).isTrue();
+  }
+
+  @Test
+  void anOversizedPacketIsNotExecutedWhileTheCloseIsPending() {
+    // Defers the close, as the TLS handler does while its close alert is unflushed.
+    client
+        .channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void close(ChannelHandlerContext context, ChannelPromise promise) {}
+            });
+    client.sendQuery("x".repeat(ScriptedClient.LIMITS.maxPacketLength()));
+    client.expectError(SqlError.PACKET_TOO_LARGE);
+    assertThat(client.executed).isEmpty();
+    assertThat(client.readPacket()).isNull();
+  }
+
+  @Test
+  void anErrorMessageIsInTheCharacterSetOfResults() {
+    client.connection.setResultCharacterSet(CharacterSet.LATIN1);
+    client.sendQuery(ScriptedClient.SLOW_STATEMENT);
+    client.connection.sendError(new SqlException(SqlError.SYNTAX_ERROR, "é日"));
+    PacketReader reply = client.readPacket();
+    reply.skip(9);
+    assertThat(reply.readBytes(reply.remaining())).isEqualTo("é\\65E5".getBytes(ISO_8859_1));
   }
 
   @ParameterizedTest

@@ -4,13 +4,23 @@ import static io.schemalog.mysql.server.ScriptedClient.PASSWORD;
 import static io.schemalog.mysql.wire.CachingSha2Password.PLUGIN_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.mysql.wire.CachingSha2Password;
+import io.schemalog.mysql.wire.Command;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -42,6 +52,39 @@ class HandshakeTest {
   }
 
   @Test
+  void aCommandInTheTlsRecordOfTheLoginIsDecryptedOnce() throws SSLException {
+    // A counting handler replaces the TLS handler, so the context needs no key.
+    SslContext sslContext = SslContextBuilder.forClient().build();
+    ScriptedClient tlsClient =
+        new ScriptedClient(
+            new MysqlServer(Map.of("app", PASSWORD)::get, sslContext, ScriptedClient.LIMITS));
+    AtomicInteger decryptionCount = new AtomicInteger();
+    byte[] nonce = tlsClient.readNonce();
+    tlsClient.send(packet -> packet.writeZeros(HandshakeResponse.SSL_REQUEST_LENGTH));
+    ChannelPipeline pipeline = tlsClient.channel.pipeline();
+    pipeline.replace(
+        SslHandler.class,
+        null,
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object message) {
+            decryptionCount.incrementAndGet();
+            context.fireChannelRead(message);
+          }
+        });
+    tlsClient.channel.releaseOutbound();
+
+    tlsClient.send(packet -> {
+      ScriptedClient.writeLogin(packet, "app", PASSWORD, PLUGIN_NAME, 255, nonce);
+      packet.endPacket();
+      packet.setSequence(0).beginPacket().writeInt1(Command.QUERY).writeString("pipelined");
+    });
+
+    assertThat(tlsClient.executed).containsExactly("pipelined");
+    assertThat(decryptionCount).hasValue(1);
+  }
+
+  @Test
   void anUnsupportedCharacterSetIsRefused() {
     int shiftJisCollationId = 13;
     client.sendLogin("app", PASSWORD, PLUGIN_NAME, shiftJisCollationId);
@@ -51,7 +94,10 @@ class HandshakeTest {
   @Test
   void connectionsBeyondTheLimitAreRefusedUntilOneCloses() {
     new ScriptedClient(server);
-    new ScriptedClient(server).expectError(SqlError.TOO_MANY_CONNECTIONS);
+    PacketReader refusal = new ScriptedClient(server).readPacket();
+    assertThat(refusal.readInt1()).isEqualTo(Marker.ERROR);
+    assertThat(refusal.readInt2()).isEqualTo(SqlError.TOO_MANY_CONNECTIONS.number());
+    assertThat(refusal.readString(refusal.remaining())).startsWith("Too many connections");
     client.channel.close();
     assertThat(new ScriptedClient(server).channel.isOpen()).isTrue();
   }

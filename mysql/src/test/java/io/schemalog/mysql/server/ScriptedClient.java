@@ -66,27 +66,41 @@ final class ScriptedClient implements SessionHandler {
 
   /** Reads the greeting, answers it and returns its nonce. */
   byte[] sendLogin(String user, String password, String plugin, int collationId) {
+    byte[] nonce = readNonce();
+    send(packet -> writeLogin(packet, user, password, plugin, collationId, nonce));
+    return nonce;
+  }
+
+  byte[] readNonce() {
     PacketReader greeting = readPacket();
     greeting.readNulTerminatedString();
     greeting.skip(4);
     byte[] nonce = Arrays.copyOf(greeting.readBytes(8), 20);
     greeting.skip(19);
     System.arraycopy(greeting.readBytes(12), 0, nonce, 8, 12);
+    return nonce;
+  }
+
+  static void writeLogin(
+      PacketWriter packet,
+      String user,
+      String password,
+      String plugin,
+      int collationId,
+      byte[] nonce) {
     int capabilities =
         Capability.PROTOCOL_41
             | Capability.SECURE_CONNECTION
             | Capability.PLUGIN_AUTH
             | Capability.DEPRECATE_EOF;
-    send(packet ->
-        packet
-            .writeInt4(capabilities)
-            .writeInt4(0)
-            .writeInt1(collationId)
-            .writeZeros(23)
-            .writeNulTerminatedString(user)
-            .writeLengthEncodedBytes(CachingSha2Password.computeScramble(password, nonce))
-            .writeNulTerminatedString(plugin));
-    return nonce;
+    packet
+        .writeInt4(capabilities)
+        .writeInt4(0)
+        .writeInt1(collationId)
+        .writeZeros(23)
+        .writeNulTerminatedString(user)
+        .writeLengthEncodedBytes(CachingSha2Password.computeScramble(password, nonce))
+        .writeNulTerminatedString(plugin);
   }
 
   void expectLoginSuccess() {
