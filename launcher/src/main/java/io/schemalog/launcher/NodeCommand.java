@@ -58,9 +58,13 @@ final class NodeCommand {
     command.addAll(COMMON_OPTIONS);
     command.addAll(aotOptions);
     command.addAll(isServer ? SERVER_OPTIONS : ROUTER_OPTIONS);
-    command.add(
-        "-Xmx"
-            + nodes.size() * settings.get(isServer ? Settings.SERVER_HEAP : Settings.ROUTER_HEAP));
+    long heapBytes =
+        nodes.size() * settings.get(isServer ? Settings.SERVER_HEAP : Settings.ROUTER_HEAP);
+    command.add("-Xmx" + heapBytes);
+    if (!isServer) {
+      // ZGC otherwise fills the whole heap before it collects.
+      command.add("-XX:SoftMaxHeapSize=" + heapBytes / 4);
+    }
     String extraOptions =
         System.getenv(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS");
     if (extraOptions != null && !extraOptions.isBlank()) {
