@@ -1,23 +1,13 @@
 package io.schemalog.server.execution;
 
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Starts the executions of one server. Confined to that server's event loop. */
 public final class PlanExecutor {
-  /** A power of two. With the next limit, it bounds the memory of decoded plans to a few MB. */
-  private static final int CACHE_SLOT_COUNT = 512;
-
-  private static final int MAX_CACHED_PLAN_BYTES = 256;
-
   private final Placement placement;
-
-  /** Direct-mapped, and keyed by content alone: a miss costs only the decoding. */
-  private final @Nullable CompiledPlan[] cache = new CompiledPlan[CACHE_SLOT_COUNT];
+  private final CompiledPlanCache cache = new CompiledPlanCache();
 
   public PlanExecutor(int shard, int shardCount) {
     placement = new Placement(shard, shardCount);
@@ -30,7 +20,7 @@ public final class PlanExecutor {
    * @throws SqlException if a constant of the statement cannot be evaluated
    */
   public Execution start(byte[] plan, byte[] parameters, TableReader table) {
-    CompiledPlan compiled = getCompiledPlan(plan, table.definition());
+    CompiledPlan compiled = cache.getPlan(plan, table.definition());
     Parameters arguments = Parameters.fromBytes(parameters);
     Evaluator evaluator = new Evaluator(arguments, compiled.plan().kind().isWrite());
     return switch (compiled.plan()) {
@@ -42,21 +32,5 @@ public final class PlanExecutor {
           new ModifyExecution(
               compiled, arguments, evaluator, new ChangeSet(table, compiled.keys(), placement));
     };
-  }
-
-  private CompiledPlan getCompiledPlan(byte[] bytes, TableDefinition definition) {
-    int hash = Arrays.hashCode(bytes) ^ definition.hashCode();
-    int slot = (hash ^ (hash >>> 16)) & (CACHE_SLOT_COUNT - 1);
-    CompiledPlan cached = cache[slot];
-    if (cached != null
-        && cached.keys().definition().equals(definition)
-        && Arrays.equals(cached.bytes(), bytes)) {
-      return cached;
-    }
-    CompiledPlan compiled = CompiledPlan.compile(bytes, definition);
-    if (bytes.length <= MAX_CACHED_PLAN_BYTES) {
-      cache[slot] = compiled;
-    }
-    return compiled;
   }
 }

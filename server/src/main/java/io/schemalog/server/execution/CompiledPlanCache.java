@@ -1,0 +1,53 @@
+package io.schemalog.server.execution;
+
+import io.schemalog.catalog.TableDefinition;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decoded plans, direct-mapped and keyed by content alone. Confined to the event loop.
+ *
+ * <p>A plan that is not cached dies young, whereas a cached one is copied by young collections and
+ * then promoted. A miss therefore evicts only a plan that has stopped being used; see
+ * journal/server-allocation.md.
+ */
+final class CompiledPlanCache {
+  /** A slot's plan is replaced by the last of this many consecutive misses on that slot. */
+  static final int MISSES_PER_EVICTION = 16;
+
+  /** A power of two. With the next limit, it bounds the memory of decoded plans. */
+  private static final int DEFAULT_SLOT_COUNT = 2_048;
+
+  private static final int MAX_CACHED_PLAN_BYTES = 256;
+
+  private final @Nullable CompiledPlan[] plans;
+  private final byte[] missCounts;
+
+  CompiledPlanCache() {
+    this(DEFAULT_SLOT_COUNT);
+  }
+
+  CompiledPlanCache(int slotCount) {
+    plans = new CompiledPlan[slotCount];
+    missCounts = new byte[slotCount];
+  }
+
+  CompiledPlan getPlan(byte[] bytes, TableDefinition definition) {
+    int hash = Arrays.hashCode(bytes) ^ definition.hashCode();
+    int slot = (hash ^ (hash >>> 16)) & (plans.length - 1);
+    CompiledPlan cached = plans[slot];
+    if (cached != null
+        && cached.keys().definition().equals(definition)
+        && Arrays.equals(cached.bytes(), bytes)) {
+      missCounts[slot] = 0;
+      return cached;
+    }
+    CompiledPlan compiled = CompiledPlan.compile(bytes, definition);
+    if (bytes.length <= MAX_CACHED_PLAN_BYTES
+        && (cached == null || ++missCounts[slot] == MISSES_PER_EVICTION)) {
+      plans[slot] = compiled;
+      missCounts[slot] = 0;
+    }
+    return compiled;
+  }
+}
