@@ -100,6 +100,10 @@ public final class ByteReader {
   /** Reads an unmodifiable list. */
   public <T> List<T> readList(Function<ByteReader, T> decoder) {
     int count = readLength();
+    // Most lists are this short, and these forms need neither an array nor a wrapper.
+    if (count <= 1) {
+      return count == 0 ? Collections.emptyList() : Collections.singletonList(decoder.apply(this));
+    }
     List<T> elements = new ArrayList<>(Math.min(count, 1024));
     for (int index = 0; index < count; index++) {
       elements.add(decoder.apply(this));

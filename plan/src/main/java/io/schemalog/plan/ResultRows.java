@@ -81,6 +81,7 @@ public final class ResultRows {
   }
 
   public byte[] toByteArray() {
-    return rows.toByteArray();
+    // A single row fills the array exactly, and a full array is replaced before the next write.
+    return rows.size() == rows.array().length ? rows.array() : rows.toByteArray();
   }
 }
