@@ -36,6 +36,8 @@ final class NodeCommand {
           "-XX:+UseSerialGC",
           "-Xms24m",
           "-Xmn8m",
+          // What survives two young collections is a stored row; see journal/server-allocation.md.
+          "-XX:MaxTenuringThreshold=1",
           "-XX:TieredStopAtLevel=1",
           "-XX:TrimNativeHeapInterval=5000",
           "-XX:MinHeapFreeRatio=10",
