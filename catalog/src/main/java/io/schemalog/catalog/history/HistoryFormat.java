@@ -26,11 +26,16 @@ final class HistoryFormat {
 
   private HistoryFormat() {}
 
-  static void encode(SchemaHistory history, ByteWriter writer) {
+  static void encode(SchemaHistory history, ByteWriter writer, Runnable afterElement) {
     HistoryFormat format = new HistoryFormat();
     writer.writeByte(FORMAT_VERSION);
-    format.writeBaseline(history.computeBaseline(history.oldestIndex()), writer);
-    writer.writeList(history.getChangesAfter(history.oldestIndex()), format::writeChange);
+    format.writeBaseline(history.computeBaseline(history.oldestIndex()), writer, afterElement);
+    writer.writeList(
+        history.getChangesAfter(history.oldestIndex()),
+        (change, output) -> {
+          format.writeChange(change, output);
+          afterElement.run();
+        });
     writer.writeVarLong(history.knownIndex());
   }
 
@@ -47,7 +52,7 @@ final class HistoryFormat {
     return history.advanceTo(reader.readVarLong());
   }
 
-  private void writeBaseline(HistoryBaseline baseline, ByteWriter writer) {
+  private void writeBaseline(HistoryBaseline baseline, ByteWriter writer, Runnable afterElement) {
     writer.writeVarLong(baseline.index());
     baseline.schemaPosition().encode(writer);
     writer.writeVarLong(baseline.lastReplacedIndex());
@@ -58,6 +63,7 @@ final class HistoryFormat {
           output.writeString(entry.getKey());
           entry.getValue().position().encode(output);
           writeVersion(entry.getValue(), output);
+          afterElement.run();
         });
     writer.writeList(
         baseline.changePositions().entrySet(),

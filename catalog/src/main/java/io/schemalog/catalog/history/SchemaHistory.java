@@ -237,7 +237,12 @@ public final class SchemaHistory {
 
   /** Writes the whole history, with each distinct definition once. */
   public void encode(ByteWriter writer) {
-    HistoryFormat.encode(this, writer);
+    encode(writer, () -> {});
+  }
+
+  /** Runs {@code afterElement}, which may drain {@code writer}, after each table and change. */
+  public void encode(ByteWriter writer, Runnable afterElement) {
+    HistoryFormat.encode(this, writer, afterElement);
   }
 
   public static SchemaHistory decode(ByteReader reader) {

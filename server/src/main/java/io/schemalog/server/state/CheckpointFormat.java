@@ -15,6 +15,8 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +51,9 @@ final class CheckpointFormat {
     List<Map.Entry<String, TableView>> tables = state.rows().captureTables();
     return output -> {
       systemRecords.encode(metadata);
-      history.pruneThrough(pruneFloor.index()).encode(metadata);
       DataOutputStream data = new DataOutputStream(output);
       data.writeInt(FORMAT_VERSION);
-      writeBlock(metadata, data);
+      writeMetadataBlock(metadata, history.pruneThrough(pruneFloor.index()), data);
       ByteWriter block = new ByteWriter(2 * ROW_BLOCK_BYTES);
       for (Map.Entry<String, TableView> table : tables) {
         writeTable(table.getKey(), table.getValue(), block, data);
@@ -88,6 +89,40 @@ final class CheckpointFormat {
               .formatted(rows.tableCount(), metadata.history().catalog().size()));
     }
     return metadata;
+  }
+
+  /**
+   * Encodes {@code history} twice, first for its length. A buffer for all of it would go to the old
+   * generation and cause a full collection; see journal/server-allocation.md.
+   */
+  private static void writeMetadataBlock(
+      ByteWriter prefix, SchemaHistory history, DataOutputStream data) throws IOException {
+    int historyBytes = writeHistory(history, OutputStream.nullOutputStream());
+    data.writeInt(Math.addExact(prefix.size(), historyBytes));
+    data.write(prefix.array(), 0, prefix.size());
+    int writtenBytes = writeHistory(history, data);
+    if (writtenBytes != historyBytes) {
+      throw new IllegalStateException(
+          "expected a history of " + historyBytes + " bytes, wrote " + writtenBytes);
+    }
+  }
+
+  /** Returns the number of bytes written. */
+  private static int writeHistory(SchemaHistory history, OutputStream output) {
+    DataOutputStream counted = new DataOutputStream(output);
+    ByteWriter buffer = new ByteWriter();
+    Runnable drainBuffer =
+        () -> {
+          try {
+            counted.write(buffer.array(), 0, buffer.size());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          buffer.clear();
+        };
+    history.encode(buffer, drainBuffer);
+    drainBuffer.run();
+    return counted.size();
   }
 
   private static void writeTable(
