@@ -357,6 +357,48 @@ class StreamScenarioTest {
   }
 
   @Test
+  void commandCatchesUpAfterBeingPausedAcrossAFailover(@TempDir Path directory) throws Exception {
+    execute("CREATE TABLE paused (id INT PRIMARY KEY, payload TEXT)");
+    Path output = Files.createFile(directory.resolve("events.json"));
+    Process process =
+        new ProcessBuilder(cluster.createCommand("stream", "--from", getEnd(cluster, 0).toString()))
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      insertPausedRows(0, 10);
+      TestCluster.waitUntil("the rows are printed", () -> Files.readAllLines(output).size() >= 10);
+      sendSignal(process, "STOP");
+      insertPausedRows(10, 150);
+      // The primary is first, and the others follow so that the reader's server is among them.
+      List<NodeName> servers = new ArrayList<>(cluster.findReplicas(0));
+      servers.addFirst(cluster.findPrimary(0));
+      for (NodeName server : servers) {
+        cluster.getNodes().kill(server);
+        StreamReads.startAndRecover(cluster, server);
+      }
+      execute("ALTER TABLE paused ADD revision INT DEFAULT 7");
+      insertPausedRows(150, keys.length);
+      assertThat(Files.readAllLines(output)).hasSize(10);
+
+      sendSignal(process, "CONT");
+      TestCluster.waitUntil(
+          "the reader has caught up", () -> Files.readAllLines(output).size() > keys.length);
+      process.toHandle().destroy();
+      assertThat(process.waitFor()).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+
+    List<JsonNode> events = new ArrayList<>(parseJsonLines(Files.readString(output)));
+    assertThat(events.remove(150).has("key")).as("event 150 is a row event").isFalse();
+    assertThat(events.stream().mapToLong(event -> event.at("/key/id").asLong()).toArray())
+        .containsExactly(keys);
+    assertThat(events.subList(0, 150)).noneMatch(event -> event.get("after").has("revision"));
+    assertThat(events.subList(150, keys.length))
+        .allMatch(event -> event.at("/after/revision").asInt() == 7);
+  }
+
+  @Test
   void commandNamesEachUsageError() {
     Map.of(
             "--from=yesterday",
@@ -374,6 +416,20 @@ class StreamScenarioTest {
           assertThat(result.exitStatus()).isEqualTo(2);
           assertThat(result.errors()).contains(message);
         });
+  }
+
+  /** Inserts rows of 20 kB, so that a paused reader's socket buffer fills. */
+  private static void insertPausedRows(int fromIndex, int toIndex) throws SQLException {
+    String template = "INSERT INTO paused (id, payload) VALUES (%d, '" + "x".repeat(20_000) + "')";
+    execute(
+        Arrays.stream(keys, fromIndex, toIndex)
+            .mapToObj(template::formatted)
+            .toArray(String[]::new));
+  }
+
+  private static void sendSignal(Process process, String signal) throws Exception {
+    Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start();
+    assertThat(kill.waitFor()).isZero();
   }
 
   private static Void createAndDrop(String table, int repeatCount) throws SQLException {
