@@ -99,6 +99,23 @@ class SessionTest {
   }
 
   @Test
+  void cancellingAStatementReportsAnUnknownOutcome() {
+    assertFails(SqlError.OUTCOME_UNKNOWN, () -> cluster.execute("orders", "KILL QUERY 1"));
+  }
+
+  @Test
+  void aBatchRewrittenAsMultipleStatementsIsRefusedByName() throws SQLException {
+    try (Connection connection = cluster.connect("orders", "rewriteBatchedStatements=true");
+        Statement statement = connection.createStatement()) {
+      for (int count = 0; count < 5; count++) {
+        statement.addBatch("DELETE FROM account WHERE id = " + firstKey);
+      }
+      assertFails(SqlError.NOT_SUPPORTED, statement::executeBatch);
+      assertThat(queryRows(connection, "SELECT id FROM account")).hasSize(2);
+    }
+  }
+
+  @Test
   void aShardTargetSeesOnlyItsRows() throws SQLException {
     assertThat(cluster.queryRows("orders:1", "SELECT id FROM account"))
         .containsExactly("" + secondKey);

@@ -239,6 +239,11 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         session.reset();
         connection.sendOk(0, 0);
       }
+      // Not UNKNOWN_COMMAND, whose SQLSTATE class 08 tells pools that the connection is broken.
+      case Command.SET_OPTION ->
+          throw new SqlException(
+              SqlError.NOT_SUPPORTED,
+              "Multi-statement requests are not supported; with Connector/J, set rewriteBatchedStatements=false");
       case Command.QUIT -> closeChannel();
       default -> throw new SqlException(SqlError.UNKNOWN_COMMAND, "Unsupported command " + command);
     }

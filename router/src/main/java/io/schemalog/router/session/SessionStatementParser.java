@@ -1,5 +1,7 @@
 package io.schemalog.router.session;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Refusals;
 import io.schemalog.router.session.SessionStatement.Assignment;
 import io.schemalog.sql.parser.Token;
@@ -94,6 +96,12 @@ final class SessionStatementParser {
     }
     if (cursor.isAtAny("BEGIN", "COMMIT", "ROLLBACK")) {
       return readTransactionControl();
+    }
+    if (cursor.accept("KILL", "QUERY")) {
+      // Connector/J throws this error from the statement that timed out, even if it committed.
+      throw new SqlException(
+          SqlError.OUTCOME_UNKNOWN,
+          "KILL QUERY is not supported: the statement was not cancelled, and may take effect");
     }
     String keyword = cursor.peekToken(0).value().toUpperCase(Locale.ROOT);
     throw UNSUPPORTED_KEYWORDS.contains(keyword)
