@@ -45,11 +45,8 @@ The MySQL packets (greeting, EOF and OK forms, NULL bitmaps, temporal values, lo
 protocol, not against each driver's source, and showed no mismatch. MVStore is no longer used; see
 [row-store.md](row-store.md).
 
-## Open, by reading
-
-- A repair whose sync fails has the same clean-page problem in a sealed segment. The damage is found again once the
-  page leaves the cache, and counts as that shard's one damaged disk meanwhile.
-- The parent of a new data directory is not synced. Losing the directory is an empty disk.
+Two defects that this review left open, an unsynced parent directory and a repair whose sync fails, are fixed in
+[documentation-audit.md](documentation-audit.md).
 
 ## Changed fault tests
 
