@@ -27,8 +27,11 @@ public record ShardStatus(List<ServerStatus> servers, @Nullable ServerStatus pri
     return new ShardStatus(List.copyOf(servers), primary);
   }
 
-  /** Returns whether any server could announce a change. */
+  /**
+   * Returns whether a saved change is sure to be announced. A reachable replica is not enough,
+   * since it may be cut off from the majority too; a primary that is cut off steps down.
+   */
   public boolean isConnected() {
-    return servers.stream().anyMatch(ServerStatus::isServing);
+    return primary != null;
   }
 }

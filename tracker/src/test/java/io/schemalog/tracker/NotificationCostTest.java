@@ -62,7 +62,8 @@ class NotificationCostTest {
     SchemaSubscriber router = cluster.startLoadedRouter();
     cluster.sentMessages.clear();
     IntStream.range(0, 3).forEach(member -> cluster.getServer(0, member).crash());
-    cluster.runUntil(() -> !router.view().getShardStatus(0).isConnected());
+    cluster.runUntil(() ->
+        router.view().getShardStatus(0).servers().stream().noneMatch(ServerStatus::isServing));
     cluster.alter(0, "table1", 2);
     IntStream.range(0, 3).forEach(member -> cluster.getServer(0, member).start());
     cluster.runUntilCurrent(router);

@@ -114,9 +114,13 @@ class NotificationFaultTest {
     cluster.setInterceptor(
         (sender, _, message) -> sender.equals("shard0-a") ? List.of() : List.of(message));
     cluster.runUntil(() -> router.view().getShardStatus(0).primary() == null);
-    assertThat(router.view().getShardStatus(0).isConnected()).isTrue();
+    assertThat(router.view().getShardStatus(0).servers())
+        .extracting(ServerStatus::isServing)
+        .containsExactly(false, true, true);
+    assertThat(router.view().getShardStatus(0).isConnected()).isFalse();
     cluster.setInterceptor(SimulatedTransport.RELIABLE);
     cluster.runUntil(() -> router.view().getShardStatus(0).primary() != null);
+    assertThat(router.view().getShardStatus(0).isConnected()).isTrue();
   }
 
   @Test
