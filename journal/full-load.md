@@ -51,6 +51,32 @@ code is when every message finds the caches cold. Doubling the rate from 75,000 
 Smaller server machines were meant to halve each tunnel's packets. Latency was worse at full size all the same, because each
 router has four times the connections, each with a quarter of the traffic.
 
+## The 20-minute run and its repeat
+
+Read p99 was 98 ms, 2.3 times the echo's, with no failed request and no violation. The repeat's was 1,614 ms, so the two do
+not agree as they stand. The first guess was a leak in one router, since the plot turns up only in the last 80 s. Its
+collector showed no such thing; its machine showed 29 to 38% stolen CPU time, and six times another machine's retransmissions.
+One router is 2.5% of the traffic, so it alone decides a p99. Without it the two runs give 91 and 98 ms.
+
+## What would move each missed target
+
+| Target | Measured limit | What would move it |
+|---|---|---|
+| 1, 5 and 6 on separate machines | The echo's p99: 5 to 7 ms idle, 40 ms loaded | A real network. Then the servers' pauses: 6 ms every 3 s and, before the checkpoint fix of `server-allocation.md`, 170 ms every 8 minutes. |
+| 2 | An index build doubles a 2 ms p99 | It shares the event loop and the young generation with queries; a thread and storage of its own. |
+| 3 | 174 cores; wake-ups | Fewer, busier processes, or C2 on servers (−10 to −28%, at 20 MB or more each; `jvm-options.md`). |
+| 12, catch-up | A replica allocates 80 to 120 MB/s for readers that catch up | Forwarding log bytes without decoding entries. |
+| 14 | 129 MB on the worst server | Collecting the old generation more often, which costs pauses. |
+| 15, cold start | 3,072 TLS handshakes a router, in a cold JVM | Connecting to primaries first. |
+
+Routers ping a server after 25 to 50 ms of silence. On this network that was 16,000 extra round trips a second; it was left alone.
+
+## Faults on separate machines
+
+`bench faults` ran for 9 minutes against 4 shards and 3 routers on three machines (commit 3649a41), with 12 partitions, a
+one-way partition, 8 pauses, 4 power losses (2 of all three machines at once), and one machine destroyed and replaced by
+`cluster replace`. It checked 477,110 operations for linearizability, 2,626 saved changes and 1.3 million events, and found no violation.
+
 ## Considered and not built
 
 | Idea | Why not |

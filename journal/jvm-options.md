@@ -35,3 +35,14 @@ The rows change more than one thing, since each cost two minutes of a cluster. W
 C1 alone did not rescue the ten-machine layout. At 45,000 queries/s its slowest machine had 10% idle time
 and the p99 was still 9 s; CPU use barely fell from that at 75,000, because it goes to wake-ups, which
 amortize only under saturation.
+
+## C1 costs more than the first experiment showed
+
+The last comparison on separate machines alternated the tag `baseline`, which has C2 and no `HeapLimiter`, with the release.
+Over its three runs the baseline's servers fell from 38 to 28 and 24 cores as they compiled, while the release stayed at 34 to 35.
+So the 10% above was taken too early; after a few minutes of load the gain is nearer 28%, which would bring the full load under
+150 cores. The baseline's read p99 was also no worse: 73, 36 and 55 ms against 67, 63 and 212. In the 212 ms run one router
+had 335 ms and the others 18 to 69, and each build used its own generator, so p99 does not separate them cleanly.
+
+The default was left alone, since a change could not have been measured at full size. The next experiment is C2 with heap and
+malloc trimming for 20 minutes: it had a median PSS of 126 MB, so targets 3 and 14 may be closer to compatible than they look.

@@ -39,5 +39,19 @@ more than it costs the router in all three pairs at 32 connections.
 
 `term_witness` is the default. A shard at Kiwano's load sees about one read per millisecond, spread over
 40 routers, so there is little to batch, and a round trip between machines takes over a millisecond of a
-5 ms budget. `read_index` suits a cluster whose routers are short of CPU and close to the servers. This
-entry has no measurement on separate machines.
+5 ms budget. `read_index` suits a cluster whose routers are short of CPU and close to the servers.
+
+## On separate machines
+
+Times in ms, with TLS and 60 consumers during a rollout; one run each.
+
+| Size | Mode | Echo p50 / p99 | Read p50 / p99 | Replica read p99 | Write p99 | Server + router cores |
+|---|---|---|---|---|---|---|
+| A quarter | `term_witness` | | 5.9 / 35 | 29 | 54 | 37.5 + 11.2 |
+| A quarter | `read_index` | | 7.5 / 48 | 17 | 46 | 38.5 + 9.8 |
+| All | `term_witness` | 12.9 / 59 | 15.5 / 128 | 97 | 153 | 134 + 44 |
+| All | `read_index` | 7.1 / 36 | 13.9 / 77 | 57 | 81 | 136 + 41 |
+
+The witness wins where a round trip costs a fixed time. At full size this network's delay grows with packets, and the
+witnesses' 210,000 extra round trips a second nearly doubled it, so the long run used `read_index`. The two full-size runs
+also differ in build and in two killed primaries, so the gain is not the mode's alone. The default stays.
