@@ -46,3 +46,12 @@ had 335 ms and the others 18 to 69, and each build used its own generator, so p9
 
 The default was left alone, since a change could not have been measured at full size. The next experiment is C2 with heap and
 malloc trimming for 20 minutes: it had a median PSS of 126 MB, so targets 3 and 14 may be closer to compatible than they look.
+
+## Smaller changes
+
+| Change | Measured |
+|---|---|
+| BouncyCastle off the nodes' class path | A TLS router without the ahead-of-time cache started with 5.0 to 5.4 s of CPU instead of 6.6 to 7.4 s (three alternating runs, busy machine). |
+| `Unsafe` allowed on nodes | Expected to make C1's buffer access cheaper. Not measured alone; the servers used 134 cores before it and 136 after, with the read mode changed too. |
+| The ahead-of-time cache | Not measured alone. |
+| `SoftMaxHeapSize` on routers | PSS 430 MB instead of 1,200 MB at a quarter of the load, with about 4% more router CPU. |

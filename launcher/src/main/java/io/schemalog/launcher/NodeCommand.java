@@ -19,7 +19,7 @@ final class NodeCommand {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
-          // Without Unsafe, Netty reaches its buffers through VarHandles, which C1 compiles poorly.
+          // Lets Netty use Unsafe, which shortens start-up; see journal/feature-timings.md.
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.jfr.enabled=false",
           "-Dio.netty.leakDetection.level=disabled",
@@ -28,8 +28,9 @@ final class NodeCommand {
           "-Dorg.slf4j.simpleLogger.showShortLogName=true");
 
   /**
-   * A machine runs many servers, each lightly loaded. The optimizing compiler would cost each more
-   * CPU than it saves, and freed memory goes back to the system; see journal/jvm-options.md.
+   * A machine runs many servers, each lightly loaded. These options keep each near 120 MB and cheap
+   * to warm up, at up to 40% more CPU than a server that the optimizing compiler has finished with;
+   * see journal/jvm-options.md.
    */
   private static final List<String> SERVER_OPTIONS =
       List.of(
