@@ -2,11 +2,10 @@ package io.schemalog.acceptance;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.rpc.Deadline;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -44,7 +43,7 @@ public final class ReferenceMySql implements AutoCloseable {
     if (startProcess(executable.get(), directory, log, "--initialize-insecure").waitFor() != 0) {
       throw new IOException("mysqld --initialize-insecure failed:\n" + Files.readString(log));
     }
-    int port = findFreePort();
+    int port = FreePorts.reservePorts(1);
     ReferenceMySql server =
         new ReferenceMySql(startProcess(executable.get(), directory, log, "--port=" + port), port);
     server.waitUntilServing(log);
@@ -127,11 +126,5 @@ public final class ReferenceMySql implements AutoCloseable {
       }
     }
     return Optional.empty();
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 }
