@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Starts a temporary cluster on this machine and, at each rate of RATES in turn, measures latency,
-# stream lag, CPU and PSS while a rollout changes the busiest tables. Prints one report a rate.
-# SCHEMALOG selects another build to compare with.
+# stream lag, CPU and PSS while a rollout changes the busiest tables. Prints one report a rate,
+# then a summary with one line a rate. SCHEMALOG selects another build to compare with.
 #
 # Usage: benchmarks/rollout-load.sh [OPTION OF 'cluster up']...    for example --set tls=always
 set -euo pipefail
@@ -43,6 +43,17 @@ measure_rate() {
   for pid in "${pids[@]}"; do wait "$pid"; done
 }
 
+# Prints the main figures of the report on standard input, which was measured at rate $1.
+summarize_report() {
+  awk -F '  +' -v rate="$1" '
+    { count[$1] = $2; percentiles[$1] = $3 "/" $4 "/" $5; p99[$1] = $4 }
+    END {
+      printf "%6d %23s %23s %9.2f %7.1f %7.1f %6d %5d\n", rate, percentiles["reads"],
+        percentiles["writes"], p99["generator send delay"], count["servers: busy millicores"] / 1000,
+        count["routers: busy millicores"] / 1000, count["failed requests"], count["violations"]
+    }'
+}
+
 "$schemalog" cluster up "${cluster[@]}" --shards "$shard_count" --routers "$router_count" "$@" >&2
 "$schemalog" bench prepare "${cluster[@]}" >&2
 phases=(expand contract)
@@ -53,6 +64,12 @@ for rate in $rates; do
     exit 1
   }
   echo "Rate: $rate requests/s"
-  "$schemalog" bench report "$work"/{run,consume,monitor}.json
+  "$schemalog" bench report "$work"/{run,consume,monitor}.json | tee "$work/report"
+  summarize_report "$rate" <"$work/report" >>"$work/summary"
   warm_up_seconds=${LATER_WARM_UP_SECONDS:-10}
 done
+cat - "$work/summary" <<'HEADER'
+
+                     Reads, ms              Writes, ms Generator  Server  Router
+  Rate           p50/p99/p99.9           p50/p99/p99.9   p99, ms   cores   cores Failed Wrong
+HEADER
