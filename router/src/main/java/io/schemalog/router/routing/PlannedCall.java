@@ -80,7 +80,19 @@ abstract class PlannedCall extends ShardCall {
 
   /** Sends the plan for the version of the table that has {@code fingerprint}. */
   final void sendRead(ServerLink link, ReadMode mode, Fingerprint fingerprint) {
-    send(link, fingerprint, mode, null, QueryRequest.AUTOCOMMIT, /* beginsTransaction= */ false);
+    sendRead(link, beginAttempt(link), mode, fingerprint);
+  }
+
+  /** Sends a read whose response goes to the receiver of {@code correlationId}. */
+  final void sendRead(ServerLink link, long correlationId, ReadMode mode, Fingerprint fingerprint) {
+    send(
+        link,
+        correlationId,
+        fingerprint,
+        mode,
+        null,
+        QueryRequest.AUTOCOMMIT,
+        /* beginsTransaction= */ false);
   }
 
   final void sendToPrimary(
@@ -89,7 +101,14 @@ abstract class PlannedCall extends ShardCall {
       long transactionId,
       boolean beginsTransaction) {
     Fingerprint fingerprint = getPlan().definition().fingerprint();
-    send(link, fingerprint, ReadMode.READ_INDEX, requestId, transactionId, beginsTransaction);
+    send(
+        link,
+        beginAttempt(link),
+        fingerprint,
+        ReadMode.READ_INDEX,
+        requestId,
+        transactionId,
+        beginsTransaction);
   }
 
   @Override
@@ -107,12 +126,12 @@ abstract class PlannedCall extends ShardCall {
 
   private void send(
       ServerLink link,
+      long correlationId,
       Fingerprint fingerprint,
       ReadMode mode,
       @Nullable RequestId requestId,
       long transactionId,
       boolean beginsTransaction) {
-    long correlationId = beginAttempt(link);
     try {
       link.send(
           new QueryRequest.Execute(

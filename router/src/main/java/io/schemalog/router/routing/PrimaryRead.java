@@ -33,7 +33,8 @@ final class PrimaryRead extends PlannedCall {
     if (primary == null) {
       return;
     }
-    ServerLink witness = usesWitness ? shard.getReplicas().chooseWitness(primary) : null;
+    ServerLink witness =
+        usesWitness ? shard.getReplicas().chooseWitness(primary.getMemberBit()) : null;
     probe = witness == null ? null : shard.getWitness().joinProbe(witness, this);
     ReadMode mode = probe == null ? ReadMode.READ_INDEX : ReadMode.TERM_WITNESS;
     sendRead(primary, mode, getPlan().definition().fingerprint());
@@ -51,7 +52,11 @@ final class PrimaryRead extends PlannedCall {
 
   void releaseRowsIfDecided() {
     QueryResponse.Rows rows = unconfirmedRows;
-    if (rows == null || isFinished() || (probe != null && probe.isPending())) {
+    if (rows == null || isFinished()) {
+      return;
+    }
+    if (probe != null && probe.isPending()) {
+      probe.sendHedgeIfLate(requireNonNull(primary));
       return;
     }
     unconfirmedRows = null;

@@ -23,6 +23,7 @@ public final class QueryRouter {
   static final Duration TICK = Duration.ofMillis(25);
 
   private final RoutingContext context;
+  private final HedgeScheduler hedges;
   private final List<ShardClient> shards;
   private long lastTransactionId;
   private int definitionShard;
@@ -36,9 +37,11 @@ public final class QueryRouter {
    */
   public QueryRouter(RoutingContext context, long sessionId) {
     this.context = context;
+    this.hedges = new HedgeScheduler(context.loop());
+    AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
     this.shards =
         IntStream.range(0, context.settings().shardCount())
-            .mapToObj(shard -> new ShardClient(context, shard, sessionId))
+            .mapToObj(shard -> new ShardClient(context, shard, sessionId, hedges, pingDelay))
             .toList();
     this.lastAnyShard = Math.floorMod(sessionId, shards.size());
   }
@@ -170,6 +173,7 @@ public final class QueryRouter {
 
   private void onTick() {
     ticking = false;
+    hedges.hedgeLateRequests();
     long now = context.loop().nanoTime();
     for (ShardClient shard : shards) {
       if (shard.getCalls().size() > 0) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A read that may be stale in its rows but not in its structure. It tries the replicas, then the
  * primary. A replica that has yet to apply a change of the table serves the read only if the plan's
- * columns are the same in its version; the result keeps the current labels.
+ * columns are the same in its version; the result keeps the current labels. A point lookup that is
+ * late is also sent to the other replica.
  */
 final class ReplicaRead extends PlannedCall {
   private int triedMembers;
@@ -37,9 +38,14 @@ final class ReplicaRead extends PlannedCall {
         holdForPrimary();
       }
     } else if (server.isWritable()) {
-      triedMembers |= getMemberBit(server);
+      triedMembers |= server.getMemberBit();
       triedOlderVersion = false;
       sendRead(server, ReadMode.REPLICA, getPlan().definition().fingerprint());
+      if (getPlan().isPointLookup()) {
+        shard
+            .getHedges()
+            .addRequest(server, getCorrelationId(), new Hedge(server, getCorrelationId()));
+      }
     }
   }
 
@@ -52,7 +58,7 @@ final class ReplicaRead extends PlannedCall {
         attempt();
       }
       case QueryResponse.RouterBehind _ -> {
-        triedMembers &= ~getMemberBit(source);
+        triedMembers &= ~source.getMemberBit();
         super.handleResponse(source, response);
       }
       default -> super.handleResponse(source, response);
@@ -83,15 +89,44 @@ final class ReplicaRead extends PlannedCall {
   }
 
   private @Nullable ServerLink chooseServer() {
-    ServerLink replica = shard.getReplicas().chooseReader(triedMembers);
+    ServerLink replica = shard.getReplicas().chooseReader(triedMembers, getPlan().isPointLookup());
     if (replica != null) {
       return replica;
     }
     ServerLink primary = shard.findPrimary();
-    return primary == null || (triedMembers & getMemberBit(primary)) != 0 ? null : primary;
+    return primary == null || (triedMembers & primary.getMemberBit()) != 0 ? null : primary;
   }
 
-  private static int getMemberBit(ServerLink link) {
-    return 1 << link.getNode().member();
+  /** A copy of one attempt. Only its rows count, and only while that attempt is unanswered. */
+  private final class Hedge implements Runnable, ServerLink.Receiver {
+    private final ServerLink attemptLink;
+    private final long attemptCorrelationId;
+
+    Hedge(ServerLink attemptLink, long attemptCorrelationId) {
+      this.attemptLink = attemptLink;
+      this.attemptCorrelationId = attemptCorrelationId;
+    }
+
+    @Override
+    public void run() {
+      ServerLink other = shard.getReplicas().chooseHedgeReader(triedMembers);
+      if (other != null && other.isWritable()) {
+        shard.getContext().metrics().countRetry(RoutingMetrics.Retry.REPLICA_SLOW);
+        sendRead(
+            other, other.addReceiver(this), ReadMode.REPLICA, getPlan().definition().fingerprint());
+      }
+    }
+
+    @Override
+    public void onResponse(ServerLink source, QueryResponse response) {
+      if (response instanceof QueryResponse.Rows rows
+          && attemptLink.hasReceiver(attemptCorrelationId)) {
+        shard.getReplicas().markSlow(attemptLink);
+        finishWithRows(rows);
+      }
+    }
+
+    @Override
+    public void onConnectionLost() {}
   }
 }

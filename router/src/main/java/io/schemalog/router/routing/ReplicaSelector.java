@@ -2,19 +2,32 @@ package io.schemalog.router.routing;
 
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.tracker.ServerStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses among one shard's replicas by their heartbeats and the state of their links. */
+/**
+ * Chooses among one shard's replicas by their heartbeats and the state of their links.
+ *
+ * <p>Every router sends its cheap requests to the member after the primary, unless that is slow.
+ * The replica then answers several of them per wake-up, and a request more often carries the TCP
+ * acknowledgement of the previous response. Each {@code excludedMembers} is a set of {@link
+ * ServerLink#getMemberBit}s.
+ */
 final class ReplicaSelector {
   /** A replica with no more lag than this is as good as any other. */
   private static final long CURRENT_LAG_MILLIS = 1_000;
+
+  static final Duration SLOW_DURATION = Duration.ofSeconds(1);
 
   private final RoutingContext context;
   private final int shard;
   private final List<ServerLink> links;
   private final long maxLagMillis;
+  private int primaryMember;
+  private @Nullable ServerLink slowLink;
+  private long slowUntilNanos;
 
   ReplicaSelector(RoutingContext context, int shard, List<ServerLink> links) {
     this.context = context;
@@ -23,50 +36,80 @@ final class ReplicaSelector {
     this.maxLagMillis = context.settings().maxReplicaLag().toMillis();
   }
 
-  /**
-   * Returns the replica with the least lag, at random among current ones, or null if none may
-   * serve.
-   *
-   * @param excludedMembers bit N excludes member N
-   */
-  @Nullable ServerLink chooseReader(int excludedMembers) {
-    List<ServerStatus> servers = context.view().getShardStatus(shard).servers();
-    ServerLink best = null;
-    long bestLag = Long.MAX_VALUE;
-    for (int member = 0; member < links.size(); member++) {
-      ServerStatus server = servers.get(member);
-      if ((excludedMembers & (1 << member)) != 0
-          || !isUsableReplica(server)
-          || server.lagMillis() > maxLagMillis) {
-        continue;
-      }
-      long lag = server.lagMillis() <= CURRENT_LAG_MILLIS ? 0 : server.lagMillis();
-      if (lag < bestLag || (lag == bestLag && ThreadLocalRandom.current().nextBoolean())) {
-        best = links.get(member);
-        bestLag = lag;
-      }
-    }
-    return best;
+  void setPrimaryMember(int member) {
+    primaryMember = member;
+  }
+
+  /** Makes {@code link} the last choice for {@link #SLOW_DURATION}. */
+  void markSlow(ServerLink link) {
+    slowLink = link;
+    slowUntilNanos = context.loop().nanoTime() + SLOW_DURATION.toNanos();
   }
 
   /**
-   * Returns a replica that can report its term; its lag does not matter. Every router prefers the
-   * same one, so that it answers several of them per wake-up.
+   * Returns the replica with the least lag, or null if none may serve. Reads other than point
+   * lookups may be expensive, so they are spread over the current replicas at random.
    */
-  @Nullable ServerLink chooseWitness(ServerLink primary) {
+  @Nullable ServerLink chooseReader(int excludedMembers, boolean isPointLookup) {
+    int lastMember = getLastChoiceMember();
+    if (!isPointLookup) {
+      lastMember = primaryMember + ThreadLocalRandom.current().nextInt(links.size() - 1);
+    }
+    return chooseReplica(lastMember, excludedMembers, maxLagMillis);
+  }
+
+  /** Returns a current replica, since a hedge must not trade freshness for latency. */
+  @Nullable ServerLink chooseHedgeReader(int excludedMembers) {
+    return chooseReplica(
+        primaryMember, excludedMembers, Math.min(CURRENT_LAG_MILLIS, maxLagMillis));
+  }
+
+  /** Returns a replica that can report its term, which it can at any lag. */
+  @Nullable ServerLink chooseWitness(int excludedMembers) {
     List<ServerStatus> servers = context.view().getShardStatus(shard).servers();
-    for (int distance = 1; distance < links.size(); distance++) {
-      int member = (primary.getNode().member() + distance) % links.size();
-      if (isUsableReplica(servers.get(member))) {
+    int lastMember = getLastChoiceMember();
+    for (int distance = 1; distance <= links.size(); distance++) {
+      int member = (lastMember + distance) % links.size();
+      if (isUsableReplica(servers.get(member), links.get(member), excludedMembers)) {
         return links.get(member);
       }
     }
     return null;
   }
 
-  private boolean isUsableReplica(ServerStatus server) {
+  private int getLastChoiceMember() {
+    if (slowLink != null && context.loop().nanoTime() - slowUntilNanos >= 0) {
+      slowLink = null;
+    }
+    return slowLink == null ? primaryMember : slowLink.getNode().member();
+  }
+
+  /**
+   * Returns the replica with the least lag; of current ones, the first after {@code lastMember}.
+   */
+  private @Nullable ServerLink chooseReplica(
+      int lastMember, int excludedMembers, long lagLimitMillis) {
+    List<ServerStatus> servers = context.view().getShardStatus(shard).servers();
+    ServerLink best = null;
+    long bestLag = Long.MAX_VALUE;
+    for (int distance = 1; distance <= links.size() && bestLag > CURRENT_LAG_MILLIS; distance++) {
+      int member = (lastMember + distance) % links.size();
+      ServerStatus server = servers.get(member);
+      if (isUsableReplica(server, links.get(member), excludedMembers)
+          && server.lagMillis() <= lagLimitMillis
+          && server.lagMillis() < bestLag) {
+        best = links.get(member);
+        bestLag = server.lagMillis();
+      }
+    }
+    return best;
+  }
+
+  private static boolean isUsableReplica(
+      ServerStatus server, ServerLink link, int excludedMembers) {
     return server.reachable()
         && server.role() == ServerRole.REPLICA
-        && links.get(server.node().member()).isResponsive();
+        && link.isResponsive()
+        && (excludedMembers & link.getMemberBit()) == 0;
   }
 }

@@ -20,7 +20,8 @@ public final class RoutingMetrics {
     SERVER_BEHIND,
     NOT_PRIMARY,
     ATTEMPT_LOST,
-    WITNESS_FAILED
+    WITNESS_FAILED,
+    REPLICA_SLOW
   }
 
   private final Map<PlanKind, LongAdder> queries = createCounters(PlanKind.class);

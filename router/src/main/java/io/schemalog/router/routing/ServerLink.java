@@ -24,10 +24,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofMillis(500);
 
-  /** Silent ticks before a ping, which tells a slow statement from a stalled server. */
-  private static final int PING_TICKS = 2;
-
-  private static final int UNRESPONSIVE_TICKS = 4;
+  private static final long TICK_NANOS = QueryRouter.TICK.toNanos();
 
   /** Awaits one response. */
   interface Receiver {
@@ -47,6 +44,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private final EventLoop loop;
   private final NodeName node;
   private final ShardClient shard;
+  private final AdaptiveTimeout pingDelay;
   private final Backoff backoff = new Backoff(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
   private Map<Long, Receiver> receivers = new HashMap<>();
   private State state = State.IDLE;
@@ -55,10 +53,27 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private int connectionCount;
   private int silentTicks;
 
-  ServerLink(EventLoop loop, NodeName node, ShardClient shard) {
+  /** The value of {@link #silentTicks} when the unanswered ping was sent; 0 if there is none. */
+  private int pingTick;
+
+  ServerLink(EventLoop loop, NodeName node, ShardClient shard, AdaptiveTimeout pingDelay) {
     this.loop = loop;
     this.node = node;
     this.shard = shard;
+    this.pingDelay = pingDelay;
+  }
+
+  /**
+   * Returns the silence before a ping, for all links of one loop. The ping tells a slow statement
+   * from a stalled server, which is unresponsive once the silence has lasted twice as long.
+   */
+  static AdaptiveTimeout createPingDelay() {
+    return new AdaptiveTimeout(Duration.ofMillis(50), Duration.ofMillis(400), 0.001);
+  }
+
+  /** Returns this server's bit in a set of its shard's members. */
+  int getMemberBit() {
+    return 1 << node.member();
   }
 
   NodeName getNode() {
@@ -71,7 +86,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   }
 
   boolean isResponsive() {
-    return state == State.OPEN && silentTicks < UNRESPONSIVE_TICKS;
+    return state == State.OPEN && !isPingExpired();
   }
 
   boolean isWritable() {
@@ -91,6 +106,10 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     return lastCorrelationId;
   }
 
+  boolean hasReceiver(long correlationId) {
+    return receivers.containsKey(correlationId);
+  }
+
   void removeReceiver(long correlationId) {
     receivers.remove(correlationId);
   }
@@ -101,12 +120,20 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Counts ticks, not time, so that a pause of the router itself blames no server. */
   void onTick() {
-    boolean awaitsResponse = !receivers.isEmpty() || silentTicks >= PING_TICKS;
+    boolean awaitsResponse = !receivers.isEmpty() || pingTick > 0;
     if (state != State.OPEN || !awaitsResponse) {
       silentTicks = 0;
-    } else if (silentTicks < UNRESPONSIVE_TICKS && ++silentTicks == PING_TICKS) {
-      send(new QueryRequest.GetTerm(++lastCorrelationId));
+    } else if (!isPingExpired()) {
+      silentTicks++;
+      if (pingTick == 0 && silentTicks >= pingDelay.getNanos() / TICK_NANOS) {
+        pingTick = silentTicks;
+        send(new QueryRequest.GetTerm(++lastCorrelationId));
+      }
     }
+  }
+
+  private boolean isPingExpired() {
+    return pingTick > 0 && silentTicks >= 2 * pingTick;
   }
 
   @Override
@@ -114,6 +141,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     state = State.OPEN;
     connectionCount++;
     silentTicks = 0;
+    pingTick = 0;
     backoff.reset();
     shard.onLinkRecovered(this);
   }
@@ -123,9 +151,16 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (!(message instanceof QueryResponse response)) {
       throw new MalformedDataException(node + " sent a request to a router");
     }
-    boolean recovered = silentTicks >= UNRESPONSIVE_TICKS;
-    silentTicks = 0;
     Receiver receiver = receivers.remove(response.correlationId());
+    if (pingTick == 0) {
+      pingDelay.recordTimelyResponse();
+    } else if (receiver != null) {
+      // The ping was needless: another response has ended the silence.
+      pingDelay.recordExpiry();
+    }
+    boolean recovered = isPingExpired();
+    silentTicks = 0;
+    pingTick = 0;
     if (receiver != null) {
       receiver.onResponse(this, response);
     }

@@ -175,6 +175,11 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     return correlationId;
   }
 
+  /** Returns the correlation id of the latest attempt. */
+  final long getCorrelationId() {
+    return correlationId;
+  }
+
   /** Returns the primary if it can take a request now. Otherwise the call is held or has failed. */
   final @Nullable ServerLink findWritablePrimary() {
     ServerLink primary = shard.findPrimary();

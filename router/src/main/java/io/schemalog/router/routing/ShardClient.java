@@ -24,6 +24,7 @@ final class ShardClient {
   private final List<ServerLink> links;
   private final WriteSequence writes;
   private final ReplicaSelector replicas;
+  private final HedgeScheduler hedges;
   private final TermWitness witness;
   private final CallList calls = new CallList();
 
@@ -34,16 +35,22 @@ final class ShardClient {
   private long unavailableSinceNanos = AVAILABLE;
   private long lastUnavailableNanos;
 
-  ShardClient(RoutingContext context, int number, long sessionId) {
+  ShardClient(
+      RoutingContext context,
+      int number,
+      long sessionId,
+      HedgeScheduler hedges,
+      AdaptiveTimeout pingDelay) {
     this.context = context;
     this.number = number;
     this.links =
         NodeName.serversOf(number).stream()
-            .map(node -> new ServerLink(context.loop(), node, this))
+            .map(node -> new ServerLink(context.loop(), node, this, pingDelay))
             .toList();
     this.writes = new WriteSequence(sessionId);
     this.replicas = new ReplicaSelector(context, number, links);
-    this.witness = new TermWitness(context.loop());
+    this.hedges = hedges;
+    this.witness = new TermWitness(this);
   }
 
   RoutingContext getContext() {
@@ -64,6 +71,10 @@ final class ShardClient {
 
   ReplicaSelector getReplicas() {
     return replicas;
+  }
+
+  HedgeScheduler getHedges() {
+    return hedges;
   }
 
   TermWitness getWitness() {
@@ -90,6 +101,7 @@ final class ShardClient {
     }
     term = newTerm;
     primary = links.get(member);
+    replicas.setPrimaryMember(member);
     markAvailable();
     return true;
   }

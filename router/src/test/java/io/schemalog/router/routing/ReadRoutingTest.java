@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class ReadRoutingTest {
   private static final String SELECT = "SELECT a FROM item";
+  private static final String POINT_SELECT = SELECT + " WHERE id = 1";
 
   private final RoutingFixture fixture = new RoutingFixture();
   private final ScriptedQueryServer primary = fixture.getServer(0, 0);
@@ -53,8 +54,8 @@ class ReadRoutingTest {
     firstReplica.silent = true;
     var outcome = fixture.execute(PRIMARY, SELECT);
     primary.respondWithNoRows(primary.takeExecute());
-    fixture.loop.runFor(Duration.ofMillis(150));
-    primary.respondWithNoRows(primary.takeExecute());
+    assertThat(outcome).isNotDone();
+    fixture.loop.runFor(QueryRouter.TICK);
     assertColumns(outcome, "a");
 
     var next = fixture.execute(PRIMARY, SELECT);
@@ -62,6 +63,95 @@ class ReadRoutingTest {
     assertThat(request.readMode()).isEqualTo(ReadMode.TERM_WITNESS);
     primary.respondWithNoRows(request);
     assertColumns(next, "a");
+  }
+
+  @Test
+  void twoSilentWitnessesLeaveTheConfirmationToThePrimary() {
+    firstReplica.silent = true;
+    secondReplica.silent = true;
+    assertReadIsRepeatedWithReadIndex(Duration.ofMillis(150));
+  }
+
+  @Test
+  void aHedgedWitnessInALaterTermDiscardsTheRows() {
+    firstReplica.silent = true;
+    secondReplica.term = 2;
+    assertReadIsRepeatedWithReadIndex(QueryRouter.TICK);
+  }
+
+  @Test
+  void aLateWitnessIsHedgedOnlyOnceRowsWaitForIt() {
+    firstReplica.silent = true;
+    var outcome = fixture.execute(PRIMARY, SELECT);
+    fixture.loop.runFor(QueryRouter.TICK);
+    assertThat(secondReplica.termRequestCount).isZero();
+    primary.respondWithNoRows(primary.takeExecute());
+    assertColumns(outcome, "a");
+  }
+
+  @Test
+  void aLatePointLookupIsHedgedAndItsReplicaIsAvoidedTemporarily() {
+    var outcome = fixture.execute(REPLICA, POINT_SELECT);
+    Execute late = firstReplica.takeExecute();
+    fixture.loop.runFor(QueryRouter.TICK);
+    secondReplica.respondWithNoRows(secondReplica.takeExecute());
+    assertColumns(outcome, "a");
+    firstReplica.respondWithNoRows(late);
+
+    fixture.execute(REPLICA, POINT_SELECT);
+    secondReplica.respondWithNoRows(secondReplica.takeExecute());
+    assertThat(firstReplica.requests).isEmpty();
+    fixture.loop.runFor(ReplicaSelector.SLOW_DURATION);
+    fixture.execute(REPLICA, POINT_SELECT);
+    assertThat(firstReplica.requests).hasSize(1);
+  }
+
+  @Test
+  void aRefusedHedgeDoesNotAffectTheAttempt() {
+    var outcome = fixture.execute(REPLICA, POINT_SELECT);
+    fixture.loop.runFor(QueryRouter.TICK);
+    secondReplica.respond(
+        new QueryResponse.Overloaded(secondReplica.takeExecute().correlationId()));
+    firstReplica.respondWithNoRows(firstReplica.takeExecute());
+    assertColumns(outcome, "a");
+  }
+
+  @Test
+  void aHedgeIsIgnoredOnceItsAttemptWasReplanned() {
+    var outcome = fixture.execute(REPLICA, "SELECT * FROM item WHERE id = 1");
+    fixture.loop.runFor(QueryRouter.TICK);
+    Execute hedge = secondReplica.takeExecute();
+    long schemaIndex = fixture.applySilently(0, "ALTER TABLE item ADD b INT");
+    firstReplica.respond(
+        new QueryResponse.RouterBehind(firstReplica.takeExecute().correlationId(), schemaIndex));
+    Execute replanned = firstReplica.takeExecute();
+    secondReplica.respondWithNoRows(hedge);
+    assertThat(outcome).isNotDone();
+    firstReplica.respondWithNoRows(replanned);
+    assertColumns(outcome, "id", "a", "b");
+  }
+
+  @Test
+  void aLaggingReplicaGetsNoHedge() {
+    setLags(0, 5_000);
+    fixture.execute(REPLICA, POINT_SELECT);
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    assertThat(secondReplica.requests).isEmpty();
+  }
+
+  @Test
+  void hedgesAndPingsAdaptToASlowNetwork() {
+    Duration roundTrip = Duration.ofMillis(70);
+    firstReplica.termResponseDelay = roundTrip;
+    runPointLookups(500, roundTrip);
+    assertThat(secondReplica.requests).isNotEmpty();
+    assertThat(firstReplica.termRequestCount).isPositive();
+    secondReplica.requests.clear();
+    firstReplica.termRequestCount = 0;
+
+    runPointLookups(2_000, roundTrip);
+    assertThat(secondReplica.requests).hasSizeLessThan(120);
+    assertThat(firstReplica.termRequestCount).isLessThan(5);
   }
 
   @Test
@@ -111,6 +201,26 @@ class ReadRoutingTest {
         new QueryResponse.ServerBehind(firstReplica.takeExecute().correlationId(), 1, older));
     assertThat(firstReplica.requests).isEmpty();
     assertThat(primary.takeExecute().fingerprint()).isNotEqualTo(older);
+  }
+
+  private void runPointLookups(int lookupCount, Duration roundTrip) {
+    for (int index = 0; index < lookupCount; index++) {
+      var outcome = fixture.execute(REPLICA, POINT_SELECT);
+      fixture.loop.runFor(roundTrip);
+      firstReplica.respondWithNoRows(firstReplica.takeExecute());
+      assertColumns(outcome, "a");
+    }
+  }
+
+  private void assertReadIsRepeatedWithReadIndex(Duration timeout) {
+    var outcome = fixture.execute(PRIMARY, SELECT);
+    primary.respondWithNoRows(primary.takeExecute());
+    fixture.loop.runFor(timeout);
+    assertThat(outcome).isNotDone();
+    Execute repeated = primary.takeExecute();
+    assertThat(repeated.readMode()).isEqualTo(ReadMode.READ_INDEX);
+    primary.respondWithNoRows(repeated);
+    assertColumns(outcome, "a");
   }
 
   private void setLags(long firstMillis, long secondMillis) {

@@ -26,6 +26,8 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   ServerRole role;
   long term = 1;
   long lagMillis;
+  int termRequestCount;
+  Duration termResponseDelay = Duration.ZERO;
 
   /** Whether it ignores requests for its term, as a paused process does. */
   boolean silent;
@@ -96,8 +98,12 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   public void onMessage(Connection<QueryMessage> source, QueryMessage message) {
     if (!(message instanceof QueryRequest.GetTerm probe)) {
       requests.add((QueryRequest) message);
-    } else if (!silent) {
-      source.send(new QueryResponse.Term(probe.correlationId(), term));
+      return;
+    }
+    termRequestCount++;
+    if (!silent) {
+      QueryResponse response = new QueryResponse.Term(probe.correlationId(), term);
+      loop.schedule(termResponseDelay, () -> source.send(response));
     }
   }
 

@@ -3,6 +3,9 @@ package io.schemalog.sql.query;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.ColumnCondition;
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.Operator;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.PlanCodec;
 import java.util.Collection;
@@ -15,6 +18,7 @@ public final class QueryPlan {
   private final List<ResultColumn> columns;
   private final List<ColumnType> rowTypes;
   private final List<Column> readColumns;
+  private final boolean isPointLookup;
 
   QueryPlan(
       TableDefinition definition,
@@ -29,6 +33,24 @@ public final class QueryPlan {
             ? select.outputs().stream().map(Plan.Output::type).toList()
             : List.of();
     this.readColumns = List.copyOf(readColumns);
+    this.isPointLookup =
+        plan instanceof Plan.Select select && bindsPrimaryKey(select.selection(), definition);
+  }
+
+  private static boolean bindsPrimaryKey(Plan.Selection selection, TableDefinition definition) {
+    List<Integer> boundOrdinals =
+        ColumnCondition.findAll(selection.conditions()).stream()
+            .filter(condition -> condition.operator() == Operator.IN)
+            .map(condition ->
+                condition.column() instanceof Expression.Field field ? field.ordinal() : -1)
+            .toList();
+    List<Integer> keyOrdinals = definition.primaryKeyOrdinals();
+    return !keyOrdinals.isEmpty() && boundOrdinals.containsAll(keyOrdinals);
+  }
+
+  /** Returns whether this is a read of rows that it names by their whole primary keys. */
+  public boolean isPointLookup() {
+    return isPointLookup;
   }
 
   /** Returns the definition that the plan was built from, whose fingerprint the guard checks. */
