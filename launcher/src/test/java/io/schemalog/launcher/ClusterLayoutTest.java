@@ -36,6 +36,29 @@ final class ClusterLayoutTest {
   }
 
   @Test
+  void placesRoutersOnTheirOwnHosts() {
+    ClusterConfig config =
+        new ClusterLayout(
+                1,
+                3,
+                List.of("db1", "db2", "db3"),
+                List.of("app1", "db1"),
+                13300,
+                Settings.DEFAULTS)
+            .createConfig("test");
+
+    assertThat(config.nodes())
+        .extracting(node -> node.name() + "=" + node.address())
+        .containsExactlyInAnyOrder(
+            "router0=app1:13300",
+            "router1=db1:13300",
+            "router2=app1:13303",
+            "shard0-a=db1:13303",
+            "shard0-b=db2:13300",
+            "shard0-c=db3:13300");
+  }
+
+  @Test
   void refusesTooFewHosts() {
     assertThatThrownBy(
             () -> new ClusterLayout(1, 1, List.of("db1", "db2"), 13300, Settings.DEFAULTS))

@@ -16,6 +16,7 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,9 +47,17 @@ public final class ClusterCommand {
               paramLabel = "HOST",
               description = "Three or more machines.")
           List<String> hosts,
+      @Option(
+              names = "--router-hosts",
+              split = ",",
+              paramLabel = "HOST",
+              description = "The routers' machines (default: those of --hosts).")
+          @Nullable List<String> routerHosts,
       @Mixin LayoutOptions layout) {
     ClusterDirectory directory =
-        ClusterInitializer.create(cluster.getPath(), layout.createLayout(hosts));
+        ClusterInitializer.create(
+            cluster.getPath(),
+            layout.createLayout(hosts, Objects.requireNonNullElse(routerHosts, hosts)));
     System.out.println(
         "Wrote "
             + directory.path()
@@ -126,7 +135,7 @@ public final class ClusterCommand {
 
   /** Writes nothing if a port is busy, so that the command can be repeated with other ports. */
   private static ClusterDirectory createOnLoopback(ClusterOption cluster, LayoutOptions options) {
-    ClusterLayout layout = options.createLayout(ClusterLayout.LOOPBACK);
+    ClusterLayout layout = options.createLayout(ClusterLayout.LOOPBACK, ClusterLayout.LOOPBACK);
     try {
       layout.requirePortsFree();
     } catch (LaunchException e) {

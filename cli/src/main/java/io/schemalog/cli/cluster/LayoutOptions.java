@@ -58,11 +58,12 @@ final class LayoutOptions {
       description = "Any setting that cluster.yaml lists.")
   private Map<String, String> otherSettings = new LinkedHashMap<>();
 
-  ClusterLayout createLayout(List<String> hosts) {
+  ClusterLayout createLayout(List<String> hosts, List<String> routerHosts) {
     return new ClusterLayout(
         Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
         Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT),
         hosts,
+        routerHosts,
         Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
         applyTo(Settings.DEFAULTS));
   }
