@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  */
 public final class NodeMonitor {
   private static final Duration CPU_INTERVAL = Duration.ofSeconds(1);
+  private static final Path PROC_DIRECTORY = Path.of("/proc");
 
   private final LocalCluster cluster;
   private final MetricScraper scraper;
@@ -46,6 +47,7 @@ public final class NodeMonitor {
     Futures.sleep(Duration.between(Instant.now(), start));
     Map<NodeName, Map<String, Double>> initialCounters = scrapeCounters();
     sampleCpuMillis();
+    MachineSample initialSample = MachineSample.read(PROC_DIRECTORY);
     Instant measuredFrom = Instant.now();
     Map<String, Long> cpuMillisByRole = new TreeMap<>();
     while (Instant.now().isBefore(end)) {
@@ -55,11 +57,19 @@ public final class NodeMonitor {
     long elapsedMillis = Math.max(1, Duration.between(measuredFrom, Instant.now()).toMillis());
     cpuMillisByRole.forEach((role, millis) ->
         measurements.addToCounter(role + ": busy millicores", millis * 1000 / elapsedMillis));
+    MachineSample.read(PROC_DIRECTORY).recordIncreaseSince(initialSample, findHost(), measurements);
     findProcesses().forEach((node, process) -> recordMemory(node, process.pid()));
     scrapeCounters()
         .forEach((node, counters) ->
             recordIncreases(node, initialCounters.getOrDefault(node, Map.of()), counters));
     return measurements;
+  }
+
+  private String findHost() {
+    return findProcesses().keySet().stream()
+        .findFirst()
+        .map(node -> cluster.getDirectory().config().getNode(node).address().host())
+        .orElse("this machine");
   }
 
   /** Returns one node of each process, since packed servers share one. */
@@ -93,7 +103,7 @@ public final class NodeMonitor {
   }
 
   private void recordMemory(NodeName node, long pid) {
-    try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(pid), "smaps_rollup"))) {
+    try (Stream<String> lines = Files.lines(PROC_DIRECTORY.resolve(pid + "/smaps_rollup"))) {
       lines
           .filter(line -> line.startsWith("Pss:"))
           .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
