@@ -54,6 +54,12 @@ public final class MonitoringServer {
     routes.put(path, route);
   }
 
+  /** Adds a route that answers with {@code text}, which is called on the loop. */
+  public MonitoringServer addTextRoute(String path, Supplier<String> text) {
+    addRoute(path, _ -> CompletableFuture.completedFuture(HttpContent.ofText(200, text.get())));
+    return this;
+  }
+
   /** Serves at the HTTP address of {@code node}, on {@code loop}. Blocks; not for the loop. */
   public Channel listen(NettyEventLoop loop, NodeName node) {
     ClusterDirectory directory = loop.getDirectory();

@@ -27,6 +27,7 @@ import io.schemalog.router.web.StatusPage;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.QueryParser;
 import io.schemalog.tracker.SchemaSubscriber;
+import io.schemalog.tracker.SchemaTimestamps;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -83,6 +84,8 @@ final class Router {
     ViewHealth health = new ViewHealth(tracker.view());
     health.register(registry);
     MonitoringServer monitoring = new MonitoringServer(registry, health::findProblem);
+    monitoring.addTextRoute(
+        SchemaTimestamps.HTTP_PATH, tracker.view().getTimestamps()::formatLines);
     new StatusPage(controlLoop, rollouts).register(monitoring);
     monitoring.listen(controlLoop, name);
 

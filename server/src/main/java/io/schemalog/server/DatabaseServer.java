@@ -16,6 +16,7 @@ import io.schemalog.replication.Role;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
 import io.schemalog.server.replica.ReplicaHost;
+import io.schemalog.tracker.SchemaTimestamps;
 import io.schemalog.tracker.TrackerMessage;
 import java.time.Duration;
 import java.util.List;
@@ -82,7 +83,9 @@ final class DatabaseServer {
     MetricRegistry metrics = new MetricRegistry();
     ServerMetrics.register(metrics, context, machine);
     ProcessMetrics.register(metrics, List.of(loop.getTraffic()));
-    new MonitoringServer(metrics, this::findHealthProblem).listen(loop, name);
+    new MonitoringServer(metrics, this::findHealthProblem)
+        .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.publisher().getTimestamps()::formatLines)
+        .listen(loop, name);
   }
 
   /** Returns the heap that rows and indexes occupy. Called on the event loop. */

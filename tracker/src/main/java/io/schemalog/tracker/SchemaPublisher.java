@@ -1,5 +1,6 @@
 package io.schemalog.tracker;
 
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
@@ -11,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaPublisher {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
+  private static final int TIMESTAMP_COUNT = 1024;
+
   private final EventLoop loop;
   private final PublisherHost host;
   private final Set<PublisherSession> sessions = new LinkedHashSet<>();
   private final UpdateBuilder updates = new UpdateBuilder();
+  private final SchemaTimestamps timestamps = new SchemaTimestamps(TIMESTAMP_COUNT);
   private EventLoop.@Nullable Timer heartbeatTimer;
   private boolean publishScheduled;
 
@@ -41,6 +45,9 @@ public final class SchemaPublisher {
 
   /** Announces the host's history. All calls within one loop iteration make one update. */
   public void onSchemaChanged() {
+    if (host.getHeartbeat().role() == ServerRole.PRIMARY) {
+      timestamps.addPosition(host.getHistory().schemaPosition());
+    }
     if (publishScheduled) {
       return;
     }
@@ -54,6 +61,11 @@ public final class SchemaPublisher {
   /** Announces a new role or term without waiting for the next heartbeat. */
   public void onRoleChanged() {
     sendHeartbeats();
+  }
+
+  /** Returns when this server, as the primary, saved its latest changes. */
+  public SchemaTimestamps getTimestamps() {
+    return timestamps;
   }
 
   public int getSubscriberCount() {

@@ -61,8 +61,8 @@ final class RunCommand implements Callable<Integer> {
       names = "--view-interval",
       paramLabel = "DURATION",
       description =
-          "How often the routers' views are polled, to detect changes and failovers (default: 20ms).")
-  private Duration viewInterval = Duration.ofMillis(20);
+          "How often the routers' views are polled, to detect changes and failovers (default: 250ms).")
+  private Duration viewInterval = Duration.ofMillis(250);
 
   @Option(
       names = "--no-audit",

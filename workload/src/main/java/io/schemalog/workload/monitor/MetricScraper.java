@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.tracker.SchemaTimestamps;
+import io.schemalog.workload.result.SchemaSighting;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,14 +21,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
-/** Reads a node's counters from its Prometheus endpoint. */
+/** Reads a node's counters and schema timestamps from its HTTP port. */
 final class MetricScraper {
   static final String PROCESS_ID = "process_id";
 
@@ -65,11 +70,36 @@ final class MetricScraper {
 
   /** Returns each counter and {@link #PROCESS_ID}, by name and labels. */
   Map<String, Double> readCounters(NodeName node) {
+    return readLines(node, "/metrics")
+        .map(SAMPLE::matcher)
+        .filter(Matcher::matches)
+        .collect(
+            Collectors.toMap(
+                sample -> sample.group(1), sample -> Double.parseDouble(sample.group(2))));
+  }
+
+  /**
+   * Returns when a router installed its latest views, or when a server saved its latest changes.
+   */
+  List<SchemaSighting> readSightings(NodeName node) {
+    String observer = node.isServer() ? SchemaSighting.COMMIT : node.toString();
+    return readLines(node, SchemaTimestamps.HTTP_PATH)
+        .filter(line -> !line.isEmpty())
+        .map(line -> {
+          String[] fields = line.split(" ", 2);
+          LogPosition position = LogPosition.parse(fields[0]);
+          return new SchemaSighting(
+              observer, position.shard(), position.index(), Long.parseLong(fields[1]));
+        })
+        .toList();
+  }
+
+  private Stream<String> readLines(NodeName node, String path) {
     URI uri =
         URI.create(
             (cluster.usesTls() ? "https://" : "http://")
                 + cluster.config().getNode(node).httpAddress()
-                + "/metrics");
+                + path);
     String login = "monitor:" + cluster.getSecret(Credential.MONITOR);
     HttpRequest request =
         HttpRequest.newBuilder(uri)
@@ -84,13 +114,6 @@ final class MetricScraper {
       throw new UncheckedIOException(
           new IOException(uri + " answered with status " + response.statusCode()));
     }
-    return response
-        .body()
-        .lines()
-        .map(SAMPLE::matcher)
-        .filter(Matcher::matches)
-        .collect(
-            Collectors.toMap(
-                sample -> sample.group(1), sample -> Double.parseDouble(sample.group(2))));
+    return response.body().lines();
   }
 }

@@ -62,6 +62,7 @@ public final class NodeMonitor {
     scrapeCounters()
         .forEach((node, counters) ->
             recordIncreases(node, initialCounters.getOrDefault(node, Map.of()), counters));
+    recordSightings(start);
     return measurements;
   }
 
@@ -70,6 +71,22 @@ public final class NodeMonitor {
         .findFirst()
         .map(node -> cluster.getDirectory().config().getNode(node).address().host())
         .orElse("this machine");
+  }
+
+  private void recordSightings(Instant start) {
+    for (NodeConfig node : cluster.getDirectory().config().nodes()) {
+      if (cluster.findProcess(node.name()).isEmpty()) {
+        continue;
+      }
+      try {
+        scraper.readSightings(node.name()).stream()
+            .filter(sighting -> sighting.epochMillis() >= start.toEpochMilli())
+            .forEach(measurements::addSighting);
+      } catch (UncheckedIOException exception) {
+        measurements.addWarning(
+            "the schema timestamps of " + node.name() + " are missing: " + exception.getCause());
+      }
+    }
   }
 
   /** Returns one node of each process, since packed servers share one. */

@@ -10,9 +10,17 @@ import java.util.stream.Collectors;
 
 /**
  * Derives how long a schema change took to show on every observed router. The result includes the
- * polling interval and, across machines, the offset between their wall clocks.
+ * offset between machines' wall clocks, and the polling interval of a router whose own timestamps
+ * are missing.
  */
 final class VisibilityDelays {
+  private static final Map<String, String> HISTOGRAMS_BY_ORIGIN =
+      Map.of(
+          SchemaSighting.LOG,
+          "schema change, from log entry to all routers",
+          SchemaSighting.COMMIT,
+          "schema change, from saved to all routers");
+
   private VisibilityDelays() {}
 
   static void record(Measurements measurements) {
@@ -29,7 +37,9 @@ final class VisibilityDelays {
           .computeIfAbsent(sighting.observer(), _ -> new TreeMap<>())
           .merge(sighting.index(), sighting.epochMillis(), Math::min);
     }
-    NavigableMap<Long, Long> logTimes = timesByRouter.remove(SchemaSighting.LOG);
+    Map<String, NavigableMap<Long, Long>> timesByOrigin = new HashMap<>(timesByRouter);
+    timesByOrigin.keySet().retainAll(HISTOGRAMS_BY_ORIGIN.keySet());
+    timesByRouter.keySet().removeAll(HISTOGRAMS_BY_ORIGIN.keySet());
     for (long index : sightings.stream().mapToLong(SchemaSighting::index).distinct().toArray()) {
       // A router's first sighting is its state when polling began, not a change.
       long[] times =
@@ -49,12 +59,14 @@ final class VisibilityDelays {
             .getHistogram("schema change, from first router to all routers")
             .recordValue((lastTime - times[0]) * 1000);
       }
-      Long logTime = logTimes == null ? null : logTimes.get(index);
-      if (logTime != null) {
-        measurements
-            .getHistogram("schema change, from log entry to all routers")
-            .recordValue(Math.max(0, lastTime - logTime) * 1000);
-      }
+      timesByOrigin.forEach((origin, originTimes) -> {
+        Long originTime = originTimes.get(index);
+        if (originTime != null) {
+          measurements
+              .getHistogram(Objects.requireNonNull(HISTOGRAMS_BY_ORIGIN.get(origin)))
+              .recordValue(Math.max(0, lastTime - originTime) * 1000);
+        }
+      });
     }
   }
 }
