@@ -5,13 +5,13 @@ import static java.util.function.Predicate.not;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.ColumnName;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -21,26 +21,22 @@ import java.util.Set;
  *
  * @param removalCount how often the name was dropped or renamed away
  * @param lastInitialColumnId a column with a higher id was added within this lineage, so {@code
- *     columns} has all of its names. Another column may have had more, in history that is pruned.
+ *     columns} has all of its names. Another column may have had more, in history that release
+ *     0.1.0 has pruned.
  * @param columns each name once for every run of consecutive versions that have it
  */
 public record TableLineage(int removalCount, int lastInitialColumnId, List<ColumnName> columns) {
   /** Only the newest versions count: an older one is not part of a rollout that is under way. */
   private static final int MAX_VERSION_COUNT = 64;
 
-  /** A column id with one of the names that it has had, in lower case. */
-  public record ColumnName(int id, String name) {
-    static ColumnName of(Column column) {
-      return new ColumnName(column.id(), column.name().toLowerCase(Locale.ROOT));
-    }
-  }
-
   static TableLineage of(SchemaHistory history, String table) {
-    List<TableDefinition> definitions =
-        history.getVersions(table).stream()
-            .limit(MAX_VERSION_COUNT)
-            .map(TableVersion::definition)
-            .toList();
+    List<TableVersion> versions =
+        history.getVersions(table).stream().limit(MAX_VERSION_COUNT).toList();
+    List<TableDefinition> definitions = versions.stream().map(TableVersion::definition).toList();
+    List<ColumnName> formerNames =
+        versions.isEmpty()
+            ? List.of()
+            : history.listFormerColumnNames(table, versions.getLast().index());
     return new TableLineage(
         history.countRemovals(table),
         definitions.stream()
@@ -48,11 +44,12 @@ public record TableLineage(int removalCount, int lastInitialColumnId, List<Colum
                 definition -> definition.columns().stream().mapToInt(Column::id).max().orElse(0))
             .min()
             .orElse(0),
-        listColumnNames(definitions));
+        listColumnNames(definitions, formerNames));
   }
 
-  private static List<ColumnName> listColumnNames(List<TableDefinition> definitions) {
-    List<ColumnName> names = new ArrayList<>();
+  private static List<ColumnName> listColumnNames(
+      List<TableDefinition> definitions, List<ColumnName> formerNames) {
+    List<ColumnName> names = new ArrayList<>(formerNames);
     Set<ColumnName> adjacentNames = Set.of();
     for (TableDefinition definition : definitions) {
       List<ColumnName> versionNames = definition.columns().stream().map(ColumnName::of).toList();
@@ -75,18 +72,11 @@ public record TableLineage(int removalCount, int lastInitialColumnId, List<Colum
   void encode(ByteWriter writer) {
     writer.writeVarInt(removalCount);
     writer.writeVarInt(lastInitialColumnId);
-    writer.writeList(
-        columns,
-        (column, output) -> {
-          output.writeVarInt(column.id());
-          output.writeString(column.name());
-        });
+    writer.writeList(columns, ColumnName::encode);
   }
 
   static TableLineage decode(ByteReader reader) {
     return new TableLineage(
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readList(input -> new ColumnName(input.readVarInt(), input.readString())));
+        reader.readVarInt(), reader.readVarInt(), reader.readList(ColumnName::decode));
   }
 }

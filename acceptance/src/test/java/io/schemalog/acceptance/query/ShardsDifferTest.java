@@ -177,6 +177,31 @@ class ShardsDifferTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  void refusesAPrunedRenameOntoADroppedNameWhenColumnIdsDiffer(int shard) throws SQLException {
+    String table = createParcelsWithUnequalIds("replaced", shard);
+    alterTable(table, shard, "DROP sender, CHANGE weight sender VARCHAR(20)");
+    assertRetryable("SELECT * FROM " + table);
+
+    pruneHistory(shard);
+    assertRetryable("SELECT * FROM " + table);
+
+    pruneHistory(shard);
+    assertRetryable("SELECT * FROM " + table);
+  }
+
+  @Test
+  void refusesARenameThatPrecedesManyVersionsWhenColumnIdsDiffer() throws SQLException {
+    String table = createParcelsWithUnequalIds("revised", 1);
+    alterTable(table, 1, "DROP sender, CHANGE weight sender VARCHAR(20)");
+    for (int version = 0; version < 70; version++) {
+      alterTable(table, 1, "COMMENT 'version " + version + "'");
+    }
+
+    assertRetryable("SELECT * FROM " + table);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
   void allowsAnAddAndADropAfterPruningWhenColumnIdsDiffer(int shard) throws SQLException {
     String table = createParcelsWithUnequalIds("unequal", shard);
     pruneHistory(0);

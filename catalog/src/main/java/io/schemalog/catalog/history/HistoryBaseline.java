@@ -2,6 +2,7 @@ package io.schemalog.catalog.history;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param schemaPosition the last change at or before {@code index}
  * @param lastReplacedIndex no table was replaced after this index and at or before {@code index}
  * @param changePositions the positions of the most recently pruned changes, by change id
+ * @param formerColumnNames by table name, for the tables that have a renamed column
  */
 record HistoryBaseline(
     long index,
@@ -17,4 +19,5 @@ record HistoryBaseline(
     long lastReplacedIndex,
     long nextTableId,
     Map<String, TableVersion> versions,
-    Map<String, LogPosition> changePositions) {}
+    Map<String, LogPosition> changePositions,
+    Map<String, List<ColumnName>> formerColumnNames) {}

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class HistoryFormat {
   private static final int FORMAT_VERSION = 1;
 
+  /** Adds former column names. Written only if there are any, so that older peers read the rest. */
+  private static final int FORMER_NAMES_FORMAT_VERSION = 2;
+
   private final Map<TableDefinition, Integer> numbers = new HashMap<>();
   private final List<TableDefinition> definitions = new ArrayList<>();
 
@@ -28,8 +31,19 @@ final class HistoryFormat {
 
   static void encode(SchemaHistory history, ByteWriter writer, Runnable afterElement) {
     HistoryFormat format = new HistoryFormat();
-    writer.writeByte(FORMAT_VERSION);
-    format.writeBaseline(history.computeBaseline(history.oldestIndex()), writer, afterElement);
+    HistoryBaseline baseline = history.computeBaseline(history.oldestIndex());
+    boolean hasFormerNames = !baseline.formerColumnNames().isEmpty();
+    writer.writeByte(hasFormerNames ? FORMER_NAMES_FORMAT_VERSION : FORMAT_VERSION);
+    format.writeBaseline(baseline, writer, afterElement);
+    if (hasFormerNames) {
+      writer.writeList(
+          baseline.formerColumnNames().entrySet(),
+          (entry, output) -> {
+            output.writeString(entry.getKey());
+            output.writeList(entry.getValue(), ColumnName::encode);
+            afterElement.run();
+          });
+    }
     writer.writeList(
         history.getChangesAfter(history.oldestIndex()),
         (change, output) -> {
@@ -41,11 +55,11 @@ final class HistoryFormat {
 
   static SchemaHistory decode(ByteReader reader) {
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != FORMER_NAMES_FORMAT_VERSION) {
       throw new MalformedDataException("unsupported schema history format " + version);
     }
     HistoryFormat format = new HistoryFormat();
-    SchemaHistory history = SchemaHistory.restore(format.readBaseline(reader));
+    SchemaHistory history = SchemaHistory.restore(format.readBaseline(reader, version));
     for (int remaining = reader.readLength(); remaining > 0; remaining--) {
       history = history.append(format.readChange(history, reader));
     }
@@ -73,14 +87,17 @@ final class HistoryFormat {
         });
   }
 
-  private HistoryBaseline readBaseline(ByteReader reader) {
+  private HistoryBaseline readBaseline(ByteReader reader, int formatVersion) {
     return new HistoryBaseline(
         reader.readVarLong(),
         LogPosition.decode(reader),
         reader.readVarLong(),
         reader.readVarLong(),
         readMap(reader, input -> readVersion(LogPosition.decode(input), input)),
-        readMap(reader, LogPosition::decode));
+        readMap(reader, LogPosition::decode),
+        formatVersion == FORMAT_VERSION
+            ? Map.of()
+            : readMap(reader, input -> input.readList(ColumnName::decode)));
   }
 
   private static <V> Map<String, V> readMap(

@@ -33,7 +33,7 @@ public final class SchemaHistory {
   /** Pruned changes whose ids are still recognized, so that a late retry is told the truth. */
   static final int PRUNED_CHANGE_ID_COUNT = 1024;
 
-  /** Everything that a change updates. */
+  /** Everything that a change or pruning updates. */
   private record State(
       LogPosition schemaPosition,
       long lastReplacedIndex,
@@ -42,7 +42,8 @@ public final class SchemaHistory {
       PMap<String, Revision> revisions,
       PSortedMap<Long, SavedChange> changes,
       PMap<String, LogPosition> changePositions,
-      PMap<Fingerprint, TableDefinition> definitions) {}
+      PMap<Fingerprint, TableDefinition> definitions,
+      Map<String, List<ColumnName>> prunedColumnNames) {}
 
   private final State state;
   private final long oldestIndex;
@@ -58,7 +59,8 @@ public final class SchemaHistory {
   }
 
   public static SchemaHistory empty(int shard) {
-    return restore(new HistoryBaseline(0, LogPosition.startOf(shard), 0, 1, Map.of(), Map.of()));
+    return restore(
+        new HistoryBaseline(0, LogPosition.startOf(shard), 0, 1, Map.of(), Map.of(), Map.of()));
   }
 
   public Catalog catalog() {
@@ -130,6 +132,19 @@ public final class SchemaHistory {
       }
     }
     return versions;
+  }
+
+  /**
+   * Returns the names that the table's columns at {@code index} had before, one for each rename,
+   * newest first. Pruning keeps them, since only they identify a renamed column whose id differs
+   * between shards.
+   */
+  public List<ColumnName> listFormerColumnNames(String table, long index) {
+    Revision revision = state.revisions().get(table);
+    return revision == null
+        ? List.of()
+        : revision.listFormerColumnNames(
+            index, state.prunedColumnNames().getOrDefault(table, List.of()));
   }
 
   /** Returns how often, in the retained history, the name was dropped or renamed away. */
@@ -258,13 +273,22 @@ public final class SchemaHistory {
         .limit(PRUNED_CHANGE_ID_COUNT)
         .forEach(entry -> changePositions.put(entry.getKey(), entry.getValue()));
     LogPosition position = lastChange == null ? baselinePosition : lastChange.getValue().position();
+    Map<String, TableVersion> versions = getVersionsAt(index);
+    Map<String, List<ColumnName>> formerColumnNames = new TreeMap<>();
+    for (String table : versions.keySet()) {
+      List<ColumnName> names = listFormerColumnNames(table, index);
+      if (!names.isEmpty()) {
+        formerColumnNames.put(table, names);
+      }
+    }
     return new HistoryBaseline(
         index,
         position,
         Math.min(state.lastReplacedIndex(), position.index()),
         state.nextTableId(),
-        getVersionsAt(index),
-        changePositions);
+        versions,
+        changePositions,
+        formerColumnNames);
   }
 
   static SchemaHistory restore(HistoryBaseline baseline) {
@@ -286,7 +310,8 @@ public final class SchemaHistory {
             revisions,
             TreePMap.empty(),
             HashTreePMap.from(baseline.changePositions()),
-            definitions);
+            definitions,
+            baseline.formerColumnNames());
     return new SchemaHistory(state, baseline.index(), baseline.schemaPosition(), baseline.index());
   }
 
@@ -319,7 +344,8 @@ public final class SchemaHistory {
             revisions,
             state.changes().plus(change.index(), change),
             state.changePositions().plus(change.changeId(), change.position()),
-            definitions);
+            definitions,
+            state.prunedColumnNames());
     return new SchemaHistory(next, oldestIndex, baselinePosition, change.index());
   }
 

@@ -3,6 +3,7 @@ package io.schemalog.router.routing;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.history.ColumnName;
 import io.schemalog.sql.query.ResultMerger;
 import io.schemalog.tracker.TableLineage;
 import java.util.List;
@@ -24,7 +25,7 @@ final class RenameCheck {
     Stream<String> listNames(Column column) {
       return lineage.columns().stream()
           .filter(former -> former.id() == column.id())
-          .map(TableLineage.ColumnName::name);
+          .map(ColumnName::name);
     }
 
     boolean hasAdded(Column column) {
