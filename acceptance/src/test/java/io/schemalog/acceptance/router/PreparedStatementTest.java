@@ -183,9 +183,12 @@ class PreparedStatementTest {
       reference.connectToEmptyDatabase().close();
       try (Connection expected = reference.connect("orders", "useServerPrepStmts=true");
           Connection actual = cluster.connect("orders", "useServerPrepStmts=true")) {
-        assertThat(runUnsignedStatements(actual))
-            .isEqualTo(runUnsignedStatements(expected))
-            .contains("u=" + LARGE_INTEGER + " s=-1");
+        // The driver sends the same bytes for both arguments, so MySQL wraps the Long too.
+        for (Number argument : List.of(LARGE_INTEGER, LARGE_INTEGER.longValue())) {
+          assertThat(runUnsignedStatements(actual, argument))
+              .isEqualTo(runUnsignedStatements(expected, argument))
+              .contains("u=" + LARGE_INTEGER + " s=-1");
+        }
       }
     }
   }
@@ -251,9 +254,12 @@ class PreparedStatementTest {
         SqlError.UNKNOWN_COLUMN, () -> cluster.queryRows("orders:0", "SELECT b FROM restored"));
   }
 
-  private static List<String> runUnsignedStatements(Connection connection) throws SQLException {
+  private static List<String> runUnsignedStatements(Connection connection, Number argument)
+      throws SQLException {
     execute(
-        connection, "CREATE TABLE wide (id INT, u BIGINT UNSIGNED, s BIGINT, PRIMARY KEY (id, s))");
+        connection,
+        "DROP TABLE IF EXISTS wide",
+        "CREATE TABLE wide (id INT, u BIGINT UNSIGNED, s BIGINT, PRIMARY KEY (id, s))");
     List<String> results = new ArrayList<>();
     for (String sql :
         List.of(
@@ -264,7 +270,7 @@ class PreparedStatementTest {
             "UPDATE wide SET u = ? WHERE id = 1 AND s = -3 AND u <= ?",
             "SELECT u, s FROM wide WHERE u BETWEEN 0 AND ? AND NOT u > ? ORDER BY s")) {
       try (PreparedStatement statement = connection.prepareStatement(sql)) {
-        results.addAll(executeWith(statement, LARGE_INTEGER, LARGE_INTEGER));
+        results.addAll(executeWith(statement, argument, argument));
       }
     }
     return results;
