@@ -8,23 +8,31 @@ import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Blocking rollout commands, through any router that answers. Thread-safe. */
+/** Blocking rollout commands, through a router that reaches the shards. Thread-safe. */
 public final class RolloutClient {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration ROUTER_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
 
   private final RpcClient<RouterRequest, RouterResponse> rpc;
   private final int routerCount;
+  private final SecureRandom requestIds = new SecureRandom();
   private volatile int preferredRouter;
 
   public RolloutClient(EventLoop loop, ClusterConfig config) {
@@ -41,14 +49,20 @@ public final class RolloutClient {
   }
 
   /**
-   * Sends a command once: repeating a start whose response was lost would start it twice.
+   * Sends a command. A start continues through another router if its first one fails. Any other
+   * command is sent once, since a late duplicate could undo the next command.
    *
    * @throws RolloutException if it is refused
    */
   public RouterResponse.Rollouts sendCommand(RouterRequest request) {
-    NodeName router = findRouter();
+    NodeName router = getRouter();
     try {
-      return call(router, request, COMMAND_TIMEOUT);
+      return request instanceof RouterRequest.StartRollout start
+          ? callWithFailover(
+              router,
+              new RouterRequest.RepeatableStart(requestIds.nextLong(), start),
+              COMMAND_TIMEOUT)
+          : awaitRollouts(rpc.call(router, request, COMMAND_TIMEOUT));
     } catch (UncheckedIOException e) {
       throw new RolloutException(
           e.getMessage() + "; 'rollout list' shows whether the command took effect");
@@ -63,11 +77,14 @@ public final class RolloutClient {
   }
 
   public List<Rollout> listRollouts() {
-    return call(findRouter(), new RouterRequest.ListRollouts(), COMMAND_TIMEOUT).rollouts();
+    return callWithFailover(getRouter(), new RouterRequest.ListRollouts(), COMMAND_TIMEOUT)
+        .rollouts();
   }
 
   public Rollout getRollout(String id) {
-    return call(findRouter(), new RouterRequest.GetRollout(id), READ_TIMEOUT).rollouts().getFirst();
+    return callWithFailover(getRouter(), new RouterRequest.GetRollout(id), READ_TIMEOUT)
+        .rollouts()
+        .getFirst();
   }
 
   /** Waits until the rollout is done, paused, failed or cancelled; outlasts the loss of a node. */
@@ -90,20 +107,66 @@ public final class RolloutClient {
     }
   }
 
-  private NodeName findRouter() {
-    int first = preferredRouter;
-    for (int offset = 0; offset < routerCount; offset++) {
-      NodeName router = NodeName.router((first + offset) % routerCount);
-      if (!getRouterStatuses(List.of(router)).isEmpty()) {
-        preferredRouter = router.number();
-        return router;
-      }
-    }
-    throw new UncheckedIOException("no router answers; see 'schemalog status'", new IOException());
+  private NodeName getRouter() {
+    return findRouter()
+        .orElseThrow(() ->
+            new UncheckedIOException(
+                "no router answers; see 'schemalog status'", new IOException()));
   }
 
-  private RouterResponse.Rollouts call(NodeName router, RouterRequest request, Duration timeout) {
-    RouterResponse response = Futures.await(rpc.call(router, request, timeout));
+  /** Prefers a router that serves every shard, then one that can read the rollouts in shard 0. */
+  private Optional<NodeName> findRouter() {
+    NodeName preferred = NodeName.router(preferredRouter);
+    RouterResponse.Status status = getRouterStatuses(List.of(preferred)).get(preferred);
+    if (status != null && (status.problem() == null || routerCount == 1)) {
+      return Optional.of(preferred);
+    }
+    Map<NodeName, RouterResponse.Status> statuses =
+        getRouterStatuses(IntStream.range(0, routerCount).mapToObj(NodeName::router).toList());
+    if (statuses.isEmpty()) {
+      return Optional.empty();
+    }
+    Collection<NodeName> candidates =
+        statuses.entrySet().stream()
+            .filter(entry -> entry.getValue().problem() == null)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (candidates.isEmpty()) {
+      // A router reports that this rollout does not exist only once shard 0's primary has said so.
+      candidates =
+          rpc.callAll(statuses.keySet(), new RouterRequest.GetRollout(""), STATUS_TIMEOUT).keySet();
+    }
+    if (candidates.isEmpty()) {
+      candidates = statuses.keySet();
+    }
+    NodeName router = candidates.contains(preferred) ? preferred : Collections.min(candidates);
+    preferredRouter = router.number();
+    return Optional.of(router);
+  }
+
+  /** Sends an idempotent request, and again whenever {@link #findRouter} prefers another router. */
+  private RouterResponse.Rollouts callWithFailover(
+      NodeName firstRouter, RouterRequest request, Duration timeout) {
+    Deadline deadline = Deadline.after(timeout);
+    NodeName router = firstRouter;
+    CompletableFuture<RouterResponse> call = rpc.call(router, request, timeout);
+    while ((!Futures.awaitCompletion(call, ROUTER_CHECK_INTERVAL)
+            || call.isCompletedExceptionally())
+        && !deadline.hasPassed()) {
+      boolean hasFailed = call.isCompletedExceptionally();
+      NodeName next = findRouter().orElse(router);
+      if (!next.equals(router) && call.state() != Future.State.SUCCESS) {
+        router = next;
+        call = rpc.call(router, request, timeout);
+      } else if (hasFailed) {
+        break;
+      }
+    }
+    return awaitRollouts(call);
+  }
+
+  private static RouterResponse.Rollouts awaitRollouts(Future<RouterResponse> call) {
+    RouterResponse response = Futures.await(call);
     if (response instanceof RouterResponse.Failed failed) {
       throw new RolloutException(failed.message());
     }

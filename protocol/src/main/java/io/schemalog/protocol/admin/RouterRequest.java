@@ -36,6 +36,7 @@ public sealed interface RouterRequest {
               (request, writer) -> writer.writeString(request.id()),
               reader -> new CancelRollout(reader.readString()))
           .add(8, RevertRollout.class, RevertRollout::encode, RevertRollout::decode)
+          .add(9, RepeatableStart.class, RepeatableStart::encode, RepeatableStart::decode)
           .build();
 
   RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
@@ -68,6 +69,18 @@ public sealed interface RouterRequest {
           reader.readVarInt(),
           reader.readBoolean(),
           reader.readBoolean());
+    }
+  }
+
+  /** A start that creates at most one rollout, however many routers receive {@code requestId}. */
+  record RepeatableStart(long requestId, StartRollout start) implements RouterRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeLong(requestId);
+      start.encode(writer);
+    }
+
+    private static RepeatableStart decode(ByteReader reader) {
+      return new RepeatableStart(reader.readLong(), StartRollout.decode(reader));
     }
   }
 

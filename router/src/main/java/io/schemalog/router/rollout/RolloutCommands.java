@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What operators and sessions can do to rollouts. Every method blocks. */
 final class RolloutCommands {
@@ -32,7 +33,7 @@ final class RolloutCommands {
     this.shardCount = shardCount;
   }
 
-  RouterResponse.Rollouts start(RouterRequest.StartRollout request) {
+  RouterResponse.Rollouts start(RouterRequest.StartRollout request, @Nullable Long requestId) {
     MigrationScript script = MigrationScript.parse(request.script());
     List<ScriptStatement> ddl = script.requireOnlyTableDdl();
     if (ddl.isEmpty()) {
@@ -68,7 +69,8 @@ final class RolloutCommands {
         controller.submit(
             plan,
             (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql(),
-            null);
+            null,
+            requestId);
     notes.addAll(submitted.notes());
     return new RouterResponse.Rollouts(submitted.rollouts(), notes);
   }
@@ -178,7 +180,8 @@ final class RolloutCommands {
                   RolloutPlan.create(
                       RolloutSpec.Origin.REVERT, revert.scripts(), duration, 0, true, shardCount),
                   "revert of " + id + ": " + stopped.summary(),
-                  id)
+                  id,
+                  null)
               .rollouts();
     }
     if (!stopped.status().isFinal()) {

@@ -1,5 +1,7 @@
 package io.schemalog.router.rollout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
@@ -51,16 +53,29 @@ final class RolloutController {
   /**
    * Queues a rollout, and returns once it has passed its check or has to wait for its turn.
    *
+   * @param requestId if it has already created a rollout, that one is returned
    * @throws SqlException if it is rejected, which leaves nothing behind
    */
   RouterResponse.Rollouts submit(
-      RolloutPlan plan, String description, @Nullable String revertedId) {
-    return admit(createDriver(plan, description, revertedId));
+      RolloutPlan plan, String description, @Nullable String revertedId, @Nullable Long requestId) {
+    RolloutStore.Creation creation = createRollout(plan, description, revertedId, requestId);
+    if (!creation.isRepeated()) {
+      return admit(startDriver(creation.stored(), plan));
+    }
+    Rollout existing = creation.stored().rollout();
+    if (existing.status() == RolloutStatus.REJECTED) {
+      throw requireNonNull(existing.error());
+    }
+    return new RouterResponse.Rollouts(
+        List.of(existing),
+        List.of(
+            "an earlier attempt created rollout %s, which is %s"
+                .formatted(existing.id(), existing.status().getLabel())));
   }
 
   /** Like {@link #submit}, but returns the state in which the rollout ends or fails. */
   Rollout run(RolloutPlan plan, String description) {
-    RolloutDriver driver = createDriver(plan, description, null);
+    RolloutDriver driver = startDriver(createRollout(plan, description, null, null).stored(), plan);
     String id = admit(driver).rollouts().getFirst().id();
     Rollout last = Futures.await(driver.getExit());
     return last.status().isFinal()
@@ -68,13 +83,13 @@ final class RolloutController {
         : waitUntil(id, status -> status.isFinal() || status == RolloutStatus.FAILED);
   }
 
-  private RolloutDriver createDriver(
-      RolloutPlan plan, String description, @Nullable String revertedId) {
+  private RolloutStore.Creation createRollout(
+      RolloutPlan plan, String description, @Nullable String revertedId, @Nullable Long requestId) {
     List<ShardProgress> shards =
         plan.scriptsByShard().keySet().stream()
             .map(shard -> new ShardProgress(shard, ShardProgress.State.QUEUED, 0, null, null))
             .toList();
-    RolloutStore.Stored stored =
+    RolloutStore.Creation creation =
         store.create(
             id ->
                 new Rollout(
@@ -87,11 +102,12 @@ final class RolloutController {
                     shards,
                     null),
             plan.spec(),
-            revertedId);
+            revertedId,
+            requestId);
     if (createdCount.getAndIncrement() % CLEANUP_PERIOD == 0) {
       Thread.ofVirtual().start(store::deleteOldRollouts);
     }
-    return startDriver(stored, plan);
+    return creation;
   }
 
   private RouterResponse.Rollouts admit(RolloutDriver driver) {

@@ -39,6 +39,8 @@ final class RolloutStore {
   private static final int RETAINED_FINAL_ROLLOUTS = 200;
   private static final int MAX_QUEUE_ENTRY_TABLES = 16;
   private static final String COUNTER_KEY = "rollout/counter";
+  private static final String REQUESTS_KEY = "rollout/requests";
+  private static final int RETAINED_REQUESTS = 200;
 
   private enum Kind {
     ACTIVE,
@@ -51,6 +53,20 @@ final class RolloutStore {
 
   /** A rollout's state, with the version that the next write must name. */
   record Stored(Rollout rollout, long version) {}
+
+  /** A new rollout or, if {@code isRepeated}, the one that the same request created before. */
+  record Creation(Stored stored, boolean isRepeated) {}
+
+  private record CompletedRequest(long requestId, String rolloutId) {
+    void encode(ByteWriter writer) {
+      writer.writeLong(requestId);
+      writer.writeString(rolloutId);
+    }
+
+    static CompletedRequest decode(ByteReader reader) {
+      return new CompletedRequest(reader.readLong(), reader.readString());
+    }
+  }
 
   /**
    * A rollout that is not final.
@@ -73,11 +89,16 @@ final class RolloutStore {
 
   /**
    * Stores and queues a new rollout, under an id that no rollout has had. Creations are serialized
-   * by the counter, so at most one revert of a rollout is created.
+   * by the counter, so at most one revert of a rollout is created, and at most one rollout for a
+   * {@code requestId}.
    *
    * @param revertedId the rollout that the new one reverts, or null
    */
-  Stored create(Function<String, Rollout> factory, RolloutSpec spec, @Nullable String revertedId) {
+  Creation create(
+      Function<String, Rollout> factory,
+      RolloutSpec spec,
+      @Nullable String revertedId,
+      @Nullable Long requestId) {
     // The random suffix tells this creation from another router's with the same statements.
     byte[] specValue =
         encode(writer -> {
@@ -102,22 +123,54 @@ final class RolloutStore {
           updates.add(
               createUpdate(Kind.REVERTED, revertedId, encode(writer -> writer.writeString(id))));
         }
+        if (requestId != null) {
+          List<CompletedRequest> requests = listCompletedRequests();
+          for (CompletedRequest request : requests) {
+            if (request.requestId() == requestId) {
+              return new Creation(getCreatedBy(request), true);
+            }
+          }
+          List<CompletedRequest> retained =
+              Stream.concat(Stream.of(new CompletedRequest(requestId, id)), requests.stream())
+                  .limit(RETAINED_REQUESTS)
+                  .toList();
+          updates.add(
+              new RecordUpdate(
+                  REQUESTS_KEY,
+                  encode(writer -> writer.writeList(retained, CompletedRequest::encode))));
+        }
         byte[] counter = encode(writer -> writer.writeVarLong(number));
         ControlResponse response = write(COUNTER_KEY, knownCounter.version(), counter, updates);
         if (response instanceof ControlResponse.RecordWritten written) {
           knownCounter = new SystemRecord(COUNTER_KEY, written.version(), counter);
-          return new Stored(rollout, written.version());
+          return new Creation(new Stored(rollout, written.version()), false);
         }
         knownCounter = requireNonNull(((ControlResponse.RecordConflict) response).current());
         // A write that was resent after a failover conflicts with itself.
         SystemRecord existing = findRecord(Kind.SPEC, id).orElse(null);
         if (existing != null && Arrays.equals(existing.value(), specValue)) {
-          return new Stored(rollout, existing.version());
+          return new Creation(new Stored(rollout, existing.version()), false);
         }
       }
     } finally {
       creationLock.unlock();
     }
+  }
+
+  /** Returns the latest requests that created a rollout, newest first. */
+  private List<CompletedRequest> listCompletedRequests() {
+    return findRecord(REQUESTS_KEY)
+        .map(record -> decode(record, reader -> reader.readList(CompletedRequest::decode)))
+        .orElse(List.of());
+  }
+
+  private Stored getCreatedBy(CompletedRequest request) {
+    return find(request.rolloutId())
+        .orElseThrow(() ->
+            new RolloutException(
+                "an earlier attempt created rollout "
+                    + request.rolloutId()
+                    + ", which was rejected or is no longer retained; --dry-run repeats its check"));
   }
 
   /**
@@ -264,7 +317,11 @@ final class RolloutStore {
   }
 
   private Optional<SystemRecord> findRecord(Kind kind, String id) {
-    return readRecords(getKey(kind, id)).stream().findFirst();
+    return findRecord(getKey(kind, id));
+  }
+
+  private Optional<SystemRecord> findRecord(String key) {
+    return readRecords(key).stream().findFirst();
   }
 
   private List<SystemRecord> readRecords(String keyPrefix) {
