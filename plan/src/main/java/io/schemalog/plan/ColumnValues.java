@@ -33,4 +33,19 @@ public final class ColumnValues {
       case ColumnDefault.Expression _ -> throw Refusals.create("an expression as a default");
     };
   }
+
+  /**
+   * Returns whether an INSERT of {@code given} makes {@code column} take the next AUTO_INCREMENT
+   * value.
+   */
+  public static boolean requestsGeneratedValue(@Nullable Object given, Column column) {
+    try {
+      return column.autoIncrement()
+          && (given == null
+              || Parameters.DEFAULT.equals(given)
+              || (coerce(given, column) instanceof Number number && number.doubleValue() == 0));
+    } catch (SqlException invalid) {
+      return false;
+    }
+  }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
+import io.schemalog.mysql.server.MemoryBudget;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
 import io.schemalog.protocol.cluster.Address;
@@ -33,6 +34,8 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,11 +64,17 @@ final class Router {
     PlanCache plans = new PlanCache();
     RoutingSettings settings = RoutingSettings.of(config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
+    MemoryBudget resultBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
+    // One thread, so that only one large result at a time has working copies.
+    Executor resultWorker =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name(name + "-results").daemon().factory());
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
     for (int index = 0; index < config.settings().get(Settings.ROUTER_THREADS); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
-      RoutingContext context = new RoutingContext(loop, tracker, plans, settings, metrics);
+      RoutingContext context =
+          new RoutingContext(loop, tracker, plans, settings, metrics, resultBudget, resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
       router.start();
       traffic.add(loop.getTraffic());
@@ -73,7 +82,7 @@ final class Router {
           new ClientAcceptor.QueryLoop(loop.getThread(), new SessionContext(router, rollouts)));
     }
     loadParser(plans);
-    MysqlServer mysql = createMysqlServer(directory);
+    MysqlServer mysql = createMysqlServer(directory, resultWorker);
     ClientAcceptor.listen(address, mysql, queryLoops);
 
     MetricRegistry registry = new MetricRegistry();
@@ -101,13 +110,14 @@ final class Router {
         new IoThread(name + "-" + job), directory, Credential.NODE, name.toString());
   }
 
-  private static MysqlServer createMysqlServer(ClusterDirectory directory) {
+  private static MysqlServer createMysqlServer(ClusterDirectory directory, Executor resultWorker) {
     Map<String, String> passwords =
         Map.of(ClusterDirectory.APPLICATION_USER, directory.getSecret(Credential.APPLICATION));
     return new MysqlServer(
         passwords::get,
         directory.usesTls() ? directory.getServerSslContext() : null,
-        ServerLimits.DEFAULT);
+        ServerLimits.DEFAULT,
+        resultWorker);
   }
 
   /** Loads the parser's classes while the views arrive, so that the first query does not. */

@@ -154,7 +154,7 @@ final class InMemoryCluster implements Database {
       ExecutionResult.Rows rows = (ExecutionResult.Rows) runPlan(plan, query, part.shard());
       results.add(new ShardResult(plan, rows.rowCount(), rows.rows()));
     }
-    MergedResult merged = ResultMerger.merge(query, results);
+    MergedResult merged = new ResultMerger(query, results).mergeShards();
     return toOutcome(merged.columns(), merged.rowCount(), merged.rows());
   }
 

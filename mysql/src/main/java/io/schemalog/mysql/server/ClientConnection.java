@@ -9,6 +9,8 @@ import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +18,14 @@ import org.jspecify.annotations.Nullable;
  * current command. Each reply is one socket write. Owned by the channel's event loop.
  */
 public final class ClientConnection {
+  /** Longer rows take more than about a millisecond to encode. */
+  private static final int MAX_INLINE_ROW_BYTES = 64 << 10;
+
   private final Channel channel;
   private final int id;
   private final HandshakeResponse handshake;
   private final MemoryBudget budget;
+  private final Executor encodingExecutor;
   private final CommandHandler commands;
   private final PacketWriter writer = new PacketWriter();
   private final RowTranscoder transcoder = new RowTranscoder(writer);
@@ -36,9 +42,10 @@ public final class ClientConnection {
       Channel channel,
       int id,
       HandshakeResponse handshake,
-      MemoryBudget budget,
+      MysqlServer server,
       CommandHandler commands) {
-    this.budget = budget;
+    this.budget = server.getBufferBudget();
+    this.encodingExecutor = server.getEncodingExecutor();
     this.channel = channel;
     this.id = id;
     this.handshake = handshake;
@@ -106,31 +113,68 @@ public final class ClientConnection {
   public void sendRows(
       ResultLayout layout, String databaseName, String tableName, int rowCount, byte[] rows) {
     int status = getStatusFlags();
+    // The rows and their encoding.
+    long requiredBytes = 2L * rows.length;
+    beginReply();
+    if (rows.length <= MAX_INLINE_ROW_BYTES) {
+      finishRows(encodeRows(layout, databaseName, tableName, rowCount, rows, status));
+    } else if (budget.tryReserve(requiredBytes)) {
+      // No other command runs while a reply is pending, so the executor owns the writer until then.
+      CompletableFuture.supplyAsync(
+              () -> encodeRows(layout, databaseName, tableName, rowCount, rows, status),
+              encodingExecutor)
+          .whenComplete((_, _) -> budget.release(requiredBytes))
+          .thenAcceptAsync(this::finishRows, channel.eventLoop())
+          .exceptionally(failure -> {
+            channel.pipeline().fireExceptionCaught(failure);
+            return null;
+          });
+    } else {
+      sendOverloadError(rows.length);
+    }
+  }
+
+  /** Writes a result set to {@link #writer}, or returns the error to send instead. */
+  private @Nullable SqlException encodeRows(
+      ResultLayout layout,
+      String databaseName,
+      String tableName,
+      int rowCount,
+      byte[] rows,
+      int status) {
     try {
       if (cachedNames != null) {
         cachedNames.checkResult(layout);
       }
-      beginReply().beginPacket().writeLengthEncodedInteger(layout.getTypes().size()).endPacket();
+      writer.beginPacket().writeLengthEncodedInteger(layout.getTypes().size()).endPacket();
       layout.writeDefinitions(writer, resultCharacterSet, databaseName, tableName);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, status);
       transcoder.writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
+      StatusPackets.writeEndOfRows(writer, deprecateEof, status);
+      return null;
     } catch (SqlException e) {
-      sendError(e);
-      return;
+      return e;
     } catch (MalformedDataException e) {
-      sendError(
-          new SqlException(SqlError.INTERNAL_ERROR, "Malformed result row: " + e.getMessage(), e));
-      return;
+      return new SqlException(
+          SqlError.INTERNAL_ERROR, "Malformed result row: " + e.getMessage(), e);
     }
-    StatusPackets.writeEndOfRows(writer, deprecateEof, status);
+  }
+
+  private void finishRows(@Nullable SqlException encodingError) {
     int length = writer.size();
-    if (length <= MemoryBudget.EXEMPT_LENGTH) {
+    if (encodingError != null) {
+      sendError(encodingError);
+    } else if (length <= MemoryBudget.EXEMPT_LENGTH) {
       finishReply();
     } else if (budget.tryReserve(length)) {
       finishReply(channel.newPromise().addListener(_ -> budget.release(length)));
     } else {
-      sendError(budget.createOverloadError("a result of " + length + " bytes"));
+      sendOverloadError(length);
     }
+  }
+
+  private void sendOverloadError(int resultBytes) {
+    sendError(budget.createOverloadError("a result of " + resultBytes + " bytes"));
   }
 
   boolean cachesColumnNames() {

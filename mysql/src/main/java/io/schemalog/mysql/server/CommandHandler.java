@@ -54,7 +54,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.maxPacketLength = server.getLimits().maxPacketLength();
     this.budget = server.getBufferBudget();
-    this.connection = new ClientConnection(channel, connectionId, handshake, budget, this);
+    this.connection = new ClientConnection(channel, connectionId, handshake, server, this);
     this.statements = new PreparedStatements(connection, server);
     this.session = sessionFactory.apply(connection);
   }

@@ -8,19 +8,19 @@ import java.util.concurrent.atomic.AtomicLong;
  * Bytes that all connections together may hold for one purpose. Per-connection limits alone would
  * let many connections exhaust the heap. Thread-safe.
  */
-final class MemoryBudget {
+public final class MemoryBudget {
   /** Packets and results up to this length are bounded by the connection limit instead. */
   static final int EXEMPT_LENGTH = 16 * 1024;
 
   private final long limit;
   private final AtomicLong reserved = new AtomicLong();
 
-  MemoryBudget(long limit) {
+  public MemoryBudget(long limit) {
     this.limit = limit;
   }
 
   /** Reserves {@code byteCount} bytes if they fit, and returns whether they did. */
-  boolean tryReserve(long byteCount) {
+  public boolean tryReserve(long byteCount) {
     if (reserved.addAndGet(byteCount) <= limit) {
       return true;
     }
@@ -28,11 +28,11 @@ final class MemoryBudget {
     return false;
   }
 
-  void release(long byteCount) {
+  public void release(long byteCount) {
     reserved.addAndGet(-byteCount);
   }
 
-  SqlException createOverloadError(String subject) {
+  public SqlException createOverloadError(String subject) {
     return new SqlException(
         SqlError.OVERLOADED,
         "No memory for "

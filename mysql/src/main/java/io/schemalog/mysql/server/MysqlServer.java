@@ -2,6 +2,7 @@ package io.schemalog.mysql.server;
 
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public final class MysqlServer {
   private final ServerLimits limits;
   private final MemoryBudget bufferBudget;
   private final MemoryBudget preparedBudget;
+  private final Executor encodingExecutor;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger lastConnectionId = new AtomicInteger();
 
@@ -24,11 +26,14 @@ public final class MysqlServer {
    *
    * @param passwordByUser returns null for an unknown user
    * @param sslContext if present, every client must use TLS
+   * @param encodingExecutor encodes large results, which would stall an event loop
    */
   public MysqlServer(
       Function<String, @Nullable String> passwordByUser,
       @Nullable SslContext sslContext,
-      ServerLimits limits) {
+      ServerLimits limits,
+      Executor encodingExecutor) {
+    this.encodingExecutor = encodingExecutor;
     this.passwordByUser = passwordByUser;
     this.sslContext = sslContext;
     this.limits = limits;
@@ -55,6 +60,10 @@ public final class MysqlServer {
 
   MemoryBudget getBufferBudget() {
     return bufferBudget;
+  }
+
+  Executor getEncodingExecutor() {
+    return encodingExecutor;
   }
 
   MemoryBudget getPreparedBudget() {

@@ -57,7 +57,8 @@ class HandshakeTest {
     SslContext sslContext = SslContextBuilder.forClient().build();
     ScriptedClient tlsClient =
         new ScriptedClient(
-            new MysqlServer(Map.of("app", PASSWORD)::get, sslContext, ScriptedClient.LIMITS));
+            new MysqlServer(
+                Map.of("app", PASSWORD)::get, sslContext, ScriptedClient.LIMITS, Runnable::run));
     AtomicInteger decryptionCount = new AtomicInteger();
     byte[] nonce = tlsClient.readNonce();
     tlsClient.send(packet -> packet.writeZeros(HandshakeResponse.SSL_REQUEST_LENGTH));

@@ -50,7 +50,7 @@ final class ScriptedClient implements SessionHandler {
   }
 
   static MysqlServer createServer() {
-    return new MysqlServer(Map.of("app", PASSWORD)::get, null, LIMITS);
+    return new MysqlServer(Map.of("app", PASSWORD)::get, null, LIMITS, Runnable::run);
   }
 
   static ScriptedClient logIn() {

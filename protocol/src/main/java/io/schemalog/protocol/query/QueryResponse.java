@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface QueryResponse extends QueryMessage {
   long correlationId();
 
+  /** Reads the correlation id, which follows the tag, from the start of an encoded response. */
+  static long readCorrelationId(ByteReader prefix) {
+    prefix.skip(1);
+    return prefix.readVarLong();
+  }
+
   /**
    * The result of a SELECT.
    *

@@ -1,11 +1,24 @@
 package io.schemalog.protocol.transport;
 
+import io.schemalog.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the events of connections, on their event loop, never from within a call to one. */
 public interface ConnectionHandler<M> {
+  int LARGE_MESSAGE_BYTES = 16 << 10;
+
   /** Called once the peer is authenticated. */
   default void onOpen(Connection<M> connection) {}
+
+  /**
+   * Returns whether to go on buffering a message of over {@link #LARGE_MESSAGE_BYTES}. Called
+   * whenever more of it has arrived. A refused message is skipped, and the connection stays open.
+   *
+   * @param prefix the first 32 bytes of the encoded message
+   */
+  default boolean admitLargeMessage(int length, ByteReader prefix) {
+    return true;
+  }
 
   void onMessage(Connection<M> connection, M message);
 

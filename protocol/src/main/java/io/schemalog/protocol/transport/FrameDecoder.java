@@ -1,9 +1,11 @@
 package io.schemalog.protocol.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.Durations;
 import java.io.IOException;
@@ -18,10 +20,15 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_FRAME_BYTES = 2048;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final int PREFIX_BYTES = 32;
+
   private final NettyEventLoop loop;
   private FrameReceiver receiver;
   private @Nullable Throwable failure;
   private EventLoop.@Nullable Timer handshakeTimer;
+
+  /** The bytes of a refused frame that are yet to arrive. */
+  private int bytesToSkip;
 
   FrameDecoder(NettyEventLoop loop, FrameReceiver handshake) {
     this.loop = loop;
@@ -42,11 +49,17 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    skipRefusedBytes(input);
     while (failure == null && input.readableBytes() >= Integer.BYTES) {
       int length = input.getInt(input.readerIndex());
       int limit = handshakeTimer == null ? Protocol.MAX_MESSAGE_BYTES : MAX_HANDSHAKE_FRAME_BYTES;
       if (length < 0 || length > limit) {
         throw new MalformedDataException("frame length " + length + " is outside 0.." + limit);
+      }
+      if (length > ConnectionHandler.LARGE_MESSAGE_BYTES && isRefused(input, length)) {
+        bytesToSkip = Integer.BYTES + length;
+        skipRefusedBytes(input);
+        continue;
       }
       if (input.readableBytes() - Integer.BYTES < length) {
         return;
@@ -94,6 +107,20 @@ final class FrameDecoder extends ByteToMessageDecoder {
       cancelHandshakeTimer();
       receiver.onClosed(failure);
     }
+  }
+
+  private boolean isRefused(ByteBuf input, int length) {
+    if (input.readableBytes() < Integer.BYTES + PREFIX_BYTES) {
+      return false;
+    }
+    byte[] prefix = ByteBufUtil.getBytes(input, input.readerIndex() + Integer.BYTES, PREFIX_BYTES);
+    return !receiver.admitLargeFrame(length, new ByteReader(prefix));
+  }
+
+  private void skipRefusedBytes(ByteBuf input) {
+    int byteCount = Math.min(bytesToSkip, input.readableBytes());
+    input.skipBytes(byteCount);
+    bytesToSkip -= byteCount;
   }
 
   private void cancelHandshakeTimer() {

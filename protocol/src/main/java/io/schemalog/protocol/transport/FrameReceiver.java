@@ -8,6 +8,11 @@ interface FrameReceiver {
   /** Called when the socket is connected. */
   default void onConnected() {}
 
+  /** See {@link ConnectionHandler#admitLargeMessage}. */
+  default boolean admitLargeFrame(int length, ByteReader prefix) {
+    return true;
+  }
+
   /** Handles one frame, and returns the receiver of the next. */
   FrameReceiver onFrame(ByteReader frame);
 

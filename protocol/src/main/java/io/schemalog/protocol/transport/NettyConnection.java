@@ -127,6 +127,18 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   }
 
   @Override
+  public boolean admitLargeFrame(int length, ByteReader prefix) {
+    try {
+      return state == State.OPEN && handler.admitLargeMessage(length, prefix);
+    } catch (MalformedDataException e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      fail(e);
+      return false;
+    }
+  }
+
+  @Override
   public FrameReceiver onFrame(ByteReader frame) {
     if (state == State.OPEN) {
       loop.getTraffic().addReceived(protocol.service(), Integer.BYTES + frame.remaining());

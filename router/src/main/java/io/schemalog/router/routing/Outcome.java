@@ -11,8 +11,16 @@ public sealed interface Outcome extends CallOutcome {
 
   record MergedRows(MergedResult result) implements Outcome {}
 
-  record Written(long affectedRows, long lastInsertId) implements Outcome {
+  /**
+   * {@code isInsertIdGenerated} is whether {@code lastInsertId} also sets {@code LAST_INSERT_ID()}.
+   */
+  record Written(long affectedRows, long lastInsertId, boolean isInsertIdGenerated)
+      implements Outcome {
     public static final Written NOTHING = new Written(0, 0);
+
+    Written(long affectedRows, long lastInsertId) {
+      this(affectedRows, lastInsertId, false);
+    }
   }
 
   record Failed(SqlException error) implements Outcome {}

@@ -33,6 +33,7 @@ abstract class PlannedCall extends ShardCall {
   private long viewSchemaIndex;
   private long minimumSchemaIndex;
   private int replanCount;
+  private int reservedBytes;
 
   PlannedCall(
       ShardClient shard, QueryPart part, long deadlineNanos, Consumer<CallOutcome> listener) {
@@ -116,12 +117,32 @@ abstract class PlannedCall extends ShardCall {
     switch (response) {
       case QueryResponse.Rows rows -> finishWithRows(rows);
       case QueryResponse.RouterBehind behind -> catchUp(behind.schemaIndex());
+      case QueryResponse.Written(_, long affectedRows, long insertId) when insertId != 0 -> {
+        shard.markAvailable();
+        boolean generated = part.query().isInsertIdGenerated(getPlan().definition(), affectedRows);
+        finish(new Outcome.Written(affectedRows, insertId, generated));
+      }
       default -> handleCommonResponse(response);
     }
   }
 
+  @Override
+  public final @Nullable SqlException reserveResponse(int byteCount) {
+    try {
+      part.reservation().addBytes(byteCount - reservedBytes);
+      reservedBytes = byteCount;
+      return null;
+    } catch (SqlException refusal) {
+      return refusal;
+    }
+  }
+
   final void finishWithRows(QueryResponse.Rows rows) {
-    finish(new Outcome.Rows(getPlan(), rows.rowCount(), rows.rows()));
+    SqlException refusal = reserveResponse(rows.rows().length);
+    finish(
+        refusal == null
+            ? new Outcome.Rows(getPlan(), rows.rowCount(), rows.rows())
+            : new Outcome.Failed(refusal));
   }
 
   private void send(

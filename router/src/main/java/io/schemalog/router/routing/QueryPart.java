@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param routedWith the definition that chose the shard, or null if the session's target did
  * @param partial whether the rows will be merged with those of other shards
+ * @param reservation shared by all parts of the statement
  */
 record QueryPart(
-    Query query, @Nullable TableDefinition routedWith, boolean partial, boolean countFoundRows) {}
+    Query query,
+    @Nullable TableDefinition routedWith,
+    boolean partial,
+    boolean countFoundRows,
+    ResultReservation reservation) {}

@@ -1,8 +1,6 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.plan.ResultRows;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.ResultMerger;
@@ -12,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ final class ReadGatherer {
   private final boolean inTransaction;
   private @Nullable CallOutcome failure;
   private int remainingCount;
-  private long resultBytes;
+
   private boolean finished;
 
   ReadGatherer(
@@ -57,7 +56,7 @@ final class ReadGatherer {
   private void onPartFinished(int partIndex, CallOutcome outcome) {
     remainingCount--;
     if (outcome instanceof Outcome.Rows rows) {
-      addRows(partIndex, rows);
+      results[partIndex] = new ShardResult(rows.plan(), rows.rowCount(), rows.rows());
     } else if (failure == null
         || (outcome instanceof Outcome.Failed failed && failed.error().error().isRetryable())) {
       failure = outcome;
@@ -70,25 +69,29 @@ final class ReadGatherer {
     }
   }
 
-  private void addRows(int partIndex, Outcome.Rows rows) {
-    resultBytes += rows.rows().length;
-    try {
-      ResultRows.checkSize(resultBytes);
-      results[partIndex] = new ShardResult(rows.plan(), rows.rowCount(), rows.rows());
-    } catch (SqlException e) {
-      failure = failure == null ? new Outcome.Failed(e) : failure;
-    }
-  }
-
   private void mergeResults() {
-    MergedResult merged;
+    CompletableFuture<MergedResult> merge;
     try {
-      merged = ResultMerger.merge(query, List.of(results));
+      ResultMerger merger = new ResultMerger(query, List.of(results));
+      merge =
+          CompletableFuture.supplyAsync(
+              merger::mergeShards, merger.isShort() ? Runnable::run : context.mergeExecutor());
     } catch (RuntimeException e) {
       // Every part has finished, so no deadline would end a statement that got no outcome here.
-      finish(new Outcome.Failed(RoutingErrors.toSqlException(e)));
-      return;
+      merge = CompletableFuture.failedFuture(e);
     }
+    merge.whenCompleteAsync(
+        (merged, error) -> {
+          if (error == null) {
+            checkRenames(merged);
+          } else {
+            finish(new Outcome.Failed(RoutingErrors.toSqlException(error)));
+          }
+        },
+        context.loop());
+  }
+
+  private void checkRenames(MergedResult merged) {
     if (!merged.mayHideRename()) {
       finish(new Outcome.MergedRows(merged));
       return;

@@ -20,6 +20,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private final QueryOptions options;
   private final Consumer<Outcome> listener;
   private final long startNanos;
+  private final ResultReservation reservation;
   private boolean viewsRefreshed;
 
   RoutedStatement(
@@ -29,6 +30,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     this.query = query;
     this.options = options;
     this.listener = listener;
+    this.reservation = new ResultReservation(context.resultBudget());
     this.startNanos = context.loop().nanoTime();
   }
 
@@ -88,7 +90,8 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       return;
     }
     QueryPart part =
-        new QueryPart(query, routedWith, /* partial= */ false, options.countFoundRows());
+        new QueryPart(
+            query, routedWith, /* partial= */ false, options.countFoundRows(), reservation);
     createCall(shard, part, transaction, this).start();
   }
 
@@ -108,7 +111,8 @@ final class RoutedStatement implements Consumer<CallOutcome> {
                 parts.get(index).query(),
                 routedWith,
                 /* partial= */ false,
-                options.countFoundRows());
+                options.countFoundRows(),
+                reservation);
         createCall(parts.get(index).shard(), part, transaction, gatherer.createPartListener(index))
             .start();
       }
@@ -117,7 +121,11 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       for (Route.Part routed : parts) {
         QueryPart part =
             new QueryPart(
-                routed.query(), routedWith, /* partial= */ true, options.countFoundRows());
+                routed.query(),
+                routedWith,
+                /* partial= */ true,
+                options.countFoundRows(),
+                reservation);
 
         gatherer.startPart(
             partListener -> createCall(routed.shard(), part, transaction, partListener));
@@ -177,6 +185,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   }
 
   private void finish(Outcome outcome) {
+    reservation.release();
     context.metrics().countQuery(query.kind(), context.loop().nanoTime() - startNanos);
     if (outcome instanceof Outcome.Failed(SqlException failure)) {
       SqlError error = failure.error();

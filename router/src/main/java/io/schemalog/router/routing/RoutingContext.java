@@ -1,20 +1,29 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.server.MemoryBudget;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.SchemaSubscriber;
 import io.schemalog.tracker.ShardView;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** What every part of one loop's routing needs. All but {@code loop} are shared between loops. */
+/**
+ * What every part of one loop's routing needs. All but {@code loop} are shared between loops.
+ *
+ * @param resultBudget bounds the rows that are arriving from shards or waiting to be merged
+ * @param mergeExecutor runs long merges, which would stall the loop's other queries
+ */
 public record RoutingContext(
     EventLoop loop,
     SchemaSubscriber tracker,
     PlanCache plans,
     RoutingSettings settings,
-    RoutingMetrics metrics) {
+    RoutingMetrics metrics,
+    MemoryBudget resultBudget,
+    Executor mergeExecutor) {
   ClusterView view() {
     return tracker.view();
   }

@@ -2,6 +2,8 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
@@ -28,6 +30,11 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Awaits one response. */
   interface Receiver {
+    /** Reserves memory for a response of {@code byteCount} bytes, or returns why it cannot. */
+    default @Nullable SqlException reserveResponse(int byteCount) {
+      return null;
+    }
+
     void onResponse(ServerLink link, QueryResponse response);
 
     /** Called instead if the connection closes; the server may have executed the request. */
@@ -144,6 +151,18 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     pingTick = 0;
     backoff.reset();
     shard.onLinkRecovered(this);
+  }
+
+  /** A result that is too large fails its own statement, not the others on this connection. */
+  @Override
+  public boolean admitLargeMessage(int length, ByteReader prefix) {
+    long correlationId = QueryResponse.readCorrelationId(prefix);
+    Receiver receiver = receivers.get(correlationId);
+    SqlException refusal = receiver == null ? null : receiver.reserveResponse(length);
+    if (refusal != null) {
+      onMessage(requireNonNull(connection), new QueryResponse.Failed(correlationId, refusal));
+    }
+    return receiver != null && refusal == null;
   }
 
   @Override

@@ -39,12 +39,14 @@ final class WriteGatherer {
 
   private CallOutcome combineOutcomes() {
     long affectedRows = 0;
-    long lastInsertId = 0;
+    long generatedId = 0;
     List<CallOutcome> failures = new ArrayList<>();
     for (CallOutcome outcome : outcomes) {
       if (outcome instanceof Outcome.Written written) {
         affectedRows += written.affectedRows();
-        lastInsertId = lastInsertId == 0 ? written.lastInsertId() : lastInsertId;
+        if (generatedId == 0 && written.isInsertIdGenerated()) {
+          generatedId = written.lastInsertId();
+        }
       } else if (outcome instanceof Outcome.Failed(SqlException error)
           && error.error() == SqlError.OUTCOME_UNKNOWN) {
         return outcome;
@@ -53,7 +55,7 @@ final class WriteGatherer {
       }
     }
     if (failures.isEmpty()) {
-      return new Outcome.Written(affectedRows, lastInsertId);
+      return new Outcome.Written(affectedRows, generatedId, generatedId != 0);
     }
     if (failures.size() == outcomes.length) {
       // A retryable failure may have rolled back a branch, so the transaction must not continue.

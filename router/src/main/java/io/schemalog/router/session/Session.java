@@ -223,7 +223,8 @@ final class Session implements SessionHandler {
               merged.rowCount(),
               merged.rows());
       case Outcome.Written written -> {
-        state.recordResult(written.affectedRows(), written.lastInsertId());
+        state.recordResult(
+            written.affectedRows(), written.isInsertIdGenerated() ? written.lastInsertId() : 0);
         // Drivers count up from the insert id, but only a single shard's keys are consecutive.
         boolean hasKeyGaps = query.insertsManyRows() && context.getShardCount() > 1;
         connection.sendOk(written.affectedRows(), hasKeyGaps ? 0 : written.lastInsertId());

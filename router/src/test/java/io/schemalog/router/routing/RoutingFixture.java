@@ -8,6 +8,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.mysql.server.MemoryBudget;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.ConnectionHandler;
@@ -54,7 +55,15 @@ final class RoutingFixture {
         RoutingSettings.of(SHARD_COUNT, Settings.DEFAULTS.with("query_timeout", "10s"));
     router =
         new QueryRouter(
-            new RoutingContext(loop, tracker, plans, settings, new RoutingMetrics()), 42);
+            new RoutingContext(
+                loop,
+                tracker,
+                plans,
+                settings,
+                new RoutingMetrics(),
+                new MemoryBudget(1 << 20),
+                loop),
+            42);
     router.start();
     loop.runFor(Duration.ofSeconds(2));
   }

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs an INSERT, one row after another, each seeing the earlier ones. */
 final class InsertExecution implements Execution {
-  private static final Long ZERO = 0L;
 
   private final Plan.Insert plan;
   private final Parameters parameters;
@@ -31,6 +30,7 @@ final class InsertExecution implements Execution {
   private int rowIndex;
   private long affectedRows;
   private boolean hasWritten;
+  private boolean hasRequestedId;
   private long firstGeneratedId;
   private long lastRowId;
 
@@ -59,8 +59,11 @@ final class InsertExecution implements Execution {
     if (rowIndex < rows.size()) {
       return null;
     }
-    // As in MySQL's OK packet: the first generated value, or else the last row's own.
-    long lastInsertId = firstGeneratedId != 0 ? firstGeneratedId : hasWritten ? lastRowId : 0;
+    // As in MySQL's OK packet: the first generated value, or else the last row's own. If one of
+    // several rows asked for a value, the router could not tell the two apart, so it gets only the
+    // first.
+    boolean reportsLastRow = hasWritten && !(hasRequestedId && rows.size() > 1);
+    long lastInsertId = firstGeneratedId != 0 ? firstGeneratedId : reportsLastRow ? lastRowId : 0;
     return changes.finish(affectedRows, lastInsertId);
   }
 
@@ -111,8 +114,10 @@ final class InsertExecution implements Execution {
   private void insertRow(@Nullable Object[] values) {
     boolean generatesId =
         autoIncrementOrdinal >= 0
-            && (values[autoIncrementOrdinal] == null || ZERO.equals(values[autoIncrementOrdinal]));
+            && ColumnValues.requestsGeneratedValue(
+                values[autoIncrementOrdinal], definition.columns().get(autoIncrementOrdinal));
     if (generatesId) {
+      hasRequestedId = true;
       values[autoIncrementOrdinal] =
           changes.generateAutoIncrement(definition.columns().get(autoIncrementOrdinal));
     }

@@ -1,7 +1,9 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
+import io.schemalog.plan.ColumnValues;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.FieldValues;
 import io.schemalog.plan.Parameters;
@@ -56,6 +58,14 @@ public final class Query {
     return parameters.rows().size() > 1;
   }
 
+  /**
+   * Returns whether a shard's nonzero insert id for this statement is a generated value, rather
+   * than a value that the statement gave or that an updated duplicate has.
+   */
+  public boolean isInsertIdGenerated(TableDefinition definition, long affectedRows) {
+    return (insertsManyRows() || affectedRows == 1) && findFirstGeneratingRow(definition) >= 0;
+  }
+
   /** {@code countFoundRows} is the client's {@code CLIENT_FOUND_ROWS} capability. */
   public byte[] encodeParameters(boolean countFoundRows) {
     return new Parameters(
@@ -92,6 +102,41 @@ public final class Query {
 
   Parameters parameters() {
     return parameters;
+  }
+
+  /** Returns the index of the first row that requests an AUTO_INCREMENT value, or -1. */
+  int findFirstGeneratingRow(TableDefinition definition) {
+    for (int ordinal = 0; ordinal < definition.columns().size(); ordinal++) {
+      Column column = definition.columns().get(ordinal);
+      if (!column.autoIncrement()) {
+        continue;
+      }
+      @Nullable Object[] values = listInsertedValues(ordinal, column);
+      for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+        if (ColumnValues.requestsGeneratedValue(values[rowIndex], column)) {
+          return rowIndex;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** Returns each row's value for {@code column}; {@link Parameters#DEFAULT} if it is omitted. */
+  @Nullable Object[] listInsertedValues(int ordinal, Column column) {
+    List<String> names = ((Statement.Insert) shape.statement()).columns();
+    int valueIndex = names == null ? ordinal : names.size() - 1;
+    while (names != null
+        && valueIndex >= 0
+        && !names.get(valueIndex).equalsIgnoreCase(column.name())) {
+      valueIndex--;
+    }
+    @Nullable Object[] values = new Object[parameters.rows().size()];
+    for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+      @Nullable Object[] row = parameters.rows().get(rowIndex);
+      values[rowIndex] =
+          valueIndex >= 0 && valueIndex < row.length ? row[valueIndex] : Parameters.DEFAULT;
+    }
+    return values;
   }
 
   Query withRows(List<@Nullable Object[]> rows) {

@@ -11,53 +11,89 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.plan.AggregateFunction;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
-import io.schemalog.plan.FieldValues;
 import io.schemalog.plan.ResultRows;
 import io.schemalog.plan.SortOrder;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the shards' results of one SELECT, and applies what only makes sense over all of them. */
 public final class ResultMerger {
-  /** One row of a shard's result, and where it has the merged columns. */
-  private record Row(ShardResult shard, int[] ordinals, int offset, int length) {}
+  /** About a millisecond of merging, whether the rows are narrow or wide. */
+  private static final int SHORT_MERGE_ROWS = 2048;
 
-  private record SortedRow(@Nullable Object[] sortKeys, Row row) {}
+  private static final int SHORT_MERGE_BYTES = 256 << 10;
+
+  /** Iterates over the rows of one shard. */
+  private final class ShardCursor {
+    final int shardIndex;
+    final QueryPlan plan;
+
+    /** Where the rows have the merged columns. */
+    final int[] ordinals;
+
+    final RowCursor row = new RowCursor();
+    @Nullable Object[] sortKeys = {};
+    private final ByteReader reader;
+    private int remainingRowCount;
+
+    ShardCursor(int shardIndex) {
+      ShardResult shard = shards.get(shardIndex);
+      this.shardIndex = shardIndex;
+      this.plan = shard.partialPlan();
+      this.ordinals = ordinalsByPlan.computeIfAbsent(plan, layout::findOrdinals);
+      this.reader = new ByteReader(shard.rows());
+      this.remainingRowCount = shard.rowCount();
+    }
+
+    boolean moveToNextRow() {
+      if (remainingRowCount == 0) {
+        reader.requireEnd();
+        return false;
+      }
+      remainingRowCount--;
+      int length = reader.readLength();
+      row.reset(shards.get(shardIndex).rows(), reader.skip(length), length);
+      return true;
+    }
+
+    @Nullable Object readValue(int ordinal) {
+      return row.seek(ordinal).getValue(plan.rowTypes().get(ordinal));
+    }
+  }
 
   private final Statement.Select select;
   private final List<ShardResult> shards;
   private final MergedLayout layout;
   private final Evaluator evaluator;
   private final ResultRows result;
-  private final RowCursor cursor = new RowCursor();
+  private final long neededRowCount;
+  private final Map<QueryPlan, int[]> ordinalsByPlan = new HashMap<>();
   private final ByteWriter output = new ByteWriter();
 
-  private ResultMerger(Query query, List<ShardResult> shards) {
+  /**
+   * Prepares to merge the results of {@link PlanCache#getPartialPlan partial plans}. The first
+   * shard gives the order of the columns of {@code *}.
+   *
+   * @throws SqlException retryable, if the shards' definitions allow no result that is right for
+   *     all; {@link #mergeShards} may throw it too
+   */
+  public ResultMerger(Query query, List<ShardResult> shards) {
     this.select = (Statement.Select) query.shape().statement();
     this.shards = shards;
     this.layout =
         new MergedLayout(select, shards.stream().map(ShardResult::partialPlan).distinct().toList());
     this.evaluator = new Evaluator(query.parameters(), false);
-    this.result =
-        new ResultRows(
-            select.distinct(),
-            evaluator.evaluateRowCount(select.selection().offset(), 0),
-            evaluator.evaluateRowCount(select.selection().limit(), Integer.MAX_VALUE));
-  }
-
-  /**
-   * Merges the results of {@link PlanCache#getPartialPlan partial plans}. The first shard gives the
-   * order of the columns of {@code *}.
-   *
-   * @throws SqlException retryable, if the shards' definitions allow no result that is right for
-   *     all
-   */
-  public static MergedResult merge(Query query, List<ShardResult> shards) {
-    return new ResultMerger(query, shards).mergeShards();
+    long offset = evaluator.evaluateRowCount(select.selection().offset(), 0);
+    long limit = evaluator.evaluateRowCount(select.selection().limit(), Integer.MAX_VALUE);
+    this.result = new ResultRows(select.distinct(), offset, limit);
+    this.neededRowCount = select.distinct() ? Long.MAX_VALUE : offset + limit;
   }
 
   /** Returns the retryable error for {@code *} over a column that has two names. */
@@ -66,76 +102,88 @@ public final class ResultMerger {
         "column '%s' is named '%s' on other shards".formatted(name, otherName));
   }
 
-  private MergedResult mergeShards() {
-    List<Row> rows = splitRows();
+  /** Returns whether {@link #mergeShards} is expected to be short enough for an event loop. */
+  public boolean isShort() {
+    long rowCount = 0;
+    long byteCount = 0;
+    for (ShardResult shard : shards) {
+      rowCount += shard.rowCount();
+      byteCount += shard.rows().length;
+    }
+    long mergedRowCount = Math.min(rowCount, neededRowCount);
+    return mergedRowCount <= SHORT_MERGE_ROWS
+        && mergedRowCount * byteCount <= SHORT_MERGE_BYTES * rowCount;
+  }
+
+  /** Returns the merged result. Called once, on any thread. */
+  public MergedResult mergeShards() {
+    List<ShardCursor> cursors =
+        IntStream.range(0, shards.size()).mapToObj(ShardCursor::new).toList();
     if (!select.aggregates().isEmpty()) {
-      addAggregatedRow(rows);
+      addAggregatedRow(cursors);
+    } else if (!select.selection().order().isEmpty()) {
+      addSortedRows(cursors);
     } else {
-      for (Row row : select.selection().order().isEmpty() ? rows : sortRows(rows)) {
-        if (result.isFull()) {
-          break;
+      for (ShardCursor cursor : cursors) {
+        while (!result.isFull() && cursor.moveToNextRow()) {
+          addRow(cursor);
         }
-        addRow(row);
       }
     }
     return new MergedResult(
         layout.getColumns(), result.rowCount(), result.toByteArray(), layout.mayHideRename());
   }
 
-  private List<Row> splitRows() {
-    List<Row> rows = new ArrayList<>();
-    Map<QueryPlan, int[]> ordinalsByPlan = new HashMap<>();
-    for (ShardResult shard : shards) {
-      int[] ordinals = ordinalsByPlan.computeIfAbsent(shard.partialPlan(), layout::findOrdinals);
-      ByteReader reader = new ByteReader(shard.rows());
-      for (int index = 0; index < shard.rowCount(); index++) {
-        int length = reader.readLength();
-        rows.add(new Row(shard, ordinals, reader.skip(length), length));
-      }
-      reader.requireEnd();
-    }
-    return rows;
-  }
-
-  /** Each shard's rows are already a sorted run, which the library's sort merges. */
-  private List<Row> sortRows(List<Row> rows) {
+  /** Each shard's rows are sorted, so only the current row of each needs its keys decoded. */
+  private void addSortedRows(List<ShardCursor> cursors) {
     SortOrder order = new SortOrder(layout.mergeSortKeys());
-    List<SortedRow> sorted = new ArrayList<>(rows.size());
-    for (Row row : rows) {
-      int firstKeyOrdinal = row.shard().partialPlan().columns().size();
-      moveTo(row);
-      FieldValues keys = key -> readValue(row, firstKeyOrdinal + key.ordinal());
-      sorted.add(new SortedRow(order.evaluateKeys(evaluator, keys), row));
+    Queue<ShardCursor> queue =
+        new PriorityQueue<>(
+            Comparator.comparing((ShardCursor cursor) -> cursor.sortKeys, order)
+                .thenComparingInt(cursor -> cursor.shardIndex));
+    Consumer<ShardCursor> enqueueNextRow =
+        cursor -> {
+          if (cursor.moveToNextRow()) {
+            int firstKeyOrdinal = cursor.plan.columns().size();
+            cursor.sortKeys =
+                order.evaluateKeys(
+                    evaluator, key -> cursor.readValue(firstKeyOrdinal + key.ordinal()));
+            queue.add(cursor);
+          }
+        };
+    cursors.forEach(enqueueNextRow);
+    while (!result.isFull() && !queue.isEmpty()) {
+      ShardCursor cursor = queue.remove();
+      addRow(cursor);
+      enqueueNextRow.accept(cursor);
     }
-    sorted.sort(Comparator.comparing(SortedRow::sortKeys, order));
-    return sorted.stream().map(SortedRow::row).toList();
   }
 
-  private void addRow(Row row) {
-    List<ColumnType> shardTypes = row.shard().partialPlan().rowTypes();
-    moveTo(row);
+  private void addRow(ShardCursor cursor) {
+    List<ColumnType> shardTypes = cursor.plan.rowTypes();
     output.clear();
-    for (int index = 0; index < row.ordinals().length; index++) {
-      int ordinal = row.ordinals()[index];
+    for (int index = 0; index < cursor.ordinals.length; index++) {
+      int ordinal = cursor.ordinals[index];
       ColumnType type = layout.getColumns().get(index).type();
       if (TypeConversion.preservesEncoding(shardTypes.get(ordinal), type)) {
-        cursor.seek(ordinal).copyField(output);
+        cursor.row.seek(ordinal).copyField(output);
       } else {
-        ResultRows.writeField(readValue(row, ordinal), type, output);
+        ResultRows.writeField(cursor.readValue(ordinal), type, output);
       }
     }
     result.addRow(output.array(), 0, output.size());
   }
 
-  private void addAggregatedRow(List<Row> rows) {
+  private void addAggregatedRow(List<ShardCursor> cursors) {
     ExpressionBinder binder = new ExpressionBinder(shards.getFirst().partialPlan().definition());
     binder.setAggregateTypes(layout.mergeAggregateTypes());
     @Nullable Object[] values = new Object[select.aggregates().size()];
-    for (Row row : rows) {
-      moveTo(row);
-      for (int index = 0; index < values.length; index++) {
-        AggregateFunction function = select.aggregates().get(index).function();
-        values[index] = function.combine(values[index], readValue(row, index));
+    for (ShardCursor cursor : cursors) {
+      while (cursor.moveToNextRow()) {
+        for (int index = 0; index < values.length; index++) {
+          AggregateFunction function = select.aggregates().get(index).function();
+          values[index] = function.combine(values[index], cursor.readValue(index));
+        }
       }
     }
     for (int index = 0; index < select.items().size(); index++) {
@@ -144,13 +192,5 @@ public final class ResultMerger {
       ResultRows.writeField(value, layout.getColumns().get(index).type(), output);
     }
     result.addRow(output.array(), 0, output.size());
-  }
-
-  private void moveTo(Row row) {
-    cursor.reset(row.shard().rows(), row.offset(), row.length());
-  }
-
-  private @Nullable Object readValue(Row row, int ordinal) {
-    return cursor.seek(ordinal).getValue(row.shard().partialPlan().rowTypes().get(ordinal));
   }
 }

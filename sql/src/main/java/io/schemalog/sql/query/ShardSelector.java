@@ -12,9 +12,9 @@ import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Parameters;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,7 @@ final class ShardSelector {
   private static final int INVALID_KEY = -2;
 
   private final Query query;
+  private final TableDefinition definition;
   private final int keyOrdinal;
   private final Column keyColumn;
   private final int shardCount;
@@ -31,6 +32,7 @@ final class ShardSelector {
 
   ShardSelector(Query query, TableDefinition definition, int shardCount) {
     this.query = query;
+    this.definition = definition;
     this.keyOrdinal = definition.primaryKeyOrdinals().getFirst();
     this.keyColumn = definition.columns().get(keyOrdinal);
     this.shardCount = shardCount;
@@ -52,8 +54,8 @@ final class ShardSelector {
   }
 
   Route computeRoute() {
-    if (query.shape().statement() instanceof Statement.Insert insert) {
-      return routeRows(findKeyIndex(insert));
+    if (query.shape().statement() instanceof Statement.Insert) {
+      return routeRows();
     }
     ColumnCondition equality = query.shape().findEquality(keyColumn.name());
     List<Object> keyValues =
@@ -77,29 +79,18 @@ final class ShardSelector {
     };
   }
 
-  /** Returns the key's index within each row, or -1 if the INSERT omits it. */
-  private int findKeyIndex(Statement.Insert insert) {
-    List<String> columns = insert.columns();
-    if (columns == null) {
-      return keyOrdinal;
-    }
-    int index = columns.size() - 1;
-    while (index >= 0 && !columns.get(index).equalsIgnoreCase(keyColumn.name())) {
-      index--;
-    }
-    return index;
-  }
-
-  /** Rows whose key is generated go with the first row that has one. */
-  private Route routeRows(int keyIndex) {
+  /**
+   * Rows whose key is generated go with the first row that has one. The part with the first
+   * generated value comes first, since that value is the insert id.
+   */
+  private Route routeRows() {
+    @Nullable Object[] keys = query.listInsertedValues(keyOrdinal, keyColumn);
     List<@Nullable Object[]> rows = query.parameters().rows();
     int[] shards = new int[rows.size()];
     int firstShard = GENERATED_KEY;
     boolean spansShards = false;
     for (int index = 0; index < shards.length; index++) {
-      @Nullable Object[] row = rows.get(index);
-      int shard =
-          findShard(keyIndex >= 0 && keyIndex < row.length ? row[keyIndex] : Parameters.DEFAULT);
+      int shard = findShard(keys[index]);
       if (shard == INVALID_KEY) {
         // The statement fails as a whole, and a shard's guard confirms that the error is current.
         return new Route.AnyShard();
@@ -111,10 +102,14 @@ final class ShardSelector {
     if (!spansShards) {
       return firstShard == GENERATED_KEY ? new Route.AnyShard() : new Route.OneShard(firstShard);
     }
-    Map<Integer, List<@Nullable Object[]>> rowsByShard = new TreeMap<>();
+    int generatingShard = firstShard;
+    Arrays.setAll(
+        shards, index -> shards[index] == GENERATED_KEY ? generatingShard : shards[index]);
+    Map<Integer, List<@Nullable Object[]>> rowsByShard = new LinkedHashMap<>();
+    rowsByShard.put(
+        shards[Math.max(0, query.findFirstGeneratingRow(definition))], new ArrayList<>());
     for (int index = 0; index < shards.length; index++) {
-      int shard = shards[index] == GENERATED_KEY ? firstShard : shards[index];
-      rowsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(rows.get(index));
+      rowsByShard.computeIfAbsent(shards[index], _ -> new ArrayList<>()).add(rows.get(index));
     }
     return new Route.ManyShards(
         rowsByShard.entrySet().stream()
@@ -124,7 +119,7 @@ final class ShardSelector {
 
   private int findShard(@Nullable Object given) {
     boolean isDefault = Parameters.DEFAULT.equals(given);
-    if (keyColumn.autoIncrement() && (given == null || isDefault)) {
+    if (ColumnValues.requestsGeneratedValue(given, keyColumn)) {
       return GENERATED_KEY;
     }
     Object key;
@@ -133,9 +128,7 @@ final class ShardSelector {
     } catch (SqlException invalid) {
       return INVALID_KEY;
     }
-    if (keyColumn.autoIncrement() && key instanceof Number number && number.doubleValue() == 0) {
-      return GENERATED_KEY;
-    }
+
     return key == null ? INVALID_KEY : computeShard(key);
   }
 

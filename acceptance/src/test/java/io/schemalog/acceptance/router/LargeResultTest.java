@@ -1,0 +1,89 @@
+package io.schemalog.acceptance.router;
+
+import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
+import static io.schemalog.acceptance.router.RouterFixtures.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.catalog.SqlError;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Results near and beyond the limits of a router with the smallest heap. */
+class LargeResultTest {
+  private static final int SHARD_COUNT = 4;
+  private static final int ROWS_PER_INSERT = 200;
+  private static final int INSERTS_PER_SHARD = 140;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    cluster = TestCluster.start(SHARD_COUNT, 1, "router_heap=64MB", "router_threads=1");
+    cluster.execute("orders", "CREATE TABLE note (id INT AUTO_INCREMENT PRIMARY KEY, body TEXT)");
+    String insert =
+        "INSERT INTO note (body) VALUES "
+            + String.join(
+                ",", Collections.nCopies(ROWS_PER_INSERT, "('" + "x".repeat(1000) + "')"));
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      cluster.execute(
+          "orders:" + shard, Collections.nCopies(INSERTS_PER_SHARD, insert).toArray(String[]::new));
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void resultLargerThanTheHeapLeavesOtherTransactionsOpen() throws SQLException {
+    cluster.execute("orders", "CREATE TABLE entry (id INT AUTO_INCREMENT PRIMARY KEY)");
+    List<Connection> writers = new ArrayList<>();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      writers.add(cluster.connect("orders:" + shard));
+      execute(writers.getLast(), "BEGIN", "INSERT INTO entry VALUES ()");
+    }
+
+    for (int attempt = 0; attempt < 5; attempt++) {
+      assertFails(
+          SqlError.RESULT_TOO_LARGE, () -> cluster.queryRows("orders", "SELECT * FROM note"));
+    }
+
+    for (Connection writer : writers) {
+      try (writer) {
+        assertFails(SqlError.RESULT_TOO_LARGE, () -> execute(writer, "SELECT * FROM note"));
+        execute(writer, "COMMIT");
+      }
+    }
+    assertThat(cluster.queryRows("orders", "SELECT * FROM entry")).hasSize(SHARD_COUNT);
+  }
+
+  /** The results together exceed the heap, so a reservation that is not released fails the test. */
+  @Test
+  void mergesResultsNearTheLimitRepeatedly() throws SQLException {
+    List<String> sortedIds =
+        cluster.queryRows("orders", "SELECT id FROM note").stream()
+            .sorted(Comparator.comparingInt(Integer::parseInt))
+            .toList();
+    assertThat(sortedIds).hasSize(SHARD_COUNT * INSERTS_PER_SHARD * ROWS_PER_INSERT);
+    assertThat(cluster.queryRows("orders", "SELECT id FROM note ORDER BY id DESC"))
+        .isEqualTo(sortedIds.reversed());
+
+    for (int offset = 0; offset < 50; offset++) {
+      String range =
+          "id BETWEEN %s AND %s".formatted(sortedIds.get(offset), sortedIds.get(offset + 1499));
+      assertThat(cluster.queryRows("orders", "SELECT * FROM note WHERE " + range + " ORDER BY id"))
+          .map(row -> row.substring(0, row.indexOf('|')))
+          .isEqualTo(sortedIds.subList(offset, offset + 1500));
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.server.MemoryBudget;
+import io.schemalog.plan.ResultRows;
+
+/** The memory that one statement holds for its shards' rows. Owned by the statement's loop. */
+final class ResultReservation {
+  /** Smaller results are not reserved, so that large ones cannot make them fail. */
+  private static final int EXEMPT_BYTES = 64 << 10;
+
+  private final MemoryBudget budget;
+  private long byteCount;
+  private long reservedBytes;
+
+  ResultReservation(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Throws a {@link SqlException} if the total would exceed the result limit or the budget. */
+  void addBytes(int addedBytes) {
+    long totalBytes = byteCount + addedBytes;
+    if (totalBytes > Math.max(EXEMPT_BYTES, reservedBytes)) {
+      ResultRows.checkSize(totalBytes);
+      if (!budget.tryReserve(totalBytes - reservedBytes)) {
+        throw budget.createOverloadError(totalBytes + " bytes of rows from shards");
+      }
+      reservedBytes = totalBytes;
+    }
+    byteCount = totalBytes;
+  }
+
+  void release() {
+    if (reservedBytes > 0) {
+      budget.release(reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+}
