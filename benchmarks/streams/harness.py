@@ -1,20 +1,24 @@
 """Shared by the stream benchmarks: a temporary cluster, and the timing of a consumer process."""
 
+import collections
 import contextlib
 import dataclasses
 import fcntl
 import json
 import os
 import pathlib
+import re
 import subprocess
 import tempfile
 import time
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
-SCHEMALOG = ROOT / "bin" / "schemalog"
+# The environment variable selects another build, for a comparison.
+SCHEMALOG = os.environ.get("SCHEMALOG", ROOT / "bin" / "schemalog")
 JAVA_HOME = pathlib.Path(subprocess.check_output([ROOT / "bin" / "find-jdk"], text=True).strip())
 JAVA = JAVA_HOME / "bin" / "java"
 PIPE_BYTES = 1 << 20
+ROLES = ["primary", "query replica", "stream replica"]
 
 
 @dataclasses.dataclass
@@ -27,11 +31,25 @@ class Cluster:
     def run_command(self, *arguments):
         return subprocess.check_output(self.create_command(*arguments), text=True)
 
+    def start_command(self, *arguments):
+        command = self.create_command(*arguments)
+        return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
     def get_servers(self):
         return json.loads(self.run_command("status", "--json"))["servers"]
 
     def get_server_pids(self):
         return {server["pid"] for server in self.get_servers()}
+
+    def get_pids_by_role(self):
+        servers = self.get_servers()
+        pids = {role: [] for role in ROLES}
+        for index, server in enumerate(servers):
+            if server["role"] == "primary":
+                for offset, role in enumerate(ROLES):
+                    member = (index + offset) % len(ROLES)
+                    pids[role].append(servers[server["shard"] * len(ROLES) + member]["pid"])
+        return pids
 
     @contextlib.contextmanager
     def start(self, *options):
@@ -62,15 +80,18 @@ def read_cpu_seconds(pids):
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def read_steady_cpu_seconds(pids):
-    """Returns the CPU time of the processes `pids` without their JIT compiler threads."""
-    nanoseconds = 0
+def read_scheduler_counters(pids):
+    """Returns the CPU time and wake-ups of the processes `pids`, without JIT compiler threads."""
+    counters = collections.Counter()
     for pid in pids:
         for thread in pathlib.Path(f"/proc/{pid}/task").iterdir():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if "Compiler" not in (thread / "comm").read_text():
-                    nanoseconds += int((thread / "schedstat").read_text().split()[0])
-    return nanoseconds / 1e9
+                status = (thread / "status").read_text()
+                if "Compiler" not in status:
+                    nanoseconds = int((thread / "schedstat").read_text().split()[0])
+                    wake_ups = int(re.search(r"\nvoluntary_ctxt_switches:\s+(\d+)", status)[1])
+                    counters.update(cpu_seconds=nanoseconds / 1e9, wake_ups=wake_ups)
+    return counters
 
 
 def time_consumer(command, line_count, source_pids, is_complete=None):

@@ -61,7 +61,7 @@ final class DatabaseServer {
     this.context =
         ServerContext.create(
             name.shard(), loop, background, replica.log(), ServerOptions.of(directory.config()));
-    this.machine = new ShardStateMachine(context, failureHandler::accept);
+    this.machine = new ShardStateMachine(context, name.member(), failureHandler::accept);
     loop.setFailureHandler(failureHandler);
   }
 

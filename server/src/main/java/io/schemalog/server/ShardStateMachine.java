@@ -42,7 +42,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   private @Nullable PrimaryTerm primaryTerm;
   private Duration applyDelay = Duration.ZERO;
 
-  ShardStateMachine(ServerContext context, Consumer<Exception> failureHandler) {
+  ShardStateMachine(ServerContext context, int member, Consumer<Exception> failureHandler) {
     this.context = context;
     this.log = context.log();
     this.state = context.state();
@@ -55,6 +55,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
         new StreamService(
             context.loop(),
             context.background(),
+            member,
             log,
             published,
             context.options().streamBatchDelay());

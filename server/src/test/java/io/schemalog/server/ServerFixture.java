@@ -47,6 +47,7 @@ final class ServerFixture {
   final ShardStateMachine machine =
       new ShardStateMachine(
           context,
+          0,
           failure -> {
             throw new AssertionError(failure);
           });

@@ -12,18 +12,19 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which a reader tries one shard's servers: rounds in random order, which spread the
- * readers evenly, with the primary last and a growing delay between rounds.
+ * The order in which a reader tries one shard's servers. A round looks for the stream replica, then
+ * falls back to the other replica, and last to the primary. The delay between rounds grows.
  */
 final class ServerRotation {
   private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(500);
 
   /** One connection to make, after {@code delay}. */
-  record Attempt(NodeName server, boolean acceptsPrimary, Duration delay) {}
+  record Attempt(NodeName server, boolean acceptsFallback, Duration delay) {}
 
   private final int shard;
   private final Deque<Attempt> round = new ArrayDeque<>();
+  private final List<NodeName> fallbacks = new ArrayList<>();
   private final Backoff backoff = new Backoff(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
 
   ServerRotation(int shard) {
@@ -37,14 +38,32 @@ final class ServerRotation {
     startRound(excluded);
   }
 
-  /** Tries {@code primary} at the end of this round, if no replica accepts. */
-  void addFallback(NodeName primary) {
-    round.addLast(new Attempt(primary, true, Duration.ZERO));
+  /** Starts afresh with the stream replica of {@code primary}. */
+  void restartWithPrimary(NodeName primary) {
+    restart(primary);
+    if (round.element().server().member() != NodeName.getStreamMember(primary.member())) {
+      round.add(round.remove());
+    }
+    addFallback(primary);
+  }
+
+  /** Tries {@code server} again at the end of this round, if no other accepts. */
+  void addFallback(NodeName server) {
+    // Of the two fallbacks, the replica is the member that follows the primary.
+    if (!fallbacks.isEmpty()
+        && server.member() == (fallbacks.getFirst().member() + 1) % NodeName.MEMBER_COUNT) {
+      fallbacks.addFirst(server);
+    } else {
+      fallbacks.addLast(server);
+    }
   }
 
   Attempt nextAttempt() {
     if (!round.isEmpty()) {
       return round.remove();
+    }
+    if (!fallbacks.isEmpty()) {
+      return new Attempt(fallbacks.removeFirst(), true, Duration.ZERO);
     }
     long backoffMillis = backoff.nextDelay().toMillis();
     startRound(null);
@@ -56,6 +75,7 @@ final class ServerRotation {
     List<NodeName> servers = new ArrayList<>(NodeName.serversOf(shard));
     Collections.shuffle(servers, ThreadLocalRandom.current());
     round.clear();
+    fallbacks.clear();
     for (NodeName server : servers) {
       if (!server.equals(excluded)) {
         round.add(new Attempt(server, false, Duration.ZERO));

@@ -92,7 +92,7 @@ final class ShardCursor {
   }
 
   /** Discards what the last connection left undelivered, and returns the new one's request. */
-  Request startConnection(boolean acceptsPrimary, long creditLimit) {
+  Request startConnection(boolean acceptsFallback, long creditLimit) {
     waiting.clear();
     fetching = false;
     advanced = false;
@@ -113,7 +113,7 @@ final class ShardCursor {
         position,
         options.filter(),
         creditLimit,
-        acceptsPrimary,
+        acceptsFallback,
         listsPassedChanges);
   }
 

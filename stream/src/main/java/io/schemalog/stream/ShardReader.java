@@ -73,7 +73,8 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     silentTicks = 0;
     window.startConnection();
     connection = loop.connect(attempt.server(), StreamMessage.PROTOCOL, this);
-    connection.send(cursor.startConnection(attempt.acceptsPrimary(), group.getCreditLimit(window)));
+    connection.send(
+        cursor.startConnection(attempt.acceptsFallback(), group.getCreditLimit(window)));
   }
 
   void stop() {
@@ -132,12 +133,9 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
             onRefusal(new PositionPrunedException(cursor.describe(), pruned.oldestPosition()));
         case Foreign foreign ->
             onRefusal(new ForeignPositionException(cursor.describe(), foreign.reason()));
-        case Unavailable unavailable -> {
-          if (unavailable.prefersReplica()) {
-            rotation.addFallback(attempt.server());
-          }
-          moveToNextServer(unavailable.reason());
-        }
+        case Unavailable unavailable when unavailable.isFallback() ->
+            onFallback(unavailable.reason());
+        case Unavailable unavailable -> moveToNextServer(unavailable.reason());
         case Request _ -> throw new MalformedDataException("a server sent " + message.getClass());
       }
     } catch (MalformedDataException e) {
@@ -171,8 +169,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private void onLocated(Located located) {
     cursor.onLocated(located);
     disconnect();
-    rotation.restart(attempt.server());
-    rotation.addFallback(attempt.server());
+    rotation.restartWithPrimary(attempt.server());
     attempt = rotation.nextAttempt();
     connect();
   }
@@ -193,12 +190,24 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     }
   }
 
+  private void onFallback(String reason) {
+    if (subscribed) {
+      rotation.restart(attempt.server());
+    }
+    rotation.addFallback(attempt.server());
+    scheduleNextAttempt(reason);
+  }
+
   private void moveToNextServer(String problem) {
-    lastProblem = attempt.server() + ": " + problem;
     // A server that accepts and then fails before any progress must not reset the backoff.
     if (subscribed && cursor.hasAdvancedOnConnection()) {
       rotation.restart(attempt.server());
     }
+    scheduleNextAttempt(problem);
+  }
+
+  private void scheduleNextAttempt(String problem) {
+    lastProblem = attempt.server() + ": " + problem;
     disconnect();
     attempt = rotation.nextAttempt();
     loop.schedule(attempt.delay(), this::connect);

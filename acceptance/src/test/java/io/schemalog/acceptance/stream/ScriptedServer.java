@@ -25,6 +25,7 @@ final class ScriptedServer implements StreamSource, LogReader {
   final NodeName name;
   final StreamService service;
   Role role;
+  int leader;
   long lagMillis;
   boolean damaged;
   boolean diskHangs;
@@ -37,11 +38,12 @@ final class ScriptedServer implements StreamSource, LogReader {
     this.name = name;
     this.shard = shard;
     this.role = name.member() == 0 ? Role.PRIMARY : Role.REPLICA;
-    // Streams use four of the log's methods; a call to any other fails the test.
+    // Streams use five of the log's methods; a call to any other fails the test.
     InvocationHandler log =
         (_, method, arguments) ->
             switch (method.getName()) {
               case "role" -> role;
+              case "leader" -> leader;
               case "lagMillis" -> lagMillis;
               case "reader" -> this;
               case "confirmLeadership" -> {
@@ -61,6 +63,7 @@ final class ScriptedServer implements StreamSource, LogReader {
                 loop.execute(task);
               }
             },
+            name.member(),
             (ReplicatedLog)
                 Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {ReplicatedLog.class}, log),

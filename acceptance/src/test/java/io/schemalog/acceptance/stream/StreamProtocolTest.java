@@ -26,6 +26,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reader and the stream service in single scripted situations. */
 class StreamProtocolTest {
@@ -45,44 +47,95 @@ class StreamProtocolTest {
     });
   }
 
-  @Test
-  void spreadsReadersOverReplicasAndUsesThePrimaryOnlyWithoutThem() throws Exception {
-    for (int count = 0; count < 200; count++) {
-      cluster.open(options);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void prefersTheStreamReplicaThenTheOtherReplicaThenThePrimary(int leader) throws Exception {
+    for (ScriptedServer server : cluster.servers) {
+      server.leader = leader;
+      server.role = server.name.member() == leader ? Role.PRIMARY : Role.REPLICA;
+    }
+    ScriptedServer queryReplica = cluster.servers.get((leader + 1) % 3);
+    ScriptedServer streamReplica = cluster.servers.get((leader + 2) % 3);
+    for (int count = 0; count < 100; count++) {
+      cluster.open(options.from(StartPoint.EARLIEST));
+      cluster.open(options.from(StartPoint.now()));
     }
     cluster.loop.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.servers.get(0).service.getStatus()).isEmpty();
-    assertThat(cluster.servers.get(1).service.getStatus()).hasSizeBetween(50, 150);
+    assertThat(streamReplica.service.getStatus()).hasSize(200);
 
-    cluster.servers.get(1).lagMillis = 90_000;
-    cluster.servers.get(2).role = Role.RECOVERING;
+    streamReplica.role = Role.RECOVERING;
     cluster.loop.runFor(Duration.ofSeconds(2));
-    assertThat(cluster.servers.get(0).service.getStatus()).hasSize(200);
+    assertThat(queryReplica.service.getStatus()).hasSize(200);
 
-    cluster.servers.get(1).lagMillis = 0;
+    queryReplica.lagMillis = 90_000;
+    cluster.loop.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.servers.get(leader).service.getStatus()).hasSize(200);
+
+    queryReplica.lagMillis = 0;
     cluster.loop.runFor(Duration.ofSeconds(70));
-    assertThat(cluster.servers.get(1).service.getStatus()).hasSize(200);
+    assertThat(queryReplica.service.getStatus()).hasSize(200);
+
+    streamReplica.role = Role.REPLICA;
+    cluster.loop.runFor(Duration.ofMinutes(10));
+    assertThat(streamReplica.service.getStatus()).hasSize(200);
   }
 
   @Test
-  void batchesLiveEventsAndEncodesThemOnce() throws Exception {
-    List<ChangeStreamReader> readers = new ArrayList<>();
+  void staysOffThePrimaryWhileOnlyTheStreamReplicaIsUnavailable() throws Exception {
     cluster.servers.get(2).lagMillis = 90_000;
-    for (int count = 0; count < 10; count++) {
-      readers.add(cluster.open(options));
+    ChangeStreamReader reader = cluster.open(options);
+    for (int count = 0; count < 20; count++) {
+      insertRows(1, "sale");
+      cluster.loop.runFor(Duration.ofSeconds(47));
+      assertThat(cluster.findServingServer()).isSameAs(cluster.servers.get(1));
     }
-    cluster.loop.runFor(Duration.ofSeconds(1));
-    messages.clear();
+    assertThat(describe(reader.poll(Duration.ZERO))).isEqualTo(shard.getEvents(0));
+  }
+
+  @Test
+  void batchesLiveEventsAndEncodesThemOnceForAGroup() throws Exception {
+    List<ChangeStreamReader> readers = openLiveReaders(4);
     for (int count = 0; count < 100; count++) {
       insertRows(1, "sale");
       cluster.loop.runFor(Duration.ofMillis(10));
     }
     cluster.loop.runFor(Duration.ofMillis(10));
 
-    assertThat(getBatches()).hasSize(6 * 10);
+    assertThat(getBatches()).hasSize(6 * 4);
     assertThat(getBatches().stream().map(batch -> (Object) batch.records()).distinct()).hasSize(6);
     for (ChangeStreamReader reader : readers) {
       assertThat(describe(reader.poll(Duration.ZERO))).isEqualTo(shard.getEvents(0));
+    }
+  }
+
+  @Test
+  void spreadsLiveBatchesOverTheBatchDelay() throws Exception {
+    List<ChangeStreamReader> readers = openLiveReaders(62);
+    int batchCount = 0;
+    for (int count = 0; count < 200; count++) {
+      insertRows(1, "sale");
+      cluster.loop.runFor(Duration.ofMillis(5));
+      assertThat(getBatches()).hasSizeLessThanOrEqualTo(4);
+      batchCount += getBatches().size();
+      messages.clear();
+    }
+    cluster.loop.runFor(Duration.ofMillis(210));
+
+    assertThat(batchCount).isBetween(5 * 62, 5 * 62 + 4);
+    for (ChangeStreamReader reader : readers) {
+      assertThat(describe(reader.poll(Duration.ZERO))).isEqualTo(shard.getEvents(0));
+    }
+  }
+
+  @Test
+  void boundsTheLiveBatchesOfABurstForEveryGroup() throws Exception {
+    List<ChangeStreamReader> readers = openLiveReaders(10);
+    insertRows(5000, "sale");
+    cluster.loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(getBatches()).allMatch(batch -> batch.records().length < 100 << 10);
+    for (ChangeStreamReader reader : readers) {
+      assertThat(describe(cluster.poll(reader, 100))).isEqualTo(shard.getEvents(0));
     }
   }
 
@@ -266,6 +319,16 @@ class StreamProtocolTest {
         .hasSize(2)
         .endsWith(new ChangeEvent.ChangePassed(new LogPosition(2, 1, 2), "r1.0", "r1"));
     assertThat(reader.getCheckpoint().pendingChanges()).isEmpty();
+  }
+
+  private List<ChangeStreamReader> openLiveReaders(int readerCount) throws Exception {
+    List<ChangeStreamReader> readers = new ArrayList<>();
+    for (int count = 0; count < readerCount; count++) {
+      readers.add(cluster.open(options));
+    }
+    cluster.loop.runFor(Duration.ofSeconds(1));
+    messages.clear();
+    return readers;
   }
 
   private void insertRows(int count, String table) {

@@ -48,6 +48,14 @@ public record NodeName(int number, int member) implements Comparable<NodeName> {
         : server(Integer.parseInt(matcher.group(1)), matcher.group(2).charAt(0) - 'a');
   }
 
+  /**
+   * Returns the member that serves change streams while {@code primaryMember} leads. Routers prefer
+   * the other replica.
+   */
+  public static int getStreamMember(int primaryMember) {
+    return (primaryMember + 2) % MEMBER_COUNT;
+  }
+
   public boolean isServer() {
     return member != ROUTER_MEMBER;
   }

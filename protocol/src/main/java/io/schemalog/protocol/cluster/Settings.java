@@ -94,7 +94,7 @@ public final class Settings {
       declare(
           Setting.ofDuration(
               "stream_batch_delay",
-              "200ms",
+              "350ms",
               "Time for which a server collects events for live readers."));
   public static final Setting<Integer> SERVERS_PER_PROCESS =
       declare(

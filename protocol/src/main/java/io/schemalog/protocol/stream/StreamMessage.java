@@ -68,7 +68,7 @@ public sealed interface StreamMessage {
    * Starts a subscription.
    *
    * @param creditLimit as in {@link Credit}
-   * @param acceptsPrimary false until the reader has tried the replicas
+   * @param acceptsFallback false until the reader has tried the stream replica
    * @param listsPassedChanges whether to fill {@link Subscribed#passedChangeIds}
    */
   record Subscribe(
@@ -77,7 +77,7 @@ public sealed interface StreamMessage {
       LogPosition position,
       TableFilter filter,
       long creditLimit,
-      boolean acceptsPrimary,
+      boolean acceptsFallback,
       boolean listsPassedChanges)
       implements Request {
     public static final int MAX_NAME_LENGTH = 128;
@@ -100,7 +100,7 @@ public sealed interface StreamMessage {
       position.encode(writer);
       filter.encode(writer);
       writer.writeSignedVarLong(creditLimit);
-      writer.writeBoolean(acceptsPrimary);
+      writer.writeBoolean(acceptsFallback);
       writer.writeBoolean(listsPassedChanges);
     }
 
@@ -264,12 +264,12 @@ public sealed interface StreamMessage {
   /**
    * This server does not serve the request now, but another may.
    *
-   * @param prefersReplica whether the only reason is that this server is the primary
+   * @param isFallback whether the only reason is that this server is not the stream replica
    */
-  record Unavailable(String reason, boolean prefersReplica) implements Response {
+  record Unavailable(String reason, boolean isFallback) implements Response {
     private void encode(ByteWriter writer) {
       writer.writeString(reason);
-      writer.writeBoolean(prefersReplica);
+      writer.writeBoolean(isFallback);
     }
 
     private static Unavailable decode(ByteReader reader) {

@@ -7,16 +7,17 @@ import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.LogEntry;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects applied entries and sends them to the readers that are current: at once after a quiet
- * period, otherwise once per batch delay. There is one timer per server, and one encoding per
- * distinct filter. Owned by the event loop.
+ * Collects applied entries and sends them to the readers that are current, each once per batch
+ * delay. The readers are served round-robin in small groups, spread evenly over the delay, so that
+ * neither the event loop nor the network sees all their batches at once. A group shares one
+ * encoding per distinct filter. Owned by the event loop.
  */
 final class LiveTail {
   /** Payload bytes at which the entries are sent without waiting for the timer. */
@@ -24,18 +25,25 @@ final class LiveTail {
 
   private static final int ENTRY_OVERHEAD_BYTES = 16;
 
+  // Each group costs a wake-up and an encoding.
+  private static final int MIN_GROUP_SIZE = 4;
+  private static final int MAX_GROUP_COUNT = 32;
+
   /** Readers with equal keys receive the same bytes. */
   private record SliceKey(long afterIndex, TableFilter filter) {}
+
+  private record PendingEntry(int sizeBytes, @Nullable StreamRecord record) {}
 
   private final EventLoop loop;
   private final StreamSource source;
   private final EntryTranslator translator;
   private final long batchDelayNanos;
-  private final List<Subscription> readers = new ArrayList<>();
-  private final List<StreamRecord> pending = new ArrayList<>();
 
-  /** {@link #pending} covers the entries after this index, through {@link #lastPosition}. */
-  private long flushedIndex;
+  /** In the order in which they are served next. */
+  private final Queue<Subscription> readers = new ArrayDeque<>();
+
+  /** The entries after {@link #getFlushedIndex}, through {@link #lastPosition}. */
+  private final Queue<PendingEntry> pending = new ArrayDeque<>();
 
   private LogPosition lastPosition = LogPosition.startOf(0);
   private long lastTimestampMillis;
@@ -53,14 +61,16 @@ final class LiveTail {
   /** Forgets all readers and entries, and continues after the applied position. */
   void reset() {
     readers.clear();
+    pending.clear();
+    pendingBytes = 0;
     lastPosition = source.getAppliedPosition();
     nextFlushNanos = loop.nanoTime();
-    clearPending();
+    cancelTimer();
   }
 
   /** Adds {@code reader} if every entry that it lacks is still pending. */
   boolean tryJoin(Subscription reader) {
-    if (reader.index() < flushedIndex) {
+    if (reader.index() < getFlushedIndex()) {
       return false;
     }
     readers.removeIf(Subscription::isClosed);
@@ -74,52 +84,83 @@ final class LiveTail {
           "entry " + entry.index() + " does not follow " + lastPosition);
     }
     // A large entry goes alone, so that a batch never exceeds the largest message.
-    if (entry.payload().length > MAX_PENDING_BYTES) {
-      flush();
+    while (entry.payload().length > MAX_PENDING_BYTES && !pending.isEmpty()) {
+      flushGroup();
     }
     lastPosition = new LogPosition(lastPosition.shard(), entry.term(), entry.index());
     lastTimestampMillis = entry.timestampMillis();
     StreamRecord record = translator.translate(entry, source.getHistory().advanceTo(entry.index()));
-    if (record != null) {
-      pending.add(record);
+    int sizeBytes = entry.payload().length + ENTRY_OVERHEAD_BYTES;
+    pending.add(new PendingEntry(sizeBytes, record));
+    pendingBytes += sizeBytes;
+    while (pendingBytes >= MAX_PENDING_BYTES) {
+      flushGroup();
     }
-    pendingBytes += entry.payload().length + ENTRY_OVERHEAD_BYTES;
-    if (pendingBytes >= MAX_PENDING_BYTES) {
-      flush();
-    } else if (timer == null) {
+    scheduleFlush();
+  }
+
+  private long getFlushedIndex() {
+    return lastPosition.index() - pending.size();
+  }
+
+  private void scheduleFlush() {
+    if (timer == null && !pending.isEmpty()) {
       timer =
           loop.schedule(
-              Duration.ofNanos(Math.max(0, nextFlushNanos - loop.nanoTime())), this::flush);
+              Duration.ofNanos(Math.max(0, nextFlushNanos - loop.nanoTime())),
+              () -> {
+                flushGroup();
+                scheduleFlush();
+              });
     }
   }
 
-  private void flush() {
+  /** Brings the next group of readers to {@link #lastPosition}. */
+  private void flushGroup() {
+    cancelTimer();
+    int readerCount = readers.size();
+    int groupSize =
+        Math.min(readerCount, Math.max(MIN_GROUP_SIZE, Math.ceilDiv(readerCount, MAX_GROUP_COUNT)));
+    nextFlushNanos =
+        loop.nanoTime()
+            + (readerCount == 0 ? batchDelayNanos : batchDelayNanos / readerCount * groupSize);
     Map<SliceKey, Slice> slices = new HashMap<>();
-    readers.removeIf(reader -> !reader.staysLive());
-    for (Subscription reader : readers) {
-      if (reader.index() < lastPosition.index()) {
-        reader.sendSlice(
-            slices.computeIfAbsent(new SliceKey(reader.index(), reader.filter()), this::encode));
+    for (int count = 0; count < groupSize; count++) {
+      Subscription reader = readers.remove();
+      if (reader.staysLive()) {
+        readers.add(reader);
+        if (reader.index() < lastPosition.index()) {
+          reader.sendSlice(
+              slices.computeIfAbsent(new SliceKey(reader.index(), reader.filter()), this::encode));
+        }
       }
     }
-    nextFlushNanos = loop.nanoTime() + batchDelayNanos;
-    clearPending();
+    removeSentEntries();
   }
 
   private Slice encode(SliceKey key) {
-    ByteWriter writer = new ByteWriter(4 << 10);
-    for (StreamRecord record : pending) {
-      if (record.position().index() > key.afterIndex()) {
+    ByteWriter writer = new ByteWriter(Math.toIntExact(pendingBytes + pendingBytes / 8));
+    long skippedCount = key.afterIndex() - getFlushedIndex();
+    for (PendingEntry entry : pending) {
+      StreamRecord record = entry.record();
+      if (skippedCount-- <= 0 && record != null) {
         StreamRecord.encodeSelected(record, key.filter(), writer);
       }
     }
     return new Slice(lastPosition, lastTimestampMillis, writer.toByteArray());
   }
 
-  private void clearPending() {
-    pending.clear();
-    pendingBytes = 0;
-    flushedIndex = lastPosition.index();
+  private void removeSentEntries() {
+    long sentIndex = lastPosition.index();
+    for (Subscription reader : readers) {
+      sentIndex = Math.min(sentIndex, reader.index());
+    }
+    while (getFlushedIndex() < sentIndex) {
+      pendingBytes -= pending.remove().sizeBytes();
+    }
+  }
+
+  private void cancelTimer() {
     if (timer != null) {
       timer.cancel();
       timer = null;

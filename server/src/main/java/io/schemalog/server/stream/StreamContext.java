@@ -1,6 +1,7 @@
 package io.schemalog.server.stream;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What the sessions of one server share. Owned by the event loop. */
 record StreamContext(
     EventLoop loop,
+    int member,
     ReplicatedLog log,
     StreamSource source,
     EntryTranslator translator,
@@ -19,6 +21,12 @@ record StreamContext(
 
   boolean isPrimary() {
     return log.role() == Role.PRIMARY;
+  }
+
+  /** Returns whether routers query this server, so that it takes readers only as a fallback. */
+  boolean isFallback() {
+    int leader = log.leader();
+    return leader != ReplicatedLog.NO_MEMBER && member != NodeName.getStreamMember(leader);
   }
 
   /** Returns why this server cannot keep a reader current, or null if it can. */

@@ -35,11 +35,13 @@ public final class StreamService {
    * Creates the service.
    *
    * @param background runs log and snapshot reads
-   * @param batchDelay the shortest interval between two batches to a live reader
+   * @param member this server's member index
+   * @param batchDelay the interval between two batches to a live reader
    */
   public StreamService(
       EventLoop loop,
       Executor background,
+      int member,
       ReplicatedLog log,
       StreamSource source,
       Duration batchDelay) {
@@ -47,6 +49,7 @@ public final class StreamService {
     context =
         new StreamContext(
             loop,
+            member,
             log,
             source,
             translator,

@@ -155,8 +155,8 @@ final class StreamSession {
     LogPosition applied = source.getAppliedPosition();
     if (staleness != null) {
       decline(staleness);
-    } else if (context.isPrimary() && !request.acceptsPrimary()) {
-      channel.finish(new Unavailable("the server is the primary", true));
+    } else if (context.isFallback() && !request.acceptsFallback()) {
+      channel.finish(new Unavailable("the server is not the stream replica", true));
     } else if (position.shard() != applied.shard()) {
       decline("the server belongs to shard " + applied.shard());
     } else if (position.index() <= applied.index()) {

@@ -12,6 +12,7 @@ import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Subscribed;
+import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.stream.TableFilter;
 import java.time.Duration;
 import java.util.List;
@@ -34,9 +35,15 @@ final class Subscription {
   private static final long SNAPSHOT_STALL_TICKS =
       Duration.ofSeconds(30).dividedBy(StreamService.TICK_INTERVAL);
 
-  /** A primary serves a reader for this long before it makes it try the replicas again. */
-  private static final long PRIMARY_SERVICE_TICKS =
+  /** A fallback serves a reader for this long before it makes it try the stream replica again. */
+  private static final long FALLBACK_SERVICE_TICKS =
       Duration.ofMinutes(1).dividedBy(StreamService.TICK_INTERVAL);
+
+  /**
+   * The same for a replica whose reader has already tried. If the stream replica is still silent,
+   * each attempt costs the reader a timeout.
+   */
+  private static final long RETRIED_REPLICA_SERVICE_TICKS = 10 * FALLBACK_SERVICE_TICKS;
 
   /** Heartbeats would otherwise keep a reader on a server whose disk hangs. */
   private static final long READ_TIMEOUT_TICKS =
@@ -58,7 +65,7 @@ final class Subscription {
   private boolean live;
   private long reportedLagMillis;
   private int ticksSinceProgress;
-  private int ticksOnPrimary;
+  private int ticksOnFallback;
 
   Subscription(
       StreamContext context, ReaderChannel channel, Subscribe request, LogPosition position) {
@@ -145,8 +152,9 @@ final class Subscription {
       String staleness = context.findStaleness();
       if (staleness != null) {
         channel.decline(staleness);
-      } else if (context.isPrimary() && ++ticksOnPrimary > PRIMARY_SERVICE_TICKS) {
-        channel.decline("the primary returns its readers to the replicas");
+      } else if (context.isFallback() && ++ticksOnFallback > getFallbackServiceTicks()) {
+        channel.finish(
+            new Unavailable("the server returns its readers to the stream replica", true));
       }
     } else if (reading && ticksSinceProgress > READ_TIMEOUT_TICKS) {
       channel.decline("a background read has timed out");
@@ -163,6 +171,12 @@ final class Subscription {
     long unsentLagMillis = current ? 0 : System.currentTimeMillis() - positionTimestampMillis;
     return new ReaderLag(
         request.readerName(), position, Math.max(0, Math.max(reportedLagMillis, unsentLagMillis)));
+  }
+
+  private long getFallbackServiceTicks() {
+    return request.acceptsFallback() && !context.isPrimary()
+        ? RETRIED_REPLICA_SERVICE_TICKS
+        : FALLBACK_SERVICE_TICKS;
   }
 
   private boolean refuseIfPruned() {
