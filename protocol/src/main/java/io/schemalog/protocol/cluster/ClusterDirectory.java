@@ -149,7 +149,8 @@ public final class ClusterDirectory {
       serverSslContext =
           buildSslContext(() ->
               SslContextBuilder.forServer(
-                  getNodeCertificateFile(path).toFile(), getNodeKeyFile(path).toFile()));
+                  PemFiles.readPrivateKey(getNodeKeyFile(path)),
+                  PemFiles.readCertificates(getNodeCertificateFile(path))));
     }
     return serverSslContext;
   }

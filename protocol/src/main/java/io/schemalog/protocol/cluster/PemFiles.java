@@ -1,0 +1,43 @@
+package io.schemalog.protocol.cluster;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+
+/**
+ * Reads a node's TLS files through the JDK. Netty's reader loads BouncyCastle if that is on the
+ * class path, which takes over a second of CPU.
+ */
+final class PemFiles {
+  private PemFiles() {}
+
+  /** Reads an unencrypted PKCS #8 elliptic-curve key, as the launcher generates it. */
+  static PrivateKey readPrivateKey(Path file) {
+    try {
+      String base64 = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
+      return KeyFactory.getInstance("EC")
+          .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("no valid private key in " + file + ": " + e, e);
+    }
+  }
+
+  static List<X509Certificate> readCertificates(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(X509Certificate.class::cast)
+          .toList();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException("no valid certificate in " + file + ": " + e, e);
+    }
+  }
+}
