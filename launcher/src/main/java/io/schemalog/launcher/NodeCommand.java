@@ -3,11 +3,8 @@ package io.schemalog.launcher;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
-import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Builds the JVM command line of a node process. */
 final class NodeCommand {
@@ -28,9 +25,8 @@ final class NodeCommand {
           "-Dorg.slf4j.simpleLogger.showShortLogName=true");
 
   /**
-   * A machine runs many servers, each lightly loaded. These options keep each near 120 MB and cheap
-   * to warm up, at up to 40% more CPU than a server that the optimizing compiler has finished with;
-   * see journal/jvm-options.md.
+   * A machine runs many servers, each lightly loaded. These options keep each under 120 MB and
+   * cheap to warm up; see journal/jvm-options.md.
    */
   private static final List<String> SERVER_OPTIONS =
       List.of(
@@ -39,7 +35,13 @@ final class NodeCommand {
           "-Xmn8m",
           // What survives two young collections is a stored row; see journal/server-allocation.md.
           "-XX:MaxTenuringThreshold=1",
-          "-XX:TieredStopAtLevel=1",
+          "-XX:CICompilerCount=2",
+          // Less inlining halves C2's compile time and peak memory, for 2% slower code.
+          "-XX:InlineSmallCode=1000",
+          "-XX:FreqInlineSize=150",
+          // Replay keeps C2 from every method that the short training run did not compile with it.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-AOTReplayTraining",
           "-XX:TrimNativeHeapInterval=5000",
           "-XX:MinHeapFreeRatio=10",
           "-XX:MaxHeapFreeRatio=20",
@@ -61,6 +63,9 @@ final class NodeCommand {
     command.addAll(COMMON_OPTIONS);
     command.addAll(aotOptions);
     command.addAll(isServer ? SERVER_OPTIONS : ROUTER_OPTIONS);
+    if (isServer && "Linux".equals(System.getProperty("os.name"))) {
+      command.add("-XX:+UseTransparentHugePages");
+    }
     long heapBytes =
         nodes.size() * settings.get(isServer ? Settings.SERVER_HEAP : Settings.ROUTER_HEAP);
     command.add("-Xmx" + heapBytes);
@@ -78,20 +83,10 @@ final class NodeCommand {
     nodes.forEach(node -> command.add(node.toString()));
     ProcessBuilder builder = new ProcessBuilder(command);
     // In the environment, so that the command line stays short enough for ProcessHandle to report.
-    builder.environment().put("CLASSPATH", removeBouncyCastle(classPath));
+    builder.environment().put("CLASSPATH", classPath);
     if (isServer) {
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     }
     return builder;
-  }
-
-  /**
-   * Only the launcher needs it, and Netty would spend over a second of CPU loading it to read a
-   * key.
-   */
-  private static String removeBouncyCastle(String classPath) {
-    return Stream.of(classPath.split(File.pathSeparator, -1))
-        .filter(entry -> !entry.contains("-jdk18on-"))
-        .collect(Collectors.joining(File.pathSeparator));
   }
 }
