@@ -106,6 +106,17 @@ public final class IoThread implements AutoCloseable {
     }
   }
 
+  /**
+   * Makes the kernel hold the TCP acknowledgement of the next response for up to 40 ms, so that the
+   * next request can carry it. Linux otherwise acknowledges at once on a connection that was idle.
+   * It resets the option, which must therefore be set for each request.
+   */
+  static void delayAcknowledgement(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket && socket.isOpen()) {
+      socket.config().setTcpQuickAck(false);
+    }
+  }
+
   /** Closes every channel and stops the thread; waits for that unless called on the thread. */
   @Override
   public void close() {

@@ -202,6 +202,10 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
       loop.getTraffic().addSent(protocol.service(), bytes.readableBytes());
       Channel socket = requireNonNull(channel);
       socket.writeAndFlush(bytes, socket.voidPromise());
+      boolean isOutgoing = socket.parent() == null;
+      if (isOutgoing && protocol.service() == Service.QUERY) {
+        IoThread.delayAcknowledgement(socket);
+      }
     }
   }
 
