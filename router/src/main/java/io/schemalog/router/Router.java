@@ -71,7 +71,7 @@ final class Router {
             Thread.ofPlatform().name(name + "-results").daemon().factory());
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
-    for (int index = 0; index < config.settings().get(Settings.ROUTER_THREADS); index++) {
+    for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
       RoutingContext context =
           new RoutingContext(loop, tracker, plans, settings, metrics, resultBudget, resultWorker);
@@ -103,6 +103,14 @@ final class Router {
     controlLoop.listen(name, services);
     rollouts.start();
     LOG.info("{} accepts MySQL connections at {}", name, address);
+  }
+
+  /**
+   * With few shards, a busy loop sends many queries in each write to a server. With many shards it
+   * cannot, and saturates at a third of the rate; see journal/router-transport.md.
+   */
+  private static int getQueryThreadCount(ClusterConfig config) {
+    return config.settings().get(Settings.ROUTER_THREADS).orElse(config.shardCount() >= 32 ? 2 : 1);
   }
 
   private static NettyEventLoop createLoop(ClusterDirectory directory, NodeName name, String job) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,6 +41,17 @@ public record Setting<T>(
           }
           return Integer.parseInt(text);
         });
+  }
+
+  /** A count, or by default {@code auto}, which is parsed as an empty value. */
+  static Setting<OptionalInt> ofCountOrAuto(String key, String description) {
+    Function<String, Integer> countParser = ofCount(key, 1, description).parser();
+    return new Setting<>(
+        key,
+        "auto",
+        description,
+        text ->
+            text.equals("auto") ? OptionalInt.empty() : OptionalInt.of(countParser.apply(text)));
   }
 
   /** A number of bytes, written with a unit that is a power of 1,024. */

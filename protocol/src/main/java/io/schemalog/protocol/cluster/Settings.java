@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** The cluster's settings. Each is declared here once; nodes read them when they start. */
@@ -88,8 +89,11 @@ public final class Settings {
       declare(
           Setting.ofDuration(
               "query_timeout", "10s", "Time for which a router holds and retries a statement."));
-  public static final Setting<Integer> ROUTER_THREADS =
-      declare(Setting.ofCount("router_threads", 1, "Query threads of each router."));
+  public static final Setting<OptionalInt> ROUTER_THREADS =
+      declare(
+          Setting.ofCountOrAuto(
+              "router_threads",
+              "Query threads of each router; auto is 2 from 32 shards, and otherwise 1."));
   public static final Setting<Duration> STREAM_BATCH_DELAY =
       declare(
           Setting.ofDuration(
