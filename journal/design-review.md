@@ -42,7 +42,7 @@ one takes a code point. That shows only for names outside the Basic Multilingual
 | `SqlLexer` and `ByteLexer` follow the same rules. | One works on strings for DDL; the other allocates nothing and runs for every query. This is the largest duplicate that remains. |
 | `ScalarExpressionParser` is a second expression parser. | It reads variables and session functions, which no plan can hold. Sharing would put session state into `plan`. |
 | `AtomicFile`, `PrivateFiles` and `LocalDisk` all write, sync and rename. | The first uses a fixed temporary name and the umask, the second a private file, and the third goes through the simulated `Disk`. |
-| `PacketReader` and `ByteReader` have the same bounds check. | Their byte order and formats differ, and delegation would add an object to every packet. |
+| `PacketReader` and `ByteReader` have the same bounds check. | Their byte order and formats differ, and delegation would add an object to every packet. Removed later with a common superclass, `BoundedReader`, which adds none. |
 | `InMemorySchema` applies changes as `SchemaHistory` does, but restarts the column-id counter on `TRUNCATE`. | It serves replay and the check before a rollout, whose column ids are never saved. |
 | The tracker's `SimulatedTransport` has its own event loop. | It runs on the replication simulator's clock, and can pause or crash one loop. |
 | `JsonNormalizer` and `JsonText` do not use Jackson. | The first must print as MySQL does, in servers that do not load Jackson; the second copies UTF-8 without decoding it. |

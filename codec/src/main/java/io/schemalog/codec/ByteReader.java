@@ -1,33 +1,19 @@
 package io.schemalog.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads what {@link ByteWriter} writes. Every length and count is checked against the remaining
- * bytes before anything is allocated, and every violation is a {@link MalformedDataException}.
- */
-public final class ByteReader {
-  private final byte[] array;
-  private final int limit;
-  private int position;
-
+/** Reads what {@link ByteWriter} writes. Element counts are checked as lengths are. */
+public final class ByteReader extends BoundedReader {
   public ByteReader(byte[] array) {
     this(array, 0, array.length);
   }
 
   public ByteReader(byte[] array, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, array.length);
-    this.array = array;
-    this.position = offset;
-    this.limit = offset + length;
+    super(array, offset, length);
   }
 
   /** Reads one byte as a value from 0 to 255. */
@@ -88,13 +74,7 @@ public final class ByteReader {
   }
 
   public String readString() {
-    int length = readVarInt();
-    return new String(array, skip(length), length, UTF_8);
-  }
-
-  public byte[] readRaw(int length) {
-    int offset = skip(length);
-    return Arrays.copyOfRange(array, offset, offset + length);
+    return readString(readVarInt());
   }
 
   /** Reads an unmodifiable list. */
@@ -123,36 +103,9 @@ public final class ByteReader {
     return readNullable(ByteReader::readString);
   }
 
-  /** Advances by {@code length} bytes and returns their offset in {@link #array}. */
-  public int skip(int length) {
-    requireRemaining(length);
-    int offset = position;
-    position += length;
-    return offset;
-  }
-
-  /** Returns the backing array, for reading a range returned by {@link #skip} without a copy. */
-  public byte[] array() {
-    return array;
-  }
-
-  public int position() {
-    return position;
-  }
-
-  public int remaining() {
-    return limit - position;
-  }
-
   public void requireEnd() {
-    if (position != limit) {
+    if (remaining() != 0) {
       throw new MalformedDataException(remaining() + " unexpected trailing bytes");
-    }
-  }
-
-  private void requireRemaining(int length) {
-    if (length < 0 || length > limit - position) {
-      throw new MalformedDataException("expected " + length + " bytes, found " + remaining());
     }
   }
 }

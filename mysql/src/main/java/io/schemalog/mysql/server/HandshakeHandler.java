@@ -156,7 +156,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
 
   private void handlePacket(ChannelHandlerContext context, PacketReader packet) {
     if (responseBeforeSwitch != null) {
-      authenticate(context, responseBeforeSwitch, packet.readBytes(packet.remaining()));
+      authenticate(context, responseBeforeSwitch, packet.readRaw(packet.remaining()));
       return;
     }
     SslContext sslContext = server.getSslContext();

@@ -31,7 +31,7 @@ record HandshakeResponse(
     byte[] scramble =
         (capabilities & Capability.PLUGIN_AUTH_LENENC_CLIENT_DATA) != 0
             ? packet.readLengthEncodedBytes()
-            : packet.readBytes(packet.readInt1());
+            : packet.readRaw(packet.readInt1());
     String database = readOptionalString(packet, capabilities & Capability.CONNECT_WITH_DB);
     String pluginName = readOptionalString(packet, capabilities & Capability.PLUGIN_AUTH);
     return new HandshakeResponse(
@@ -63,7 +63,7 @@ record HandshakeResponse(
       return "";
     }
     int length = packet.readLength();
-    PacketReader attributes = new PacketReader(packet.readBytes(length), length);
+    PacketReader attributes = new PacketReader(packet.readRaw(length), length);
     while (attributes.remaining() > 0) {
       String key = attributes.readLengthEncodedString();
       String value = attributes.readLengthEncodedString();

@@ -1,30 +1,19 @@
 package io.schemalog.mysql.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.schemalog.codec.BoundedReader;
 import io.schemalog.codec.MalformedDataException;
-import java.util.Arrays;
 
-/**
- * Reads one packet's payload. Every length is checked against the remaining bytes before anything
- * is allocated, and every violation is a {@link MalformedDataException}.
- */
-public final class PacketReader {
-  private final byte[] array;
-  private final int limit;
-  private int position;
-
+/** Reads one packet's payload. */
+public final class PacketReader extends BoundedReader {
   /** Reads the first {@code length} bytes of {@code array}. */
   public PacketReader(byte[] array, int length) {
-    this.array = array;
-    this.limit = length;
+    super(array, 0, length);
   }
 
   /** Returns the next byte, from 0 to 255, without consuming it. */
   public int peekInt1() {
-    int value = readInt1();
-    position--;
-    return value;
+    requireRemaining(1);
+    return array[position()] & 0xFF;
   }
 
   public int readInt1() {
@@ -72,7 +61,7 @@ public final class PacketReader {
   }
 
   public byte[] readLengthEncodedBytes() {
-    return readBytes(readLength());
+    return readRaw(readLength());
   }
 
   public String readLengthEncodedString() {
@@ -80,45 +69,12 @@ public final class PacketReader {
   }
 
   public String readNulTerminatedString() {
-    int end = position;
-    while (end < limit && array[end] != 0) {
-      end++;
+    int length = 0;
+    while (length < remaining() && array[position() + length] != 0) {
+      length++;
     }
-    String value = readString(end - position);
+    String value = readString(length);
     skip(1);
     return value;
-  }
-
-  public String readString(int length) {
-    return new String(array, skip(length), length, UTF_8);
-  }
-
-  public byte[] readBytes(int length) {
-    int offset = skip(length);
-    return Arrays.copyOfRange(array, offset, offset + length);
-  }
-
-  /** Advances by {@code length} bytes and returns their offset in {@link #array}. */
-  public int skip(int length) {
-    requireRemaining(length);
-    int offset = position;
-    position += length;
-    return offset;
-  }
-
-  /** Returns the backing array, for reading a range returned by {@link #skip} without a copy. */
-  public byte[] array() {
-    return array;
-  }
-
-  public int remaining() {
-    return limit - position;
-  }
-
-  private void requireRemaining(long length) {
-    if (length < 0 || length > limit - position) {
-      throw new MalformedDataException(
-          "expected " + Long.toUnsignedString(length) + " bytes, found " + remaining());
-    }
   }
 }

@@ -76,7 +76,7 @@ class CommandTest {
     client.connection.sendError(new SqlException(SqlError.SYNTAX_ERROR, "é日"));
     PacketReader reply = client.readPacket();
     reply.skip(9);
-    assertThat(reply.readBytes(reply.remaining())).isEqualTo("é\\65E5".getBytes(ISO_8859_1));
+    assertThat(reply.readRaw(reply.remaining())).isEqualTo("é\\65E5".getBytes(ISO_8859_1));
   }
 
   @ParameterizedTest

@@ -75,9 +75,9 @@ final class ScriptedClient implements SessionHandler {
     PacketReader greeting = readPacket();
     greeting.readNulTerminatedString();
     greeting.skip(4);
-    byte[] nonce = Arrays.copyOf(greeting.readBytes(8), 20);
+    byte[] nonce = Arrays.copyOf(greeting.readRaw(8), 20);
     greeting.skip(19);
-    System.arraycopy(greeting.readBytes(12), 0, nonce, 8, 12);
+    System.arraycopy(greeting.readRaw(12), 0, nonce, 8, 12);
     return nonce;
   }
 
@@ -104,7 +104,7 @@ final class ScriptedClient implements SessionHandler {
   }
 
   void expectLoginSuccess() {
-    assertThat(readPacket().readBytes(2))
+    assertThat(readPacket().readRaw(2))
         .containsExactly(Marker.AUTH_MORE_DATA, CachingSha2Password.FAST_AUTH_SUCCESS);
     expectOk();
   }

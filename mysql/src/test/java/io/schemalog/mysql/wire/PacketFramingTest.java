@@ -59,7 +59,7 @@ class PacketFramingTest {
       ByteBuf chunk = wire.readSlice(Math.min(chunkLength, wire.readableBytes()));
       for (PacketReader packet;
           (packet = assembler.readPacket(chunk, Integer.MAX_VALUE)) != null; ) {
-        received.add(packet.readBytes(packet.remaining()));
+        received.add(packet.readRaw(packet.remaining()));
       }
     }
     return received;

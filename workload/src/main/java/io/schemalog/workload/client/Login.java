@@ -59,9 +59,9 @@ final class Login {
     greeting.skip(1);
     greeting.readNulTerminatedString();
     greeting.skip(4);
-    byte[] nonce = Arrays.copyOf(greeting.readBytes(8), CachingSha2Password.NONCE_LENGTH);
+    byte[] nonce = Arrays.copyOf(greeting.readRaw(8), CachingSha2Password.NONCE_LENGTH);
     greeting.skip(19); // Capabilities, collation, status and reserved bytes.
-    System.arraycopy(greeting.readBytes(nonce.length - 8), 0, nonce, 8, nonce.length - 8);
+    System.arraycopy(greeting.readRaw(nonce.length - 8), 0, nonce, 8, nonce.length - 8);
     return nonce;
   }
 
