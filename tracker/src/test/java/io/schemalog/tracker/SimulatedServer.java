@@ -31,9 +31,7 @@ class SimulatedServer implements StateMachine, PublisherHost {
     this.saved = saved;
     NodeName node = NodeName.server(0, process.memberIndex());
     loop = transport.new Loop(node.toString(), process::execute);
-    publisher = new SchemaPublisher(loop, this);
-    loop.listen(node, publisher::newConnectionHandler);
-    publisher.start();
+    publisher = loop.startPublisher(node, this);
   }
 
   /** Returns the entry's index. */

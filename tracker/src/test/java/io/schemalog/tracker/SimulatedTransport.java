@@ -1,11 +1,11 @@
 package io.schemalog.tracker;
 
-import io.schemalog.codec.Codec;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.Protocol;
+import io.schemalog.protocol.transport.SimulatedEndpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,8 +67,12 @@ final class SimulatedTransport {
       this.executor = executor;
     }
 
-    void listen(NodeName node, Supplier<ConnectionHandler<TrackerMessage>> handlers) {
-      listeners.put(node, new Listener(this, handlers));
+    /** Starts the publisher of {@code host} on this loop, listening as {@code node}. */
+    SchemaPublisher startPublisher(NodeName node, PublisherHost host) {
+      SchemaPublisher publisher = new SchemaPublisher(this, host);
+      listeners.put(node, new Listener(this, publisher::newConnectionHandler));
+      publisher.start();
+      return publisher;
     }
 
     /** Stops listening and closes all connections. */
@@ -105,82 +109,44 @@ final class SimulatedTransport {
     @SuppressWarnings("unchecked") // The tracker uses one protocol.
     public <M> Connection<M> connect(
         NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
-      Endpoint client = new Endpoint(this, (ConnectionHandler<TrackerMessage>) handler);
+      Endpoint client =
+          new Endpoint(this, (ConnectionHandler<TrackerMessage>) handler, node.toString());
       Listener listener = listeners.get(node);
       if (listener == null) {
         client.close();
       } else {
-        Endpoint server = new Endpoint(listener.loop(), listener.handlers().get());
-        client.peer = server;
-        server.peer = client;
-        server.deliver(() -> server.handler.onOpen(server));
-        client.deliver(() -> client.handler.onOpen(client));
+        client.connectTo(new Endpoint(listener.loop(), listener.handlers().get(), name));
       }
       return (Connection<M>) client;
     }
   }
 
-  private final class Endpoint implements Connection<TrackerMessage> {
+  private final class Endpoint extends SimulatedEndpoint<TrackerMessage> {
     private final Loop loop;
-    private final ConnectionHandler<TrackerMessage> handler;
-    private Endpoint peer;
     private long lastArrivalMillis;
-    private boolean closed;
 
-    Endpoint(Loop loop, ConnectionHandler<TrackerMessage> handler) {
+    Endpoint(Loop loop, ConnectionHandler<TrackerMessage> handler, String peerName) {
+      super(TrackerMessage.PROTOCOL.codec(), handler, peerName);
       this.loop = loop;
-      this.handler = handler;
       endpoints.add(this);
     }
 
     @Override
-    public void send(TrackerMessage message) {
-      if (closed) {
-        return;
-      }
-      Codec<TrackerMessage> codec = TrackerMessage.PROTOCOL.codec();
-      for (TrackerMessage arriving : interceptor.intercept(loop.name, getPeerName(), message)) {
-        byte[] bytes = codec.toBytes(arriving);
-        peer.deliver(() -> peer.handler.onMessage(peer, codec.fromBytes(bytes)));
-      }
+    protected List<TrackerMessage> interceptMessage(TrackerMessage message) {
+      return interceptor.intercept(loop.name, getPeerName(), message);
     }
 
     @Override
-    public boolean isWritable() {
-      return !closed;
-    }
-
-    @Override
-    public void setReading(boolean reading) {}
-
-    @Override
-    public void close() {
-      if (!closed) {
-        closed = true;
-        endpoints.remove(this);
-        timeline.schedule(1, () -> loop.execute(() -> handler.onClose(this, null)));
-        if (peer != null) {
-          peer.deliver(peer::close);
-        }
-      }
-    }
-
-    @Override
-    public String getPeerName() {
-      return peer.loop.name;
-    }
-
-    private void deliver(Runnable event) {
+    protected void scheduleArrival(Runnable event) {
       lastArrivalMillis =
           Math.max(lastArrivalMillis, timeline.nowMillis() + latencyMillis.getAsLong());
-      timeline.schedule(
-          lastArrivalMillis - timeline.nowMillis(),
-          () ->
-              loop.execute(() -> {
-                if (!closed) {
-                  event.run();
-                }
-              }));
+      timeline.schedule(lastArrivalMillis - timeline.nowMillis(), () -> loop.execute(event));
+    }
+
+    @Override
+    protected void onClose(Runnable closeCallback) {
+      endpoints.remove(this);
+      timeline.schedule(1, () -> loop.execute(closeCallback));
     }
   }
 }

@@ -8,13 +8,11 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
-import java.util.ArrayDeque;
+import io.schemalog.protocol.transport.SteppedLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,10 +27,9 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
 
   final List<Sent> sentMessages = new ArrayList<>();
 
-  private final TreeMap<Long, Deque<Runnable>> tasksByTime = new TreeMap<>();
+  private final SteppedLoop scheduler = new SteppedLoop();
   private final SimulatedTransport transport = new SimulatedTransport(this, () -> 1);
   private final List<List<Server>> shards;
-  private long nowMillis;
 
   /** Starts shards with tables {@code table0} and up in 100 shapes, and member 0 as the primary. */
   TrackerFixture(int shardCount, int tableCount) {
@@ -120,21 +117,15 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
 
   /** Fails unless the condition holds within the promised ten seconds. */
   void runUntil(BooleanSupplier condition) {
-    long deadline = nowMillis + PROMISED_MILLIS;
+    long deadline = nowMillis() + PROMISED_MILLIS;
     while (!condition.getAsBoolean()) {
-      assertThat(nowMillis).as("simulated milliseconds").isLessThan(deadline);
+      assertThat(nowMillis()).as("simulated milliseconds").isLessThan(deadline);
       runFor(1);
     }
   }
 
   void runFor(long millis) {
-    long end = nowMillis + millis;
-    while (!tasksByTime.isEmpty() && tasksByTime.firstKey() <= end) {
-      Map.Entry<Long, Deque<Runnable>> due = tasksByTime.pollFirstEntry();
-      nowMillis = due.getKey();
-      due.getValue().forEach(Runnable::run);
-    }
-    nowMillis = end;
+    scheduler.runFor(Duration.ofMillis(millis));
   }
 
   <M extends TrackerMessage> List<M> getSent(Class<M> type) {
@@ -155,12 +146,12 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
 
   @Override
   public long nowMillis() {
-    return nowMillis;
+    return Duration.ofNanos(scheduler.nanoTime()).toMillis();
   }
 
   @Override
   public void schedule(long delayMillis, Runnable task) {
-    tasksByTime.computeIfAbsent(nowMillis + delayMillis, _ -> new ArrayDeque<>()).add(task);
+    scheduler.schedule(Duration.ofMillis(delayMillis), task);
   }
 
   final class Server implements PublisherHost {
@@ -185,9 +176,7 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
 
     void start() {
       loop = transport.new Loop(node.toString(), task -> schedule(0, task));
-      publisher = new SchemaPublisher(loop, this);
-      loop.listen(node, publisher::newConnectionHandler);
-      publisher.start();
+      publisher = loop.startPublisher(node, this);
     }
 
     void crash() {

@@ -5,6 +5,7 @@ import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.Protocol;
+import io.schemalog.protocol.transport.SimulatedEndpoint;
 import io.schemalog.protocol.transport.SteppedLoop;
 import io.schemalog.server.stream.StreamService;
 import java.time.Duration;
@@ -46,8 +47,7 @@ final class SimulatedLoop extends SteppedLoop {
   void resetConnections(NodeName server) {
     for (Endpoint client : List.copyOf(clients)) {
       if (client.server.equals(server)) {
-        client.close();
-        client.peer.close();
+        client.resetConnection();
       }
     }
   }
@@ -58,68 +58,43 @@ final class SimulatedLoop extends SteppedLoop {
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
     Endpoint client = new Endpoint(node, (ConnectionHandler<StreamMessage>) handler);
     Endpoint server = new Endpoint(node, services.get(node).newHandler());
-    client.peer = server;
-    server.peer = client;
     clients.add(client);
-    server.deliver(() -> server.handler.onOpen(server));
-    client.deliver(() -> client.handler.onOpen(client));
+    client.connectTo(server);
     return (Connection<M>) client;
   }
 
-  private final class Endpoint implements Connection<StreamMessage> {
+  private final class Endpoint extends SimulatedEndpoint<StreamMessage> {
     private final NodeName server;
-    private final ConnectionHandler<StreamMessage> handler;
-    private Endpoint peer;
-    private boolean closed;
     private boolean broken;
 
     Endpoint(NodeName server, ConnectionHandler<StreamMessage> handler) {
+      super(StreamMessage.CODEC, handler, server.toString());
       this.server = server;
-      this.handler = handler;
     }
 
     @Override
-    public void send(StreamMessage message) {
-      StreamMessage sent = closed ? null : interceptor.apply(message);
-      if (sent != null) {
-        byte[] bytes = StreamMessage.CODEC.toBytes(sent);
-        peer.deliver(() -> peer.handler.onMessage(peer, StreamMessage.CODEC.fromBytes(bytes)));
-      }
+    protected List<StreamMessage> interceptMessage(StreamMessage message) {
+      StreamMessage sent = interceptor.apply(message);
+      return sent == null ? List.of() : List.of(sent);
     }
 
     @Override
-    public boolean isWritable() {
-      return !closed;
-    }
-
-    @Override
-    public void setReading(boolean reading) {}
-
-    @Override
-    public void close() {
-      if (!closed) {
-        closed = true;
-        clients.remove(this);
-        execute(() -> handler.onClose(this, null));
-        peer.deliver(peer::close);
-      }
-    }
-
-    @Override
-    public String getPeerName() {
-      return server.toString();
-    }
-
-    private void deliver(Runnable event) {
+    protected void scheduleArrival(Runnable event) {
       schedule(
           Duration.ofMillis(1),
           () -> {
             // As with TCP, nothing arrives after something that was lost.
             broken |= silentServers.contains(server);
-            if (!closed && !broken) {
+            if (!broken) {
               event.run();
             }
           });
+    }
+
+    @Override
+    protected void onClose(Runnable closeCallback) {
+      clients.remove(this);
+      execute(closeCallback);
     }
   }
 }
