@@ -2,6 +2,7 @@
 # Starts a temporary cluster on this machine and, at each rate of RATES in turn, measures latency,
 # stream lag, CPU and PSS while a rollout changes the busiest tables. Prints one report a rate,
 # then a summary with one line a rate. SCHEMALOG selects another build to compare with.
+# CLUSTER names a cluster directory to keep, so that later runs skip loading the tables.
 #
 # Usage: benchmarks/rollout-load.sh [OPTION OF 'cluster up']...    for example --set tls=always
 set -euo pipefail
@@ -9,19 +10,20 @@ set -euo pipefail
 shard_count=${SHARDS:-16}
 router_count=${ROUTERS:-4}
 consumer_count=${CONSUMERS:-4}
-rates=${RATES:-20000}
+rates=${RATES-20000}
 workload=${WORKLOAD:-steady}
 warm_up_seconds=${FIRST_WARM_UP_SECONDS:-25}
 seconds=${SECONDS_PER_RUN:-20}
 
 schemalog=${SCHEMALOG:-$(dirname "$0")/../bin/schemalog}
 work=$(mktemp -d)
-cluster=(--cluster "$work/cluster")
+cluster_directory=${CLUSTER:-$work/cluster}
+cluster=(--cluster "$cluster_directory")
 trap 'wait; "$schemalog" cluster down "${cluster[@]}" >&2; rm -rf "$work"' EXIT
 
 # Rolls out the statements of phase $1 over the measured time, which starts at epoch second $2.
 run_rollout() {
-  "$schemalog" bench statements "$1" >"$work/$1.sql"
+  "$schemalog" bench statements "$1" --round "$round" >"$work/$1.sql"
   while ((EPOCHSECONDS < $2 - 1)); do sleep 0.1; done
   "$schemalog" rollout start "${cluster[@]}" --file "$work/$1.sql" --duration "$((seconds - 2))s" \
     --allow-breaking --wait
@@ -55,12 +57,29 @@ summarize_report() {
 }
 
 "$schemalog" cluster up "${cluster[@]}" --shards "$shard_count" --routers "$router_count" "$@" >&2
-"$schemalog" bench prepare "${cluster[@]}" >&2
+# The round names the added column, so each run on a kept cluster needs a new one.
+round_file=$cluster_directory/benchmark-round
+if [[ -e $round_file ]]; then
+  round=$(($(<"$round_file") + 1))
+else
+  "$schemalog" bench prepare "${cluster[@]}" >&2
+  round=1
+fi
+echo "$round" >"$round_file"
+
+cat >"$work/summary" <<'HEADER'
+
+                     Reads, ms              Writes, ms Generator  Server  Router
+  Rate           p50/p99/p99.9           p50/p99/p99.9   p99, ms   cores   cores Failed Wrong
+HEADER
 phases=(expand contract)
 run_count=0
 for rate in $rates; do
-  measure_rate "$rate" "${phases[run_count++ % 2]}" >"$work/log" 2>&1 || {
+  # In the background, because 'set -e' has no effect in a function on the left of '||'.
+  measure_rate "$rate" "${phases[run_count++ % 2]}" >"$work/log" 2>&1 &
+  wait $! || {
     tail -n 30 "$work/log"
+    cat "$work/summary"
     exit 1
   }
   echo "Rate: $rate requests/s"
@@ -68,8 +87,4 @@ for rate in $rates; do
   summarize_report "$rate" <"$work/report" >>"$work/summary"
   warm_up_seconds=${LATER_WARM_UP_SECONDS:-10}
 done
-cat - "$work/summary" <<'HEADER'
-
-                     Reads, ms              Writes, ms Generator  Server  Router
-  Rate           p50/p99/p99.9           p50/p99/p99.9   p99, ms   cores   cores Failed Wrong
-HEADER
+cat "$work/summary"
