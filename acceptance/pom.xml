@@ -8,6 +8,10 @@
   </parent>
   <artifactId>schemalog-acceptance</artifactId>
   <description>End-to-end tests against real node processes.</description>
+  <properties>
+    <!-- One JVM for every four cores, and at least one; each runs one test class at a time. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
