@@ -163,6 +163,12 @@ public final class Catalog {
 
   private Catalog update(String name, @Nullable TableDefinition definition, int depth) {
     if (children.isEmpty()) {
+      int index = names.indexOf(name);
+      if (index >= 0 && definition != null) {
+        List<TableDefinition> newDefinitions = new ArrayList<>(definitions);
+        newDefinitions.set(index, definition);
+        return new Catalog(List.of(), names, newDefinitions, null);
+      }
       NavigableMap<String, TableDefinition> tables = toSortedMap();
       tables.compute(name, (_, _) -> definition);
       return build(tables, depth);

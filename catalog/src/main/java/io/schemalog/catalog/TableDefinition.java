@@ -1,5 +1,7 @@
 package io.schemalog.catalog;
 
+import static java.util.function.Function.identity;
+
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
@@ -15,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableDefinition {
   private static final int FORMAT_VERSION = 1;
-  private static final Interner<TableDefinition> DEFINITIONS = new Interner<>();
-  private static final Interner<Column> COLUMNS = new Interner<>();
-  private static final Interner<IndexDefinition> INDEXES = new Interner<>();
+  private static final Interner<Fingerprint, TableDefinition> DEFINITIONS = new Interner<>();
+  private static final Interner<Column, Column> COLUMNS = new Interner<>();
+  private static final Interner<IndexDefinition, IndexDefinition> INDEXES = new Interner<>();
 
   private final List<Column> columns;
   private final List<IndexDefinition> indexes;
@@ -33,9 +35,10 @@ public final class TableDefinition {
       List<IndexDefinition> indexes,
       List<Constraint> constraints,
       Collation collation,
-      String comment) {
-    this.columns = columns.stream().map(COLUMNS::intern).toList();
-    this.indexes = indexes.stream().map(INDEXES::intern).toList();
+      String comment,
+      Fingerprint fingerprint) {
+    this.columns = columns.stream().map(column -> COLUMNS.intern(column, identity())).toList();
+    this.indexes = indexes.stream().map(index -> INDEXES.intern(index, identity())).toList();
     this.constraints = List.copyOf(constraints);
     this.collation = collation;
     this.comment = comment;
@@ -46,9 +49,7 @@ public final class TableDefinition {
         primaryKey == null
             ? List.of()
             : primaryKey.parts().stream().map(part -> findOrdinalById(part.columnId())).toList();
-    ByteWriter writer = new ByteWriter(512);
-    encode(writer);
-    this.fingerprint = Fingerprint.digest(writer.toByteArray());
+    this.fingerprint = fingerprint;
   }
 
   /** Returns the canonical instance. The order of columns and of indexes is significant. */
@@ -58,8 +59,12 @@ public final class TableDefinition {
       List<Constraint> constraints,
       Collation collation,
       String comment) {
+    ByteWriter writer = new ByteWriter(512);
+    encode(columns, indexes, constraints, collation, comment, writer);
     return DEFINITIONS.intern(
-        new TableDefinition(columns, indexes, constraints, collation, comment));
+        Fingerprint.digest(writer.toByteArray()),
+        fingerprint ->
+            new TableDefinition(columns, indexes, constraints, collation, comment, fingerprint));
   }
 
   public static TableDefinition of(List<Column> columns, List<IndexDefinition> indexes) {
@@ -148,6 +153,16 @@ public final class TableDefinition {
 
   /** Writes the canonical encoding, which the fingerprint covers. */
   public void encode(ByteWriter writer) {
+    encode(columns, indexes, constraints, collation, comment, writer);
+  }
+
+  private static void encode(
+      List<Column> columns,
+      List<IndexDefinition> indexes,
+      List<Constraint> constraints,
+      Collation collation,
+      String comment,
+      ByteWriter writer) {
     writer.writeByte(FORMAT_VERSION);
     writer.writeList(columns, Column::encode);
     writer.writeList(indexes, IndexDefinition::encode);
