@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * time and may be read by any. See journal/row-store.md.
  */
 final class OrderedMap implements KeyValueSink {
-  /** Two array headers with their padding, and two references in a half-full leaf. */
-  private static final int ENTRY_OVERHEAD_BYTES = 56;
+  /** The value's array header and padding, and the entry's share of a half-full leaf. */
+  private static final int ENTRY_OVERHEAD_BYTES = 40;
 
   private long generation;
   private TreeNode root = TreeNode.createEmpty(generation, true);
@@ -87,7 +87,8 @@ final class OrderedMap implements KeyValueSink {
   }
 
   private static long estimateSize(byte[] key, byte @Nullable [] value) {
-    return value == null ? 0 : (long) ENTRY_OVERHEAD_BYTES + key.length + value.length;
+    // Insertions in random order leave a third of a leaf's key array unused.
+    return value == null ? 0 : ENTRY_OVERHEAD_BYTES + key.length * 3L / 2 + value.length;
   }
 
   private static final class View implements SortedView {

@@ -1,44 +1,49 @@
 package io.schemalog.server.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node of a B+ tree. It is changed in place by writes of its own generation, and copied by later
- * ones, since a snapshot may then share it. Nodes split when full and are removed when empty.
+ * ones, since a snapshot may then share it. Nodes split when full and are removed when empty. An
+ * inner node's keys are its children's lower bounds, of which the first is never compared.
  */
-final class TreeNode {
-  private static final int CAPACITY = 32;
-
+final class TreeNode extends PackedKeys {
   private final long generation;
   private final boolean leaf;
 
-  /** In an inner node, each child's lower bound. That of the first child is never compared. */
-  private final byte[][] keys;
+  /**
+   * A leaf's values, or an inner node's children. Null while all values are empty, as in an index,
+   * whose writes then store no reference that a collection would have to scan.
+   */
+  private Object @Nullable [] values;
 
-  /** A leaf's values, or an inner node's children. */
-  private final Object[] values;
+  private int lastInsertedIndex;
 
-  private int size;
-
-  private TreeNode(long generation, boolean leaf, byte[][] keys, Object[] values, int size) {
+  private TreeNode(long generation, boolean leaf) {
     this.generation = generation;
     this.leaf = leaf;
-    this.keys = keys;
-    this.values = values;
-    this.size = size;
+  }
+
+  /** Copies the entries of {@code source} from {@code fromIndex} on. */
+  private TreeNode(long generation, TreeNode source, int fromIndex) {
+    super(source, fromIndex);
+    this.generation = generation;
+    this.leaf = source.leaf;
+    this.lastInsertedIndex = source.lastInsertedIndex - fromIndex;
+    if (source.values != null) {
+      values = Arrays.copyOfRange(source.values, fromIndex, fromIndex + CAPACITY);
+    }
   }
 
   static TreeNode createEmpty(long generation, boolean leaf) {
-    return new TreeNode(generation, leaf, new byte[CAPACITY][], new Object[CAPACITY], 0);
-  }
-
-  int size() {
-    return size;
+    return new TreeNode(generation, leaf);
   }
 
   SortedView.Entry getEntry(int index) {
-    return new SortedView.Entry(keys[index], (byte[]) values[index]);
+    return new SortedView.Entry(copyKey(index), getValue(index));
   }
 
   byte @Nullable [] get(byte[] key) {
@@ -46,23 +51,23 @@ final class TreeNode {
     while (!node.leaf) {
       node = node.getChild(node.findChildIndex(key));
     }
-    int index = node.search(0, key);
-    return index < 0 ? null : (byte[]) node.values[index];
+    int index = node.searchKey(0, key);
+    return index < 0 ? null : node.getValue(index);
   }
 
   /** Returns the index of a leaf's first key that is at least {@code key}, or its size. */
   int findLowerBound(byte[] key) {
-    int index = search(0, key);
+    int index = searchKey(0, key);
     return index < 0 ? -index - 1 : index;
   }
 
   /** Returns the leaf with the first key from {@code key} on, or with the last key before it. */
   @Nullable TreeNode findLeaf(byte[] key, boolean descending) {
     if (leaf) {
-      return findLowerBound(key) == (descending ? 0 : size) ? null : this;
+      return findLowerBound(key) == (descending ? 0 : size()) ? null : this;
     }
     for (int index = findChildIndex(key);
-        index >= 0 && index < size;
+        index >= 0 && index < size();
         index += descending ? -1 : 1) {
       TreeNode found = getChild(index).findLeaf(key, descending);
       if (found != null) {
@@ -74,16 +79,16 @@ final class TreeNode {
 
   /** Returns this root, or its replacement, such that {@link #write} may be called on it. */
   TreeNode prepareRoot(long currentGeneration) {
-    if (!leaf && size <= 1) {
-      return size == 0
+    if (!leaf && size() <= 1) {
+      return size() == 0
           ? createEmpty(currentGeneration, true)
           : getChild(0).prepareRoot(currentGeneration);
     }
-    if (size < CAPACITY) {
+    if (size() < CAPACITY) {
       return toWritable(currentGeneration);
     }
     TreeNode parent = createEmpty(currentGeneration, false);
-    parent.insert(0, keys[0], this);
+    parent.insert(0, copyKey(0), this);
     return parent;
   }
 
@@ -93,90 +98,115 @@ final class TreeNode {
       return writeLeaf(key, value);
     }
     int index = findChildIndex(key);
-    TreeNode child = getChild(index).toWritable(generation);
-    values[index] = child;
-    if (child.size == CAPACITY) {
-      TreeNode upper = child.split();
-      insert(index + 1, upper.keys[0], upper);
-      if (Arrays.compareUnsigned(key, upper.keys[0]) >= 0) {
+    TreeNode child = getChild(index);
+    // Storing an unchanged reference would still make the next collection scan this node.
+    if (child.generation != generation) {
+      child = child.toWritable(generation);
+      setValue(index, child);
+    }
+    if (child.size() == CAPACITY) {
+      TreeNode upper = child.split(key);
+      byte[] lowerBound = upper.copyKey(0);
+      insert(index + 1, lowerBound, upper);
+      if (Arrays.compareUnsigned(key, lowerBound) >= 0) {
         child = upper;
         index++;
       }
     }
     byte[] previous = child.write(key, value);
-    if (child.size == 0) {
+    if (child.size() == 0) {
       remove(index);
     }
     return previous;
   }
 
   private byte @Nullable [] writeLeaf(byte[] key, byte @Nullable [] value) {
-    int index = search(0, key);
+    int index = searchKey(0, key);
     if (index < 0) {
       if (value != null) {
         insert(-index - 1, key, value);
       }
       return null;
     }
-    byte[] previous = (byte[]) values[index];
+    byte[] previous = getValue(index);
     if (value == null) {
       remove(index);
     } else {
-      values[index] = value;
+      setValue(index, value);
     }
     return previous;
   }
 
   private TreeNode toWritable(long currentGeneration) {
-    return generation == currentGeneration
-        ? this
-        : new TreeNode(currentGeneration, leaf, keys.clone(), values.clone(), size);
+    return generation == currentGeneration ? this : new TreeNode(currentGeneration, this, 0);
   }
 
-  /** Moves the upper half of this full node to a new one. */
-  private TreeNode split() {
-    size = CAPACITY / 2;
-    TreeNode upper =
-        new TreeNode(
-            generation,
-            leaf,
-            Arrays.copyOfRange(keys, size, size + CAPACITY),
-            Arrays.copyOfRange(values, size, size + CAPACITY),
-            size);
-    clearSlots(size, CAPACITY);
+  /**
+   * Moves the upper half of this full node to a new one. If {@code key} continues an ascending
+   * sequence, the keys before it stay, since nothing would fill the lower half again.
+   */
+  private TreeNode split(byte[] key) {
+    int splitIndex = CAPACITY / 2;
+    if (leaf && findLowerBound(key) == lastInsertedIndex + 1) {
+      splitIndex = Math.clamp(lastInsertedIndex + 1L, splitIndex, CAPACITY - 1);
+    }
+    TreeNode upper = new TreeNode(generation, this, splitIndex);
+    truncateKeys(splitIndex);
+    releaseUnusedValues();
+    upper.releaseUnusedValues();
     return upper;
   }
 
   private void insert(int index, byte[] key, Object value) {
-    System.arraycopy(keys, index, keys, index + 1, size - index);
-    System.arraycopy(values, index, values, index + 1, size - index);
-    keys[index] = key;
-    values[index] = value;
-    size++;
+    if (values != null) {
+      System.arraycopy(values, index, values, index + 1, size() - index);
+    }
+    insertKey(index, key);
+    setValue(index, value);
+    lastInsertedIndex = index;
   }
 
   private void remove(int index) {
-    size--;
-    System.arraycopy(keys, index + 1, keys, index, size - index);
-    System.arraycopy(values, index + 1, values, index, size - index);
-    clearSlots(size, size + 1);
+    removeKey(index);
+    if (values != null) {
+      System.arraycopy(values, index + 1, values, index, size() - index);
+      releaseUnusedValues();
+    }
   }
 
-  private void clearSlots(int from, int to) {
-    Arrays.fill(keys, from, to, null);
-    Arrays.fill(values, from, to, null);
+  private void releaseUnusedValues() {
+    if (values != null) {
+      Arrays.fill(values, size(), CAPACITY, null);
+      for (int index = 0; index < size(); index++) {
+        if (!values[index].equals(Keyspace.EMPTY)) {
+          return;
+        }
+      }
+      values = null;
+    }
+  }
+
+  private void setValue(int index, Object value) {
+    if (values == null) {
+      if (value.equals(Keyspace.EMPTY)) {
+        return;
+      }
+      values = new Object[CAPACITY];
+      Arrays.fill(values, Keyspace.EMPTY);
+    }
+    values[index] = value;
+  }
+
+  private byte[] getValue(int index) {
+    return values == null ? Keyspace.EMPTY : (byte[]) values[index];
   }
 
   private TreeNode getChild(int index) {
-    return (TreeNode) values[index];
+    return (TreeNode) requireNonNull(values)[index];
   }
 
   private int findChildIndex(byte[] key) {
-    int index = search(1, key);
+    int index = searchKey(1, key);
     return index < 0 ? -index - 2 : index;
-  }
-
-  private int search(int fromIndex, byte[] key) {
-    return Arrays.binarySearch(keys, fromIndex, size, key, Arrays::compareUnsigned);
   }
 }

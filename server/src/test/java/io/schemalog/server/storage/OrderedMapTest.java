@@ -44,6 +44,39 @@ class OrderedMapTest {
     snapshots.forEach(snapshot -> assertMatchesModel(snapshot, random));
   }
 
+  @Property(tries = 20)
+  void ascendingRowsAndEmptyValuesInAdjacentKeyspacesMatchModel(@ForAll long seed) {
+    Random random = new Random(seed);
+    OrderedMap map = new OrderedMap();
+    NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (int sequence = 1; sequence <= 10_000; sequence++) {
+      int keyspace = (sequence / 100) % 4;
+      boolean isIndex = keyspace % 2 == 1;
+      int number = isIndex ? random.nextInt(2_000) : sequence;
+      byte[] key =
+          Arrays.copyOf(
+              new byte[] {(byte) keyspace, (byte) (number >> 8), (byte) number}, 3 + number % 300);
+      byte[] value = !isIndex ? new byte[1] : random.nextInt(4) == 0 ? null : Keyspace.EMPTY;
+      assertThat(map.replace(key, value))
+          .isSameAs(value == null ? model.remove(key) : model.put(key, value));
+      if (sequence % 1_250 == 0) {
+        snapshots.add(new Snapshot(map.takeSnapshot(), new TreeMap<>(model)));
+      }
+    }
+    for (Snapshot snapshot : snapshots) {
+      var entries = snapshot.view().scan(Keyspace.EMPTY, new byte[] {4}, false);
+      snapshot
+          .expected()
+          .forEach((key, value) -> {
+            SortedView.Entry entry = entries.next();
+            assertThat(entry.key()).isEqualTo(key);
+            assertThat(entry.value()).isSameAs(value);
+          });
+      assertThat(entries).isExhausted();
+    }
+  }
+
   @Test
   void viewThatIsNoSnapshotRefusesReadsAfterWrite() {
     OrderedMap map = new OrderedMap();
