@@ -60,7 +60,12 @@ final class DatabaseServer {
             background);
     this.context =
         ServerContext.create(
-            name.shard(), loop, background, replica.log(), ServerOptions.of(directory.config()));
+            name.shard(),
+            loop,
+            background,
+            replica.log(),
+            ServerOptions.of(directory.config()),
+            HeapLimiter::getUsedBytes);
     this.machine = new ShardStateMachine(context, name.member(), failureHandler::accept);
     loop.setFailureHandler(failureHandler);
   }

@@ -49,7 +49,7 @@ final class HeapLimiter {
     loop.schedule(delay, this::checkHeap);
   }
 
-  private static long getUsedBytes() {
+  static long getUsedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

@@ -181,11 +181,7 @@ class SchemaChangeTest {
 
   @Test
   void batchStopsExactlyAtTableLimitWithFewChangesInLog() {
-    List<SchemaChange> changes =
-        IntStream.range(0, ServerFixture.MAX_TABLES)
-            .mapToObj(
-                number -> server.resolveDdl("CREATE TABLE t" + number + " (id INT PRIMARY KEY)"))
-            .toList();
+    List<SchemaChange> changes = resolveCreations(ServerFixture.MAX_TABLES);
     waitUntilNotBusy();
     var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
     server.runWithoutCommitting();
@@ -195,6 +191,19 @@ class SchemaChangeTest {
         SqlError.LIMIT_EXCEEDED);
     assertThat(server.state.rows().tableCount()).isEqualTo(ServerFixture.MAX_TABLES);
     assertThat(server.applyDdl("RENAME TABLE other TO renamed")).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void batchOnBusyServerLogsGroupsWithPausesBetweenThem() {
+    List<SchemaChange> changes = resolveCreations(6);
+    long startIndex = server.log.lastIndex();
+    var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
+    server.runUntilIdle();
+    assertThat(server.state.appliedIndex()).isEqualTo(startIndex + 4);
+    server.loop.advanceClock(Duration.ofMillis(50));
+    assertThat(((ControlResponse.ChangeOutcomes) server.await(response)).outcomes())
+        .hasSize(6)
+        .hasOnlyElementsOfType(Saved.class);
   }
 
   @Test
@@ -212,6 +221,12 @@ class SchemaChangeTest {
         (ControlResponse.ChangeOutcomes)
             server.call(new ControlRequest.ApplySchemaChanges(0, false, List.of(new byte[] {9})));
     assertRejected(response.outcomes().getFirst(), SqlError.MALFORMED_PACKET);
+  }
+
+  private List<SchemaChange> resolveCreations(int tableCount) {
+    return IntStream.range(0, tableCount)
+        .mapToObj(number -> server.resolveDdl("CREATE TABLE t" + number + " (id INT PRIMARY KEY)"))
+        .toList();
   }
 
   private void waitUntilNotBusy() {

@@ -147,10 +147,8 @@ public final class RowConverter {
     for (Field field : fields) {
       byte[] fill = field.fill();
       if (!field.steps().isEmpty()) {
-        convertField(
-            fill == null ? cursor.seek(field.ordinal()) : new RowCursor().reset(fill).next(),
-            field.steps(),
-            writer);
+        RowCodec.writeValue(
+            convertField(cursor, field), field.steps().getLast().target().type(), writer);
       } else if (fill == null) {
         cursor.seek(field.ordinal()).copyField(writer);
       } else {
@@ -160,11 +158,24 @@ public final class RowConverter {
     return writer.toByteArray();
   }
 
-  private static void convertField(RowCursor cursor, List<Step> steps, ByteWriter writer) {
-    Object value = cursor.getValue(steps.getFirst().source().type());
-    for (Step step : steps) {
-      value = step.apply(value);
+  /** Throws what {@link #convert} would for the row in {@code cursor}, without building a row. */
+  public void checkRow(RowCursor cursor) {
+    for (Field field : fields) {
+      if (!field.steps().isEmpty()) {
+        var _ = convertField(cursor, field);
+      }
     }
-    RowCodec.writeValue(value, steps.getLast().target().type(), writer);
+  }
+
+  private static @Nullable Object convertField(RowCursor row, Field field) {
+    byte[] fill = field.fill();
+    RowCursor cursor =
+        fill == null ? row.seek(field.ordinal()) : new RowCursor().reset(fill).next();
+    List<Step> steps = field.steps();
+    Object value = cursor.getValue(steps.getFirst().source().type());
+    for (int index = 0; index < steps.size(); index++) {
+      value = steps.get(index).apply(value);
+    }
+    return value;
   }
 }

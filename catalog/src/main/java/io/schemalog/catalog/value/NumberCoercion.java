@@ -30,6 +30,9 @@ final class NumberCoercion {
   static Object toInteger(Object value, CoercionTarget target) {
     ColumnType type = target.type();
     int bitCount = type.magnitudeBitCount();
+    if (value instanceof String text && isShortDigitString(text)) {
+      return toInteger(Long.valueOf(text), target);
+    }
     if (value instanceof Long number) {
       long magnitude = number < 0 ? ~number : number;
       if ((number < 0 && type.unsigned())
@@ -48,6 +51,16 @@ final class NumberCoercion {
       throw target.createOutOfRangeError();
     }
     return Values.fromInteger(integer);
+  }
+
+  /** Returns whether {@code text} has only digits, and too few to overflow a long. */
+  static boolean isShortDigitString(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return !text.isEmpty() && text.length() <= 18;
   }
 
   static BigDecimal toDecimal(Object value, CoercionTarget target) {

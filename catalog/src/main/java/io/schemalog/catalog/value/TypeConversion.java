@@ -109,7 +109,7 @@ public final class TypeConversion {
   }
 
   private static Object parseDigits(Object value, CoercionTarget column) {
-    if (!ValueText.format(value).matches("\\d{1,18}")) {
+    if (!NumberCoercion.isShortDigitString(ValueText.format(value))) {
       throw column.createIncorrectValueError(SqlError.TRUNCATED_WRONG_VALUE, "integer", value);
     }
     return Long.parseLong(ValueText.format(value));

@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class ChangeBatch implements SliceScheduler.Task {
   private static final int MAX_CHANGES_IN_PROGRESS = 4;
 
-  /** Each change leaves some kilobytes for the next collection to copy, on all three servers. */
-  private static final Duration PAUSE_WHILE_BUSY = Duration.ofMillis(2);
+  /**
+   * The time between groups of changes while the server has queries. Each change leaves some
+   * kilobytes for the next collection to copy, on all three servers.
+   */
+  private static final Duration PAUSE_WHILE_BUSY = Duration.ofMillis(20);
 
   private final SchemaChanger changer;
   private final ControlRequest.ApplySchemaChanges request;
@@ -59,8 +62,13 @@ final class ChangeBatch implements SliceScheduler.Task {
   }
 
   void resume() {
-    if (!scheduled) {
-      scheduled = true;
+    if (scheduled) {
+      return;
+    }
+    scheduled = true;
+    if (request.validateOnly()) {
+      changer.context().slices().addMaintenance(this);
+    } else {
       changer.context().slices().add(this);
     }
   }
@@ -74,18 +82,28 @@ final class ChangeBatch implements SliceScheduler.Task {
       onFinished.accept(active ? outcomes : null);
       return true;
     }
-    if (startedCount == outcomes.size()
-        || startedCount - finishedCount >= MAX_CHANGES_IN_PROGRESS) {
+    if (!canStartChange()) {
       scheduled = false;
       return true;
     }
-    startChange(startedCount++);
     SliceScheduler slices = changer.context().slices();
-    if (startedCount < outcomes.size() && slices.isBusy()) {
-      changer.context().loop().schedule(PAUSE_WHILE_BUSY, () -> slices.add(this));
-      return true;
+    if (request.validateOnly() || !slices.isBusy()) {
+      startChange(startedCount++);
+      return false;
     }
-    return false;
+    // A group shares one log sync, one message to each replica and one delta to each router.
+    for (int count = 0; count < MAX_CHANGES_IN_PROGRESS && canStartChange(); count++) {
+      startChange(startedCount++);
+    }
+    if (startedCount == outcomes.size()) {
+      return false;
+    }
+    changer.context().loop().schedule(PAUSE_WHILE_BUSY, () -> slices.add(this));
+    return true;
+  }
+
+  private boolean canStartChange() {
+    return startedCount < outcomes.size() && startedCount - finishedCount < MAX_CHANGES_IN_PROGRESS;
   }
 
   private void startChange(int ordinal) {

@@ -5,6 +5,7 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.state.ShardState;
 import io.schemalog.server.storage.SliceScheduler;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /**
  * The collaborators that all of a server's services share. Owned by the event loop.
@@ -20,8 +21,13 @@ public record ServerContext(
     ServerOptions options) {
   /** Returns the context of a server whose state is empty. */
   public static ServerContext create(
-      int shard, EventLoop loop, Executor background, ReplicatedLog log, ServerOptions options) {
-    SliceScheduler slices = new SliceScheduler(loop);
+      int shard,
+      EventLoop loop,
+      Executor background,
+      ReplicatedLog log,
+      ServerOptions options,
+      LongSupplier usedHeapBytes) {
+    SliceScheduler slices = new SliceScheduler(loop, usedHeapBytes);
     return new ServerContext(
         loop, background, slices, log, new ShardState(shard, loop, background, slices), options);
   }

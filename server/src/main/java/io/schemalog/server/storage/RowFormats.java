@@ -1,6 +1,7 @@
 package io.schemalog.server.storage;
 
 import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,14 @@ final class RowFormats {
     int number = reader.readVarInt();
     byte[] row = reader.readRaw(reader.remaining());
     return number == current.number ? row : getOldFormat(number).toCurrent().convert(row);
+  }
+
+  /** Resets {@code cursor} to the result of {@link #decode}, without a copy if possible. */
+  RowCursor openRow(byte[] value, RowCursor cursor) {
+    ByteReader reader = new ByteReader(value);
+    return reader.readVarInt() == current.number
+        ? cursor.reset(value, reader.position(), reader.remaining())
+        : cursor.reset(decode(value));
   }
 
   /** Records that a stored value, if not null, was added (+1) or removed (-1). */

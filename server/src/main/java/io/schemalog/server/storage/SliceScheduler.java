@@ -3,18 +3,23 @@ package io.schemalog.server.storage;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
 /**
  * Runs long tasks on the event loop in short slices, round-robin, so that a query waits for at most
- * one slice. While the server has queries, maintenance gets only about a tenth of the time, because
- * the collections that it causes pause queries too. Owned by the event loop.
+ * one slice. While the server has queries, maintenance gets about a tenth of the time and a limited
+ * allocation rate, because the collections that it causes pause queries too; see
+ * journal/ddl-and-unchanged-tables.md. Owned by the event loop.
  */
 public final class SliceScheduler {
   /** The number of rows that a task should process in one step. */
   public static final int ROWS_PER_STEP = 16;
 
-  /** The time between slices of maintenance while the server has queries. */
-  private static final Duration MAINTENANCE_PAUSE = Duration.ofMillis(1);
+  /** The minimum time between slices of maintenance while the server has queries. */
+  private static final long MIN_PAUSE_NANOS = 1_000_000;
+
+  /** Limits maintenance to 16 MB of allocation a second while the server has queries. */
+  private static final long PAUSE_NANOS_PER_ALLOCATED_BYTE = 60;
 
   private static final long SLICE_NANOS = 100_000;
   private static final long BUSY_NANOS = 100_000_000;
@@ -29,13 +34,16 @@ public final class SliceScheduler {
   }
 
   private final EventLoop loop;
+  private final LongSupplier usedHeapBytes;
   private final TaskQueue awaitedTasks = new TaskQueue(false);
   private final TaskQueue maintenanceTasks = new TaskQueue(true);
   private boolean queried;
   private long busyUntilNanos;
 
-  public SliceScheduler(EventLoop loop) {
+  /** The growth of {@code usedHeapBytes} during a slice counts as that slice's allocation. */
+  public SliceScheduler(EventLoop loop, LongSupplier usedHeapBytes) {
     this.loop = loop;
+    this.usedHeapBytes = usedHeapBytes;
     this.busyUntilNanos = loop.nanoTime();
   }
 
@@ -47,8 +55,13 @@ public final class SliceScheduler {
   /** Runs the first step now, which finishes a task on a small table, and the others in slices. */
   public void startMaintenance(Task task) {
     if (!task.runStep()) {
-      maintenanceTasks.add(task);
+      addMaintenance(task);
     }
+  }
+
+  /** Adds a task that yields to queries. */
+  public void addMaintenance(Task task) {
+    maintenanceTasks.add(task);
   }
 
   public void recordQuery() {
@@ -80,18 +93,21 @@ public final class SliceScheduler {
 
     void add(Task task) {
       tasks.add(task);
-      scheduleSlice();
+      scheduleSlice(0);
     }
 
-    private void scheduleSlice() {
+    private void scheduleSlice(long allocatedBytes) {
       if (!scheduled && !tasks.isEmpty()) {
         scheduled = true;
+        long pauseNanos =
+            Math.max(MIN_PAUSE_NANOS, allocatedBytes * PAUSE_NANOS_PER_ALLOCATED_BYTE);
         // The loop polls its sockets before it runs a timer, but not between tasks from execute().
-        loop.schedule(paced && isBusy() ? MAINTENANCE_PAUSE : Duration.ZERO, this::runSlice);
+        loop.schedule(Duration.ofNanos(paced && isBusy() ? pauseNanos : 0), this::runSlice);
       }
     }
 
     private void runSlice() {
+      long startBytes = paced ? usedHeapBytes.getAsLong() : 0;
       long deadline = loop.nanoTime() + SLICE_NANOS;
       for (int step = 0; step < MAX_STEPS_PER_SLICE && !tasks.isEmpty(); step++) {
         Task task = tasks.remove();
@@ -103,7 +119,7 @@ public final class SliceScheduler {
         }
       }
       scheduled = false;
-      scheduleSlice();
+      scheduleSlice(paced ? usedHeapBytes.getAsLong() - startBytes : 0);
     }
   }
 }

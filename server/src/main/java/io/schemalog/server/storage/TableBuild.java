@@ -62,10 +62,11 @@ final class TableBuild implements SliceScheduler.Task {
           table.writeRow(newKey, null, row);
         }
       }
-      nextKey = Keyspace.computeSuccessor(key);
     }
     if (entries.size() < SliceScheduler.ROWS_PER_STEP) {
       onFinished.run();
+    } else {
+      nextKey = Keyspace.computeSuccessor(Keyspace.removePrefix(entries.getLast().key()));
     }
     return ended;
   }

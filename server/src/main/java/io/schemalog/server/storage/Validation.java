@@ -31,6 +31,7 @@ public final class Validation {
   private final AlterPlan plan;
   private final Consumer<Keyspace> reclaimer;
   private final List<SecondaryIndex> indexes = new ArrayList<>();
+  private final RowCursor cursor = new RowCursor();
 
   /** The rows before this key are checked; null once the scan has reached the end. */
   private byte @Nullable [] nextKey = Keyspace.EMPTY;
@@ -73,12 +74,11 @@ public final class Validation {
     byte[] from = nextKey;
     if (from != null && violation == null) {
       List<SortedView.Entry> entries = map.readStep(plan.source().rows(), from);
-      for (SortedView.Entry entry : entries) {
-        byte[] key = Keyspace.removePrefix(entry.key());
-        checkRow(key, null, plan.source().formats().decode(entry.value()));
-        from = Keyspace.computeSuccessor(key);
-      }
-      nextKey = entries.size() < SliceScheduler.ROWS_PER_STEP ? null : from;
+      entries.forEach(this::checkStoredRow);
+      nextKey =
+          entries.size() < SliceScheduler.ROWS_PER_STEP
+              ? null
+              : Keyspace.computeSuccessor(Keyspace.removePrefix(entries.getLast().key()));
     }
     return nextKey == null || violation != null;
   }
@@ -114,6 +114,20 @@ public final class Validation {
       indexes.clear();
     }
     return taken;
+  }
+
+  private void checkStoredRow(SortedView.Entry entry) {
+    RowFormats formats = plan.source().formats();
+    if (!indexes.isEmpty()) {
+      checkRow(Keyspace.removePrefix(entry.key()), null, formats.decode(entry.value()));
+    } else if (violation == null) {
+      RowCursor row = formats.openRow(entry.value(), cursor);
+      try {
+        plan.converter().checkRow(row);
+      } catch (SqlException e) {
+        violation = e;
+      }
+    }
   }
 
   private void checkRow(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
