@@ -7,6 +7,7 @@ set -euo pipefail
 
 rate=${RATE:-2000}
 seconds=${SECONDS_PER_RUN:-15}
+warm_up=${WARM_UP:-60s}
 rounds=${ROUNDS:-3}
 kinds=${KINDS:-none change_type none migrate_tables none build_index}
 
@@ -47,7 +48,7 @@ run_sql <<<"CREATE TABLE large (id BIGINT PRIMARY KEY, amount INT, code INT)"
 awk 'BEGIN { for (id = 0; id < 1000000; id++)
   printf "%s(%d,%d,%d)%s", id % 2000 ? "," : "INSERT INTO large VALUES ", id, id,
     id * 7919 % 1000003, id % 2000 == 1999 ? ";\n" : "" }' | run_sql
-run_load 20s >/dev/null
+seconds=1 run_load "$warm_up" >/dev/null
 
 echo "Latency in ms: count, p50, p99, p99.9, max"
 for _ in $(seq "$rounds"); do
