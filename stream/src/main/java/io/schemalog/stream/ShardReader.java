@@ -1,5 +1,6 @@
 package io.schemalog.stream;
 
+import io.schemalog.protocol.stream.StreamMessage.CompressedBatch;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.stream.StreamMessage;
@@ -73,6 +74,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     silentTicks = 0;
     window.startConnection();
     connection = loop.connect(attempt.server(), StreamMessage.PROTOCOL, this);
+    connection.send(Credit.ACCEPT_COMPRESSION);
     connection.send(
         cursor.startConnection(attempt.acceptsFallback(), group.getCreditLimit(window)));
   }
@@ -126,6 +128,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
           group.onSubscribed(shard);
         }
         case Batch batch -> cursor.onBatch(batch, source);
+        case CompressedBatch batch -> cursor.onBatch(batch.decompress(), source);
         case SnapshotEnd _ -> cursor.onSnapshotEnd(source);
         case Definitions fetched -> cursor.onDefinitions(fetched.definitions(), source);
         case Heartbeat _ -> {}

@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.stream;
 
+import java.util.stream.Stream;
 import static io.schemalog.acceptance.stream.ScriptedCluster.describe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,7 +103,7 @@ class StreamProtocolTest {
     cluster.loop.runFor(Duration.ofMillis(10));
 
     assertThat(getBatches()).hasSize(6 * 4);
-    assertThat(getBatches().stream().map(batch -> (Object) batch.records()).distinct()).hasSize(6);
+    assertThat(messages.stream().flatMap(StreamProtocolTest::findPayload).distinct()).hasSize(6);
     for (ChangeStreamReader reader : readers) {
       assertThat(describe(reader.poll(Duration.ZERO))).isEqualTo(shard.getEvents(0));
     }
@@ -115,16 +116,32 @@ class StreamProtocolTest {
     for (int count = 0; count < 200; count++) {
       insertRows(1, "sale");
       cluster.loop.runFor(Duration.ofMillis(5));
-      assertThat(getBatches()).hasSizeLessThanOrEqualTo(4);
+      assertThat(getBatches()).hasSizeLessThanOrEqualTo(8);
       batchCount += getBatches().size();
       messages.clear();
     }
     cluster.loop.runFor(Duration.ofMillis(210));
 
-    assertThat(batchCount).isBetween(5 * 62, 5 * 62 + 4);
+    assertThat(batchCount).isBetween(5 * 62, 5 * 62 + 8);
     for (ChangeStreamReader reader : readers) {
       assertThat(describe(reader.poll(Duration.ZERO))).isEqualTo(shard.getEvents(0));
     }
+  }
+
+  @Test
+  void compressesLiveBatchesOnlyForAReaderThatAcceptsThem() throws Exception {
+    ChangeStreamReader current = openLiveReaders(1).getFirst();
+    cluster.loop.setInterceptor(message -> {
+      messages.add(message);
+      return message.equals(StreamMessage.Credit.ACCEPT_COMPRESSION) ? null : message;
+    });
+    ChangeStreamReader released = openLiveReaders(1).getFirst();
+    insertRows(100, "sale");
+
+    assertThat(describe(cluster.poll(current, 500))).isEqualTo(shard.getEvents(0));
+    assertThat(describe(cluster.poll(released, 500))).isEqualTo(shard.getEvents(0));
+    assertThat(messages).filteredOn(Batch.class::isInstance).hasSize(1);
+    assertThat(messages).filteredOn(StreamMessage.CompressedBatch.class::isInstance).hasSize(1);
   }
 
   @Test
@@ -336,7 +353,17 @@ class StreamProtocolTest {
     cluster.applyAll();
   }
 
+  private static Stream<Object> findPayload(StreamMessage message) {
+    return switch (message) {
+      case Batch batch -> Stream.of((Object) batch.records());
+      case StreamMessage.CompressedBatch batch -> Stream.of((Object) batch.compressed());
+      default -> Stream.empty();
+    };
+  }
+
   private List<Batch> getBatches() {
-    return messages.stream().filter(Batch.class::isInstance).map(Batch.class::cast).toList();
+    return messages.stream()
+        .map(message -> message instanceof StreamMessage.CompressedBatch batch ? batch.decompress() : message)
+        .filter(Batch.class::isInstance).map(Batch.class::cast).toList();
   }
 }

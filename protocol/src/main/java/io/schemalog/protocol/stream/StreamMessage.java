@@ -33,6 +33,7 @@ public sealed interface StreamMessage {
           .add(11, Pruned.class, Pruned::encode, Pruned::decode)
           .add(12, Foreign.class, Foreign::encode, Foreign::decode)
           .add(13, Unavailable.class, Unavailable::encode, Unavailable::decode)
+          .add(14, CompressedBatch.class, CompressedBatch::encode, CompressedBatch::decode)
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -129,6 +130,9 @@ public sealed interface StreamMessage {
    * @param lagMillis the age of the oldest received entry that the consumer has not taken, or 0
    */
   record Credit(long limit, long lagMillis) implements Request {
+    /** Permits {@link CompressedBatch}. It raises no limit, so a 0.1.0 server ignores it. */
+    public static final Credit ACCEPT_COMPRESSION = new Credit(Long.MIN_VALUE, 0);
+
     private void encode(ByteWriter writer) {
       writer.writeSignedVarLong(limit);
       writer.writeVarLong(lagMillis);
@@ -219,6 +223,29 @@ public sealed interface StreamMessage {
 
     private static Batch decode(ByteReader reader) {
       return new Batch(reader.readVarLong(), LogPosition.decode(reader), reader.readBytes());
+    }
+  }
+
+  /**
+   * A {@link Batch} in {@link BatchCompression}, for a reader that has sent {@link
+   * Credit#ACCEPT_COMPRESSION}. It uses the credit of the uncompressed batch.
+   */
+  record CompressedBatch(long previousIndex, LogPosition position, int recordBytes, byte[] compressed)
+      implements Response {
+    public Batch decompress() {
+      return new Batch(previousIndex, position, BatchCompression.decompress(compressed, recordBytes));
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(previousIndex);
+      position.encode(writer);
+      writer.writeVarInt(recordBytes);
+      writer.writeBytes(compressed);
+    }
+
+    private static CompressedBatch decode(ByteReader reader) {
+      return new CompressedBatch(
+          reader.readVarLong(), LogPosition.decode(reader), reader.readVarInt(), reader.readBytes());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.server.stream;
 
+import io.schemalog.protocol.stream.BatchCompression;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.stream.StreamRecord;
@@ -25,12 +26,14 @@ final class LiveTail {
 
   private static final int ENTRY_OVERHEAD_BYTES = 16;
 
-  // Each group costs a wake-up and an encoding.
-  private static final int MIN_GROUP_SIZE = 4;
+  // Each group costs a wake-up, an encoding and a compression.
+  private static final int MIN_GROUP_SIZE = 8;
   private static final int MAX_GROUP_COUNT = 32;
 
   /** Readers with equal keys receive the same bytes. */
-  private record SliceKey(long afterIndex, TableFilter filter) {}
+  private record SliceKey(long afterIndex, TableFilter filter, boolean acceptsCompression) {}
+
+  private record EncodedSlice(Slice slice, byte @Nullable [] compressed) {}
 
   private record PendingEntry(int sizeBytes, @Nullable StreamRecord record) {}
 
@@ -124,21 +127,22 @@ final class LiveTail {
     nextFlushNanos =
         loop.nanoTime()
             + (readerCount == 0 ? batchDelayNanos : batchDelayNanos / readerCount * groupSize);
-    Map<SliceKey, Slice> slices = new HashMap<>();
+    Map<SliceKey, EncodedSlice> slices = new HashMap<>();
     for (int count = 0; count < groupSize; count++) {
       Subscription reader = readers.remove();
       if (reader.staysLive()) {
         readers.add(reader);
         if (reader.index() < lastPosition.index()) {
-          reader.sendSlice(
-              slices.computeIfAbsent(new SliceKey(reader.index(), reader.filter()), this::encode));
+          SliceKey key = new SliceKey(reader.index(), reader.filter(), reader.acceptsCompression());
+          EncodedSlice encoded = slices.computeIfAbsent(key, this::encode);
+          reader.sendSlice(encoded.slice(), encoded.compressed());
         }
       }
     }
     removeSentEntries();
   }
 
-  private Slice encode(SliceKey key) {
+  private EncodedSlice encode(SliceKey key) {
     ByteWriter writer = new ByteWriter(Math.toIntExact(pendingBytes + pendingBytes / 8));
     long skippedCount = key.afterIndex() - getFlushedIndex();
     for (PendingEntry entry : pending) {
@@ -147,7 +151,8 @@ final class LiveTail {
         StreamRecord.encodeSelected(record, key.filter(), writer);
       }
     }
-    return new Slice(lastPosition, lastTimestampMillis, writer.toByteArray());
+    byte[] records = writer.toByteArray();
+    return new EncodedSlice(new Slice(lastPosition, lastTimestampMillis, records), key.acceptsCompression() ? BatchCompression.compress(records) : null);
   }
 
   private void removeSentEntries() {

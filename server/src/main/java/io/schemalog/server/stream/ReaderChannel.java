@@ -1,5 +1,7 @@
 package io.schemalog.server.stream;
 
+import io.schemalog.protocol.stream.StreamMessage.CompressedBatch;
+import org.jspecify.annotations.Nullable;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
 import io.schemalog.protocol.stream.StreamMessage.Heartbeat;
@@ -18,6 +20,7 @@ final class ReaderChannel {
   private long creditLimit;
   private long sentCost;
   private int idleTicks;
+  private boolean acceptsCompression;
   private boolean closed;
 
   ReaderChannel(Connection<StreamMessage> connection) {
@@ -40,10 +43,25 @@ final class ReaderChannel {
     creditLimit = Math.max(creditLimit, limit);
   }
 
+  void enableCompression() {
+    acceptsCompression = true;
+  }
+
+  boolean acceptsCompression() {
+    return acceptsCompression;
+  }
+
+  /** Sends {@code batch}, with {@code compressed} in place of its records unless that is null. */
+  void sendBatch(Batch batch, byte @Nullable [] compressed) {
+    sentCost += batch.cost();
+    send(
+        compressed == null
+            ? batch
+            : new CompressedBatch(
+                batch.previousIndex(), batch.position(), batch.records().length, compressed));
+  }
+
   void send(Response response) {
-    if (response instanceof Batch batch) {
-      sentCost += batch.cost();
-    }
     idleTicks = 0;
     connection.send(response);
   }

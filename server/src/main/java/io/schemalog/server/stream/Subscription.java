@@ -130,8 +130,16 @@ final class Subscription {
     return live;
   }
 
-  void sendSlice(Slice slice) {
-    channel.send(new Batch(position.index(), slice.position(), slice.records()));
+  boolean acceptsCompression() {
+    return channel.acceptsCompression();
+  }
+
+  private void sendSlice(Slice slice) {
+    sendSlice(slice, null);
+  }
+
+  void sendSlice(Slice slice, byte @Nullable [] compressed) {
+    channel.sendBatch(new Batch(position.index(), slice.position(), slice.records()), compressed);
     position = slice.position();
     positionTimestampMillis = slice.timestampMillis();
     ticksSinceProgress = 0;
