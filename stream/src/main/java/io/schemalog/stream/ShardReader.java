@@ -1,10 +1,10 @@
 package io.schemalog.stream;
 
-import io.schemalog.protocol.stream.StreamMessage.CompressedBatch;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.CompressedBatch;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
 import io.schemalog.protocol.stream.StreamMessage.Definitions;
 import io.schemalog.protocol.stream.StreamMessage.Foreign;

@@ -2,6 +2,7 @@ package io.schemalog.acceptance.stream;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.replication.LogCursor;
 import io.schemalog.replication.LogEntry;
@@ -14,8 +15,6 @@ import io.schemalog.server.stream.StreamSource;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -161,17 +160,20 @@ final class ScriptedServer implements StreamSource, LogReader {
       }
 
       @Override
-      public List<LogEntry> read(long throughIndex, int maxBytes) {
+      public void scan(long throughIndex, int maxBytes, Visitor visitor) {
         if (damaged || nextIndex <= floorIndex) {
           throw new LogReadException(
               damaged ? LogReadException.Reason.DAMAGED : LogReadException.Reason.PRUNED,
               nextIndex);
         }
-        List<LogEntry> entries = new ArrayList<>();
-        while (nextIndex <= throughIndex && entries.size() < 5) {
-          entries.add(shard.getStep(nextIndex++).entry());
+        for (int count = 0; count < 5 && nextIndex <= throughIndex; count++) {
+          LogEntry entry = shard.getStep(nextIndex++).entry();
+          visitor.visitEntry(
+              entry.term(),
+              entry.index(),
+              entry.timestampMillis(),
+              new ByteReader(entry.payload()));
         }
-        return entries;
       }
     };
   }

@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.stream;
 
-import java.util.stream.Stream;
 import static io.schemalog.acceptance.stream.ScriptedCluster.describe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,6 +207,18 @@ class StreamProtocolTest {
   }
 
   @Test
+  void filtersTheRetainedLogAndKeepsTheRowNumbers() throws Exception {
+    shard.insertRows("other", "sale", "other", "sale");
+    shard.startTerm();
+    insertRows(20, "other");
+    insertRows(20, "sale");
+
+    assertThat(cluster.readAll(options.tables(List.of("sale"))))
+        .hasSize(23)
+        .isEqualTo(shard.getEvents(0).stream().filter(event -> event.contains("sale")).toList());
+  }
+
+  @Test
   void leavesServersWhoseDisksHang() throws Exception {
     insertRows(50, "sale");
     cluster.servers.subList(1, 3).forEach(server -> server.diskHangs = true);
@@ -363,7 +375,10 @@ class StreamProtocolTest {
 
   private List<Batch> getBatches() {
     return messages.stream()
-        .map(message -> message instanceof StreamMessage.CompressedBatch batch ? batch.decompress() : message)
-        .filter(Batch.class::isInstance).map(Batch.class::cast).toList();
+        .map(message ->
+            message instanceof StreamMessage.CompressedBatch batch ? batch.decompress() : message)
+        .filter(Batch.class::isInstance)
+        .map(Batch.class::cast)
+        .toList();
   }
 }

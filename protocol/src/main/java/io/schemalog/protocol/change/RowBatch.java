@@ -13,6 +13,16 @@ import java.util.List;
  * @param images {@code rowCount} encoded {@link RowImages}, in execution order
  */
 public record RowBatch(String table, long versionIndex, int rowCount, byte[] images) {
+  /** The fields of an encoded batch, without its images. */
+  public record Header(String table, long versionIndex, int rowCount) {
+    /** Consumes one encoded batch. */
+    public static Header skipBatch(ByteReader reader) {
+      Header header = new Header(reader.readString(), reader.readVarLong(), reader.readVarInt());
+      reader.skip(reader.readVarInt());
+      return header;
+    }
+  }
+
   public static RowBatch of(String table, long versionIndex, List<RowImages> rows) {
     ByteWriter writer = new ByteWriter(512);
     for (RowImages row : rows) {

@@ -47,7 +47,8 @@ public final class BatchCompression {
     byte[] records = new byte[recordBytes];
     try {
       if (inflater.inflate(records) != recordBytes || !inflater.finished()) {
-        throw new MalformedDataException("a batch does not decompress to " + recordBytes + " bytes");
+        throw new MalformedDataException(
+            "a batch does not decompress to " + recordBytes + " bytes");
       }
     } catch (DataFormatException e) {
       throw new MalformedDataException("invalid compressed batch: " + e.getMessage(), e);

@@ -230,10 +230,12 @@ public sealed interface StreamMessage {
    * A {@link Batch} in {@link BatchCompression}, for a reader that has sent {@link
    * Credit#ACCEPT_COMPRESSION}. It uses the credit of the uncompressed batch.
    */
-  record CompressedBatch(long previousIndex, LogPosition position, int recordBytes, byte[] compressed)
+  record CompressedBatch(
+      long previousIndex, LogPosition position, int recordBytes, byte[] compressed)
       implements Response {
     public Batch decompress() {
-      return new Batch(previousIndex, position, BatchCompression.decompress(compressed, recordBytes));
+      return new Batch(
+          previousIndex, position, BatchCompression.decompress(compressed, recordBytes));
     }
 
     private void encode(ByteWriter writer) {
@@ -245,7 +247,10 @@ public sealed interface StreamMessage {
 
     private static CompressedBatch decode(ByteReader reader) {
       return new CompressedBatch(
-          reader.readVarLong(), LogPosition.decode(reader), reader.readVarInt(), reader.readBytes());
+          reader.readVarLong(),
+          LogPosition.decode(reader),
+          reader.readVarInt(),
+          reader.readBytes());
     }
   }
 

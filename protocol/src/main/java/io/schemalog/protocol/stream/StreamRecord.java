@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * its position, so its bytes are the same for every reader and neither side keeps per-table state.
  */
 public sealed interface StreamRecord {
+  int ROWS_TAG = 1;
+
   Codec<StreamRecord> CODEC =
       TaggedCodec.builder(StreamRecord.class)
-          .add(1, Rows.class, Rows::encode, Rows::decode)
+          .add(ROWS_TAG, Rows.class, Rows::encode, Rows::decode)
           .add(2, Ddl.class, Ddl::encode, Ddl::decode)
           .build();
 
@@ -32,7 +34,7 @@ public sealed interface StreamRecord {
 
   /** Appends the part of {@code record} that {@code filter} selects, if any. */
   static void encodeSelected(StreamRecord record, TableFilter filter, ByteWriter writer) {
-    StreamRecord selected = filter.equals(TableFilter.ALL) ? record : record.select(filter);
+    StreamRecord selected = record.select(filter);
     if (selected != null) {
       CODEC.encode(selected, writer);
     }
@@ -57,6 +59,15 @@ public sealed interface StreamRecord {
   /** One whole transaction, or a part of a snapshot. */
   record Rows(LogPosition position, long timestampMillis, List<TableRows> tables)
       implements StreamRecord {
+    /** Writes what precedes {@code tableCount} encoded {@link TableRows} in {@link #CODEC}. */
+    public static void encodePrefix(
+        LogPosition position, long timestampMillis, int tableCount, ByteWriter writer) {
+      writer.writeByte(ROWS_TAG);
+      position.encode(writer);
+      writer.writeVarLong(timestampMillis);
+      writer.writeVarInt(tableCount);
+    }
+
     @Override
     public @Nullable Rows select(TableFilter filter) {
       List<TableRows> selected = retainMatching(tables, rows -> filter.matches(rows.rows.table()));
@@ -81,9 +92,15 @@ public sealed interface StreamRecord {
    * @param firstRowNumber assigned before filtering, so that all readers number a row alike
    */
   record TableRows(Fingerprint fingerprint, long firstRowNumber, RowBatch rows) {
-    private void encode(ByteWriter writer) {
+    /** Writes what precedes the encoded {@link RowBatch}. */
+    public static void encodePrefix(
+        Fingerprint fingerprint, long firstRowNumber, ByteWriter writer) {
       fingerprint.encode(writer);
       writer.writeVarLong(firstRowNumber);
+    }
+
+    private void encode(ByteWriter writer) {
+      encodePrefix(fingerprint, firstRowNumber, writer);
       rows.encode(writer);
     }
 

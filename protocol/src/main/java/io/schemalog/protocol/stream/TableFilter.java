@@ -48,6 +48,10 @@ public final class TableFilter {
     }
   }
 
+  public boolean selectsAll() {
+    return globs.contains("*");
+  }
+
   public boolean matches(String table) {
     for (String glob : wildcardGlobs) {
       if (WildcardSyntax.GLOB.matches(glob, table)) {

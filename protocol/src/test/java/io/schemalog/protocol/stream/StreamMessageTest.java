@@ -54,6 +54,8 @@ class StreamMessageTest {
             new Subscribe("billing", Origin.SNAPSHOT, POSITION, TableFilter.ALL, -1, true, false),
             new Subscribed(POSITION, List.of("c")),
             new Batch(2, POSITION, records.toByteArray()),
+            new StreamMessage.CompressedBatch(2, POSITION, 7, new byte[3]),
+            Credit.ACCEPT_COMPRESSION,
             new Credit(8, 9),
             new FetchDefinitions(List.of(FINGERPRINT)),
             new Pruned(POSITION),

@@ -2,8 +2,8 @@ package io.schemalog.replication.storage;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.replication.LogCursor;
 import io.schemalog.replication.LogEntry;
-import java.util.Arrays;
 
 /**
  * The record format, and a sequential reader of one segment file. A record is a checksum of the
@@ -101,13 +101,11 @@ final class RecordScanner {
     return timestampMillis;
   }
 
-  /** Returns the record that {@link #advance} has just read. */
-  LogEntry copyEntry() {
-    return new LogEntry(
-        term,
-        nextIndex - 1,
-        timestampMillis,
-        Arrays.copyOfRange(buffer, bufferPosition - payloadLength, bufferPosition));
+  /** Passes the record that {@link #advance} has just read, and returns its payload's length. */
+  int visitEntry(LogCursor.Visitor visitor) {
+    ByteReader payload = new ByteReader(buffer, bufferPosition - payloadLength, payloadLength);
+    visitor.visitEntry(term, nextIndex - 1, timestampMillis, payload);
+    return payloadLength;
   }
 
   private boolean fillBuffer(int requiredBytes) {

@@ -17,8 +17,6 @@ import java.util.function.LongConsumer;
  * handles, and verifies each record's index and checksum.
  */
 final class SegmentReader implements LogReader {
-  private static final int MAX_BUFFER_BYTES = 64 << 10;
-
   private final Disk disk;
   private final int indexIntervalBytes;
   private final LongConsumer damageListener;
@@ -75,7 +73,6 @@ final class SegmentReader implements LogReader {
         segment,
         lastIndex,
         timestampMillis,
-        0,
         scanner -> {
           while (scanner.nextIndex() <= lastIndex) {
             if (!scanner.advance()) {
@@ -114,6 +111,14 @@ final class SegmentReader implements LogReader {
 
   /** Reads at least one entry, from one segment. All through {@code lastIndex} must be written. */
   List<LogEntry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
+    List<LogEntry> entries = new ArrayList<>();
+    scanEntries(firstIndex, lastIndex, maxBytes, LogCursor.Visitor.collectInto(entries));
+    return entries;
+  }
+
+  /** Visits the entries of {@link #readEntries}, and returns the index after the last. */
+  private long scanEntries(
+      long firstIndex, long lastIndex, int maxBytes, LogCursor.Visitor visitor) {
     SegmentList list = segments;
     if (firstIndex <= list.baseIndex()) {
       throw reportUnreadable(firstIndex);
@@ -124,36 +129,25 @@ final class SegmentReader implements LogReader {
         list.get(position),
         firstIndex,
         Long.MAX_VALUE,
-        maxBytes,
         scanner -> {
           if (!scanner.advanceTo(firstIndex) || !scanner.advance()) {
             throw reportUnreadable(scanner.nextIndex());
           }
-          List<LogEntry> entries = new ArrayList<>();
           long byteCount = 0;
           do {
-            entries.add(scanner.copyEntry());
-            byteCount += entries.getLast().footprintBytes();
+            byteCount += LogEntry.OVERHEAD_BYTES + scanner.visitEntry(visitor);
           } while (byteCount < maxBytes && scanner.nextIndex() <= limit && scanner.advance());
-          return entries;
+          return scanner.nextIndex();
         });
   }
 
   private <T> T scanSegment(
-      Segment segment,
-      long maxIndex,
-      long timeLimit,
-      int expectedBytes,
-      Function<RecordScanner, T> action) {
+      Segment segment, long maxIndex, long timeLimit, Function<RecordScanner, T> action) {
     try (DiskFile file = disk.openForReading(segment.fileName)) {
       if (file == null) {
         throw reportUnreadable(segment.firstIndex);
       }
-      RecordScanner scanner =
-          new RecordScanner(
-              file,
-              segment,
-              (int) Math.min(MAX_BUFFER_BYTES, (long) indexIntervalBytes + expectedBytes));
+      RecordScanner scanner = new RecordScanner(file, segment, indexIntervalBytes);
       scanner.seek(segment.loadIndex(disk), maxIndex, timeLimit);
       return action.apply(scanner);
     } catch (UncheckedIOException e) {
@@ -184,14 +178,11 @@ final class SegmentReader implements LogReader {
     }
 
     @Override
-    public List<LogEntry> read(long throughIndex, int maxBytes) {
+    public void scan(long throughIndex, int maxBytes, Visitor visitor) {
       long lastIndex = Math.min(throughIndex, readableIndex);
-      if (nextIndex > lastIndex) {
-        return List.of();
+      if (nextIndex <= lastIndex) {
+        nextIndex = scanEntries(nextIndex, lastIndex, maxBytes, visitor);
       }
-      List<LogEntry> entries = readEntries(nextIndex, lastIndex, maxBytes);
-      nextIndex += entries.size();
-      return entries;
     }
   }
 }

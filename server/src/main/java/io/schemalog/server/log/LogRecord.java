@@ -13,9 +13,11 @@ import java.util.List;
 
 /** The payload of one log entry. A tag names one layout for ever; a new layout gets a new tag. */
 public sealed interface LogRecord {
+  int TRANSACTION_TAG = 1;
+
   Codec<LogRecord> CODEC =
       TaggedCodec.builder(LogRecord.class)
-          .add(1, Transaction.class, Transaction::encode, Transaction::decode)
+          .add(TRANSACTION_TAG, Transaction.class, Transaction::encode, Transaction::decode)
           .add(
               2,
               SchemaChanged.class,
@@ -50,7 +52,7 @@ public sealed interface LogRecord {
   /**
    * The row changes of one transaction, with the request id and the result to remember for retries.
    *
-   * @param batches in execution order; a table can recur
+   * @param batches in execution order; each has rows, and a table can recur
    */
   record Transaction(
       long sessionId,
@@ -60,6 +62,18 @@ public sealed interface LogRecord {
       long lastInsertId,
       List<RowBatch> batches)
       implements LogRecord {
+    /** If {@code payload} holds a transaction, advances to its batch count and returns true. */
+    public static boolean skipToBatches(ByteReader payload) {
+      if (payload.remaining() == 0 || payload.readByte() != TRANSACTION_TAG) {
+        return false;
+      }
+      payload.skip(Long.BYTES);
+      for (int field = 0; field < 4; field++) {
+        payload.readVarLong();
+      }
+      return true;
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeLong(sessionId);
       writer.writeVarLong(sequence);

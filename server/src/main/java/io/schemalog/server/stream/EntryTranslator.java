@@ -6,52 +6,53 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.stream.StreamRecord;
-import io.schemalog.replication.LogEntry;
 import io.schemalog.server.log.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Joins a log entry with the schema history at that entry's own position. Thread-safe. */
+/**
+ * Joins a log entry with the schema history at that entry's own position. Row batches are copied
+ * from the log as bytes. Thread-safe.
+ */
 final class EntryTranslator {
   private final VersionCache versions = new VersionCache();
 
   /**
-   * Returns what readers see of {@code entry}, or null if it changes neither rows nor tables.
+   * Appends the encoded {@link StreamRecord} of the entry at {@code position}, unless it changes
+   * neither rows nor tables.
    *
    * @param history must cover the entry's index
    */
-  @Nullable StreamRecord translate(LogEntry entry, SchemaHistory history) {
-    LogPosition position =
-        new LogPosition(history.schemaPosition().shard(), entry.term(), entry.index());
-    return switch (LogRecord.decode(entry.payload())) {
-      case LogRecord.Transaction transaction ->
-          new StreamRecord.Rows(
-              position,
-              entry.timestampMillis(),
-              translateRows(transaction.batches(), position, history));
-      case LogRecord.SchemaChanged _ -> {
-        SavedChange change = history.findChange(entry.index());
-        yield change == null ? null : translateChange(change, entry.timestampMillis());
-      }
-      default -> null;
-    };
-  }
-
-  private List<StreamRecord.TableRows> translateRows(
-      List<RowBatch> batches, LogPosition position, SchemaHistory history) {
-    List<StreamRecord.TableRows> tables = new ArrayList<>(batches.size());
-    long rowNumber = 0;
-    for (RowBatch batch : batches) {
-      TableVersion version = versions.getVersion(batch, position, history);
-      if (batch.rowCount() > 0) {
-        tables.add(new StreamRecord.TableRows(version.fingerprint(), rowNumber, batch));
+  void translate(
+      LogPosition position,
+      long timestampMillis,
+      ByteReader payload,
+      SchemaHistory history,
+      ByteWriter writer) {
+    if (LogRecord.Transaction.skipToBatches(payload)) {
+      int batchCount = payload.readLength();
+      StreamRecord.Rows.encodePrefix(position, timestampMillis, batchCount, writer);
+      long rowNumber = 0;
+      for (int count = 0; count < batchCount; count++) {
+        int offset = payload.position();
+        RowBatch.Header batch = RowBatch.Header.skipBatch(payload);
+        TableVersion version = versions.getVersion(batch, position, history);
+        StreamRecord.TableRows.encodePrefix(version.fingerprint(), rowNumber, writer);
+        writer.writeRaw(payload.array(), offset, payload.position() - offset);
         rowNumber += batch.rowCount();
       }
+      payload.requireEnd();
+    } else {
+      SavedChange change = history.findChange(position.index());
+      if (change != null) {
+        StreamRecord.CODEC.encode(translateChange(change, timestampMillis), writer);
+      }
     }
-    return tables;
   }
 
   private static StreamRecord translateChange(SavedChange change, long timestampMillis) {

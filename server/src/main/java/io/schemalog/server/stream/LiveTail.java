@@ -1,8 +1,9 @@
 package io.schemalog.server.stream;
 
-import io.schemalog.protocol.stream.BatchCompression;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.stream.BatchCompression;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.EventLoop;
@@ -21,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  * encoding per distinct filter. Owned by the event loop.
  */
 final class LiveTail {
-  /** Payload bytes at which the entries are sent without waiting for the timer. */
+  /** Bytes at which the entries are sent without waiting for the timer. */
   private static final int MAX_PENDING_BYTES = 64 << 10;
 
   private static final int ENTRY_OVERHEAD_BYTES = 16;
+  private static final int RECORD_PREFIX_BYTES = 64;
 
   // Each group costs a wake-up, an encoding and a compression.
   private static final int MIN_GROUP_SIZE = 8;
@@ -35,7 +37,32 @@ final class LiveTail {
 
   private record EncodedSlice(Slice slice, byte @Nullable [] compressed) {}
 
-  private record PendingEntry(int sizeBytes, @Nullable StreamRecord record) {}
+  /**
+   * The encoded record of an entry; empty if it has none. Decoded at most once, for all filters.
+   */
+  private static final class PendingEntry {
+    private final byte[] encoded;
+    private @Nullable StreamRecord record;
+
+    PendingEntry(byte[] encoded) {
+      this.encoded = encoded;
+    }
+
+    int getSizeBytes() {
+      return encoded.length + ENTRY_OVERHEAD_BYTES;
+    }
+
+    void encodeSelected(TableFilter filter, ByteWriter writer) {
+      if (filter.selectsAll()) {
+        writer.writeRaw(encoded);
+      } else if (encoded.length > 0) {
+        if (record == null) {
+          record = StreamRecord.CODEC.fromBytes(encoded);
+        }
+        StreamRecord.encodeSelected(record, filter, writer);
+      }
+    }
+  }
 
   private final EventLoop loop;
   private final StreamSource source;
@@ -86,16 +113,23 @@ final class LiveTail {
       throw new IllegalStateException(
           "entry " + entry.index() + " does not follow " + lastPosition);
     }
+    LogPosition position = new LogPosition(lastPosition.shard(), entry.term(), entry.index());
+    ByteWriter writer = new ByteWriter(entry.payload().length + RECORD_PREFIX_BYTES);
+    translator.translate(
+        position,
+        entry.timestampMillis(),
+        new ByteReader(entry.payload()),
+        source.getHistory().advanceTo(entry.index()),
+        writer);
+    PendingEntry translated = new PendingEntry(writer.toByteArray());
     // A large entry goes alone, so that a batch never exceeds the largest message.
-    while (entry.payload().length > MAX_PENDING_BYTES && !pending.isEmpty()) {
+    while (translated.getSizeBytes() > MAX_PENDING_BYTES && !pending.isEmpty()) {
       flushGroup();
     }
-    lastPosition = new LogPosition(lastPosition.shard(), entry.term(), entry.index());
+    lastPosition = position;
     lastTimestampMillis = entry.timestampMillis();
-    StreamRecord record = translator.translate(entry, source.getHistory().advanceTo(entry.index()));
-    int sizeBytes = entry.payload().length + ENTRY_OVERHEAD_BYTES;
-    pending.add(new PendingEntry(sizeBytes, record));
-    pendingBytes += sizeBytes;
+    pending.add(translated);
+    pendingBytes += translated.getSizeBytes();
     while (pendingBytes >= MAX_PENDING_BYTES) {
       flushGroup();
     }
@@ -143,16 +177,18 @@ final class LiveTail {
   }
 
   private EncodedSlice encode(SliceKey key) {
-    ByteWriter writer = new ByteWriter(Math.toIntExact(pendingBytes + pendingBytes / 8));
+    ByteWriter writer =
+        new ByteWriter(key.filter().selectsAll() ? Math.toIntExact(pendingBytes) : 0);
     long skippedCount = key.afterIndex() - getFlushedIndex();
     for (PendingEntry entry : pending) {
-      StreamRecord record = entry.record();
-      if (skippedCount-- <= 0 && record != null) {
-        StreamRecord.encodeSelected(record, key.filter(), writer);
+      if (skippedCount-- <= 0) {
+        entry.encodeSelected(key.filter(), writer);
       }
     }
     byte[] records = writer.toByteArray();
-    return new EncodedSlice(new Slice(lastPosition, lastTimestampMillis, records), key.acceptsCompression() ? BatchCompression.compress(records) : null);
+    return new EncodedSlice(
+        new Slice(lastPosition, lastTimestampMillis, records),
+        key.acceptsCompression() ? BatchCompression.compress(records) : null);
   }
 
   private void removeSentEntries() {
@@ -161,7 +197,7 @@ final class LiveTail {
       sentIndex = Math.min(sentIndex, reader.index());
     }
     while (getFlushedIndex() < sentIndex) {
-      pendingBytes -= pending.remove().sizeBytes();
+      pendingBytes -= pending.remove().getSizeBytes();
     }
   }
 

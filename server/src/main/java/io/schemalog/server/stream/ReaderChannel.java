@@ -1,13 +1,13 @@
 package io.schemalog.server.stream;
 
-import io.schemalog.protocol.stream.StreamMessage.CompressedBatch;
-import org.jspecify.annotations.Nullable;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.CompressedBatch;
 import io.schemalog.protocol.stream.StreamMessage.Heartbeat;
 import io.schemalog.protocol.stream.StreamMessage.Response;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.transport.Connection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sending side of a reader's connection. Batches need both the reader's credit and a short send

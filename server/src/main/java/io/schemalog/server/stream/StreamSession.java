@@ -72,7 +72,8 @@ final class StreamSession {
         channel.raiseCreditLimit(request.creditLimit());
         admit(request, 0);
       }
-      case Credit credit when credit.equals(Credit.ACCEPT_COMPRESSION) -> channel.enableCompression();
+      case Credit credit when credit.equals(Credit.ACCEPT_COMPRESSION) ->
+          channel.enableCompression();
       case Credit credit -> {
         channel.raiseCreditLimit(credit.limit());
         if (subscription != null) {

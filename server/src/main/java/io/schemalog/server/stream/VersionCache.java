@@ -20,7 +20,7 @@ final class VersionCache {
   private final @Nullable Slot[] slots = new Slot[SLOT_COUNT];
 
   /** Returns the version that {@code batch} names, which is in effect at {@code position}. */
-  TableVersion getVersion(RowBatch batch, LogPosition position, SchemaHistory history) {
+  TableVersion getVersion(RowBatch.Header batch, LogPosition position, SchemaHistory history) {
     int slotIndex = batch.table().hashCode() & (SLOT_COUNT - 1);
     Slot slot = slots[slotIndex];
     if (slot != null
