@@ -3,22 +3,26 @@
 under a steady load: CPU, wake-ups and TCP segments. Prints the queries' latency and the lag too."""
 
 import argparse
+import collections
 import pathlib
 import re
 import subprocess
 import time
 
-from harness import Cluster, read_scheduler_counters
+from harness import Cluster, read_scheduler_counters, wait_for_output
 
 QUERIES_PER_SHARD = 1170
 START_SECONDS = 3
 
 
-def count_segments(pid):
-    """Returns the TCP segments that process `pid` has sent and received on its open sockets."""
+def read_tcp_counters(pid):
+    """Returns the segments, in both directions, and the received bytes of process `pid`'s sockets."""
     sockets = subprocess.check_output(["ss", "-tinpOH"], text=True).splitlines()
     owned = "\n".join(line for line in sockets if f"pid={pid}," in line)
-    return sum(map(int, re.findall(r" segs_(?:in|out):(\d+)", owned)))
+    return collections.Counter(
+        segments=sum(map(int, re.findall(r" segs_(?:in|out):(\d+)", owned))),
+        bytes=sum(map(int, re.findall(r" bytes_received:(\d+)", owned))),
+    )
 
 
 def main():
@@ -41,7 +45,7 @@ def main():
     ):
         groups["consumers"] = [consumers.pid]
         time.sleep(START_SECONDS + options.seconds)
-        segment_count = count_segments(consumers.pid)
+        tcp_before = read_tcp_counters(consumers.pid)
         before = {name: read_scheduler_counters(pids) for name, pids in groups.items()}
         sample_seconds = options.seconds - 2
         time.sleep(sample_seconds)
@@ -53,12 +57,10 @@ def main():
                 f"  {name}: {used['cpu_seconds'] / shard_seconds:.4f} cores,"
                 f" {used['wake_ups'] / shard_seconds:.0f} wake-ups/s"
             )
-        segment_count = count_segments(consumers.pid) - segment_count
-        print(f"  {segment_count / shard_seconds:.0f} stream segments/s")
+        for name, count in (read_tcp_counters(consumers.pid) - tcp_before).items():
+            print(f"  {count / shard_seconds:.0f} stream {name}/s")
         for process in (load, consumers):
-            output = process.communicate()[0]
-            if process.returncode:
-                raise RuntimeError(output)
+            output = wait_for_output(process)
             print(*re.findall(r"^(?:Latency|reads  |writes  |stream lag).*", output, re.M), sep="\n")
 
 

@@ -71,6 +71,14 @@ class Timing:
     first_line: bytes
 
 
+def wait_for_output(process):
+    """Returns the output of a process from `start_command`, which must succeed."""
+    output = process.communicate()[0]
+    if process.returncode:
+        raise RuntimeError(output)
+    return output
+
+
 def read_cpu_seconds(pids):
     """Returns the user and system time of all threads of the processes `pids`."""
     ticks = 0

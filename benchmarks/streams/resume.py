@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Times `schemalog stream` from its start to the first event of every shard, in a generated
-six-hour log with five failovers. Needs `./mvnw -Dquick -DskipTests package` first."""
+six-hour log with five failovers. Needs `./mvnw -Dquick -DskipTests package` first.
+With --cluster, it uses a running cluster whose shards all have writes since --minutes-back."""
 
 import argparse
 import datetime
@@ -14,15 +15,27 @@ from harness import JAVA, ROOT, Cluster, format_throughput, time_consumer
 TERM_COUNT = 6
 
 
-def create_shard_tracker(shard_count):
-    """Returns a predicate that is true once its chunks have held an event of each shard."""
-    shards = set()
+def time_resume(cluster, name, start, shard_count):
+    """Prints the time from `start` to an event of every shard, and returns those events' positions."""
+    positions = {}
 
     def has_seen_all(chunk):
-        shards.update(re.findall(rb'"shard":(\d+),', chunk))
-        return len(shards) == shard_count
+        for position, shard in re.findall(rb'"position":"((\d+):\d+:\d+)"', chunk):
+            positions.setdefault(shard, position)
+        return len(positions) == shard_count
 
-    return has_seen_all
+    timing = time_consumer(cluster.create_command("stream", "--from", start), 1, [], has_seen_all)
+    print(
+        f"{name}: first event after {timing.first_line_seconds:.2f} s, of every shard after"
+        f" {timing.seconds:.2f} s ({timing.cpu_seconds:.2f} s of CPU)",
+        flush=True,
+    )
+    return b",".join(positions.values()).decode()
+
+
+def format_past_time(minutes):
+    now = datetime.datetime.now(datetime.timezone.utc)
+    return (now - datetime.timedelta(minutes=minutes)).isoformat()
 
 
 def create_starts(options):
@@ -30,12 +43,11 @@ def create_starts(options):
         term = 1 + (index - 1) * TERM_COUNT // options.entries
         return ",".join(f"{shard}:{term}:{index}" for shard in range(options.shards))
 
-    time = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(hours=3)
     return {
         "start": format_positions(options.tables + 1),
         "middle": format_positions(options.entries // 2),
         "end": format_positions(options.entries - 10),
-        "time": time.isoformat(),
+        "time": format_past_time(180),
     }
 
 
@@ -44,16 +56,17 @@ def measure(cluster, options):
     starts = create_starts(options)
     for _ in range(options.repeats):
         for name, start in starts.items():
-            command = cluster.create_command("stream", "--from", start)
-            timing = time_consumer(command, 1, pids, create_shard_tracker(options.shards))
-            print(
-                f"{name}: first event after {timing.first_line_seconds:.2f} s, of every shard after"
-                f" {timing.seconds:.2f} s ({timing.cpu_seconds:.2f} s of CPU)",
-                flush=True,
-            )
+            time_resume(cluster, name, start, options.shards)
     row_count = options.shards * (options.entries - options.tables - TERM_COUNT)
     command = cluster.create_command("stream", "--from", starts["start"])
     print("whole log:", format_throughput(time_consumer(command, row_count, pids), row_count))
+
+
+def measure_running_cluster(cluster, options):
+    for _ in range(options.repeats):
+        start = format_past_time(options.minutes_back)
+        positions = time_resume(cluster, "time", start, options.shards)
+        time_resume(cluster, "position", positions, options.shards)
 
 
 def main():
@@ -66,7 +79,12 @@ def main():
     parser.add_argument("--tls", choices=["auto", "always"], default="auto")
     parser.add_argument("--base-port", type=int, default=13300)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--cluster", type=pathlib.Path, help="a running cluster of --shards shards")
+    parser.add_argument("--minutes-back", type=float, default=360, help="with --cluster")
     options = parser.parse_args()
+    if options.cluster:
+        measure_running_cluster(Cluster(options.cluster), options)
+        return
     with tempfile.TemporaryDirectory(prefix="schemalog-resume") as directory:
         cluster = Cluster(pathlib.Path(directory) / "cluster")
         cluster.run_command(
