@@ -27,8 +27,10 @@ import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.web.StatusPage;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.QueryParser;
+import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.SchemaSubscriber;
 import io.schemalog.tracker.SchemaTimestamps;
+import io.schemalog.tracker.ShardView;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -47,6 +49,8 @@ import org.slf4j.LoggerFactory;
 final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
+  private static final int TIMESTAMP_COUNT = 16_384;
+
   private Router() {}
 
   /** Starts the router's daemon threads, and returns once it listens on all its ports. */
@@ -58,6 +62,7 @@ final class Router {
     Address address = config.getNode(name).address();
     NettyEventLoop controlLoop = createLoop(directory, name, "control");
     SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.shardCount());
+    SchemaTimestamps timestamps = recordTimestamps(tracker.view());
     tracker.start();
     RolloutService rollouts = new RolloutService(controlLoop, name);
 
@@ -93,8 +98,7 @@ final class Router {
     ViewHealth health = new ViewHealth(tracker.view());
     health.register(registry);
     MonitoringServer monitoring = new MonitoringServer(registry, health::findProblem);
-    monitoring.addTextRoute(
-        SchemaTimestamps.HTTP_PATH, tracker.view().getTimestamps()::formatLines);
+    monitoring.addTextRoute(SchemaTimestamps.HTTP_PATH, timestamps::formatLines);
     new StatusPage(controlLoop, rollouts).register(monitoring);
     monitoring.listen(controlLoop, name);
 
@@ -111,6 +115,17 @@ final class Router {
    */
   private static int getQueryThreadCount(ClusterConfig config) {
     return config.settings().get(Settings.ROUTER_THREADS).orElse(config.shardCount() >= 32 ? 2 : 1);
+  }
+
+  private static SchemaTimestamps recordTimestamps(ClusterView view) {
+    SchemaTimestamps timestamps = new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
+    view.addListener(shard -> {
+      ShardView shardView = view.getShardView(shard);
+      if (shardView != null) {
+        timestamps.addPosition(shardView.position());
+      }
+    });
+    return timestamps;
   }
 
   private static NettyEventLoop createLoop(ClusterDirectory directory, NodeName name, String job) {

@@ -89,7 +89,7 @@ final class DatabaseServer {
     ServerMetrics.register(metrics, context, machine);
     ProcessMetrics.register(metrics, List.of(loop.getTraffic()));
     new MonitoringServer(metrics, this::findHealthProblem)
-        .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.publisher().getTimestamps()::formatLines)
+        .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.timestamps()::formatLines)
         .listen(loop, name);
   }
 

@@ -15,9 +15,11 @@ import io.schemalog.server.query.QueryService;
 import io.schemalog.server.state.ShardState;
 import io.schemalog.server.stream.StreamService;
 import io.schemalog.tracker.SchemaPublisher;
+import io.schemalog.tracker.SchemaTimestamps;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardStateMachine implements StateMachine, ControlService.Host {
   private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
+  private static final int TIMESTAMP_COUNT = 1024;
 
   private final ServerContext context;
   private final ReplicatedLog log;
@@ -39,6 +42,8 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   private final ControlService control;
   private final SchemaPublisher publisher;
   private final StreamService streams;
+  private final SchemaTimestamps timestamps =
+      new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
   private @Nullable PrimaryTerm primaryTerm;
   private Duration applyDelay = Duration.ZERO;
 
@@ -73,6 +78,11 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
     return publisher;
   }
 
+  /** Returns when this server, as the primary, saved its latest schema changes. */
+  SchemaTimestamps timestamps() {
+    return timestamps;
+  }
+
   StreamService streams() {
     return streams;
   }
@@ -87,6 +97,9 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
     state.apply(entry.term(), entry.index(), record);
     streams.onApplied(entry);
     if (record instanceof LogRecord.SchemaChanged(SchemaChange change)) {
+      if (log.role() == Role.PRIMARY) {
+        timestamps.addPosition(state.getHistory().schemaPosition());
+      }
       log.announceCommit();
       publisher.onSchemaChanged();
       queries.onSchemaChanged(change);

@@ -15,13 +15,10 @@ import org.jspecify.annotations.Nullable;
  * locks.
  */
 public final class ClusterView {
-  private static final int TIMESTAMP_COUNT = 16_384;
-
   private final AtomicReferenceArray<@Nullable ShardView> views;
   private final AtomicReferenceArray<ShardStatus> statuses;
   private final Map<Fingerprint, TableDefinition> definitions;
   private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
-  private final SchemaTimestamps timestamps = new SchemaTimestamps(TIMESTAMP_COUNT);
   private final AtomicInteger loadedShardCount = new AtomicInteger();
 
   ClusterView(int shardCount, Map<Fingerprint, TableDefinition> definitions) {
@@ -62,16 +59,10 @@ public final class ClusterView {
     listeners.add(listener);
   }
 
-  /** Returns when the latest views were installed. Only for the subscriber's loop. */
-  public SchemaTimestamps getTimestamps() {
-    return timestamps;
-  }
-
   void setShardView(int shard, ShardView view) {
     if (views.getAndSet(shard, view) == null) {
       loadedShardCount.incrementAndGet();
     }
-    timestamps.addPosition(view.position());
     notifyListeners(shard);
   }
 

@@ -5,7 +5,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ServerRole;
 
 /**
- * A server's state, sent to every subscriber once a second and at once on a change of role.
+ * A server's state, sent to every subscriber every two seconds and at once on a change of role.
  *
  * @param schemaIndex the index of the last schema change that the server has applied
  */

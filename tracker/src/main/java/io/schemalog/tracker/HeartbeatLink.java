@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   private static final Logger LOG = LoggerFactory.getLogger(HeartbeatLink.class);
-  private static final int UNREACHABLE_TICKS = 6;
+  private static final int UNREACHABLE_TICKS = 8;
   private static final int RECONNECT_TICKS = 12;
   private static final int SUSPICION_TICKS = 10;
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(25);

@@ -31,6 +31,9 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   /** A reply to a fetch ends with the object that takes it past this size. */
   static final int CHUNK_BYTES = 128 << 10;
 
+  /** The deltas that may be in flight, so that consecutive changes wait for no round trip. */
+  static final int MAX_UNACKNOWLEDGED_DELTAS = 16;
+
   private static final int MAX_PENDING_CONFIRMATIONS = 4096;
 
   private final PublisherHost host;
@@ -38,6 +41,13 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   private final Set<PublisherSession> openSessions;
   private @Nullable Connection<TrackerMessage> connection;
   private @Nullable Subscribe subscription;
+
+  /**
+   * For each delta in flight, the {@link Subscribe} that the subscriber sends after applying it.
+   */
+  private final List<Subscribe> expectedAcknowledgements = new ArrayList<>();
+
+  private boolean updateAwaitsAcknowledgement;
 
   /** The catalog of the last snapshot, which stays fetchable while the history moves on. */
   private Catalog announcedCatalog = Catalog.EMPTY;
@@ -60,11 +70,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   @Override
   public void onMessage(Connection<TrackerMessage> source, TrackerMessage message) {
     switch (message) {
-      case Subscribe subscribe -> {
-        subscription = subscribe;
-        announcedCatalog = Catalog.EMPTY;
-        publish();
-      }
+      case Subscribe subscribe -> onSubscribe(subscribe);
       case Fetch fetch -> source.send(readChunk(fetch));
       case Confirm confirm -> confirm(source, confirm);
       case Heartbeat _, Update _, Fetched _, Confirmed _ -> source.close();
@@ -90,11 +96,25 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
     if (subscription == null || history.schemaPosition().index() < subscription.minimumIndex()) {
       return;
     }
-    Update update = updates.build(history, subscription);
-    subscription = null;
-    if (update instanceof Snapshot) {
-      announcedCatalog = history.catalog();
+    updateAwaitsAcknowledgement = !expectedAcknowledgements.isEmpty();
+    if (updateAwaitsAcknowledgement
+        && (expectedAcknowledgements.size() == MAX_UNACKNOWLEDGED_DELTAS
+            || !requireNonNull(connection).isWritable())) {
+      return;
     }
+    Update update = updates.build(history, subscription);
+    if (update instanceof Snapshot) {
+      // The next Subscribe ends a snapshot's transfer, so no earlier one may be in flight.
+      if (updateAwaitsAcknowledgement) {
+        return;
+      }
+      subscription = null;
+      announcedCatalog = history.catalog();
+    } else {
+      subscription = new Subscribe(update.position().index() + 1, true);
+      expectedAcknowledgements.add(subscription);
+    }
+    updateAwaitsAcknowledgement = false;
     requireNonNull(connection).send(update);
   }
 
@@ -108,6 +128,22 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
 
   void close() {
     requireNonNull(connection).close();
+  }
+
+  /** Any request but an acknowledgement, a repeated one included, restarts from its index. */
+  private void onSubscribe(Subscribe request) {
+    int acknowledgedCount = expectedAcknowledgements.indexOf(request) + 1;
+    if (acknowledgedCount == 0) {
+      expectedAcknowledgements.clear();
+      subscription = request;
+      announcedCatalog = Catalog.EMPTY;
+      publish();
+    } else {
+      expectedAcknowledgements.subList(0, acknowledgedCount).clear();
+      if (updateAwaitsAcknowledgement) {
+        publish();
+      }
+    }
   }
 
   /** Sends no refusal: the subscriber repeats the request to whichever server then leads. */

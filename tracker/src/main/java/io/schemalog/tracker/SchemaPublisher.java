@@ -1,6 +1,5 @@
 package io.schemalog.tracker;
 
-import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
@@ -10,17 +9,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes one server's schema history to its subscribers. Owned by the server's event loop. */
 public final class SchemaPublisher {
-  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
 
-  private static final int TIMESTAMP_COUNT = 1024;
+  /** The updates that may follow each other without delay, as those of a small rollout do. */
+  static final int UPDATE_BURST_SIZE = 32;
+
+  /** The interval between further updates, which bounds the packets of a large migration. */
+  static final Duration UPDATE_INTERVAL = Duration.ofMillis(25);
 
   private final EventLoop loop;
   private final PublisherHost host;
   private final Set<PublisherSession> sessions = new LinkedHashSet<>();
   private final UpdateBuilder updates = new UpdateBuilder();
-  private final SchemaTimestamps timestamps = new SchemaTimestamps(TIMESTAMP_COUNT);
+
   private EventLoop.@Nullable Timer heartbeatTimer;
   private boolean publishScheduled;
+
+  /** The time up to which updates have used the budget of one for each {@link #UPDATE_INTERVAL}. */
+  private long budgetUsedUntilNanos = Long.MIN_VALUE;
 
   public SchemaPublisher(EventLoop loop, PublisherHost host) {
     this.loop = loop;
@@ -43,29 +49,28 @@ public final class SchemaPublisher {
     return new PublisherSession(host, updates, sessions);
   }
 
-  /** Announces the host's history. All calls within one loop iteration make one update. */
+  /** Announces the host's history. All calls until the update is due make one update. */
   public void onSchemaChanged() {
-    if (host.getHeartbeat().role() == ServerRole.PRIMARY) {
-      timestamps.addPosition(host.getHistory().schemaPosition());
-    }
     if (publishScheduled) {
       return;
     }
     publishScheduled = true;
-    loop.execute(() -> {
-      publishScheduled = false;
-      sessions.forEach(PublisherSession::publish);
-    });
+    long nowNanos = loop.nanoTime();
+    long intervalNanos = UPDATE_INTERVAL.toNanos();
+    budgetUsedUntilNanos =
+        Math.max(budgetUsedUntilNanos, nowNanos - UPDATE_BURST_SIZE * intervalNanos)
+            + intervalNanos;
+    loop.schedule(
+        Duration.ofNanos(Math.max(0, budgetUsedUntilNanos - nowNanos)),
+        () -> {
+          publishScheduled = false;
+          sessions.forEach(PublisherSession::publish);
+        });
   }
 
   /** Announces a new role or term without waiting for the next heartbeat. */
   public void onRoleChanged() {
     sendHeartbeats();
-  }
-
-  /** Returns when this server, as the primary, saved its latest changes. */
-  public SchemaTimestamps getTimestamps() {
-    return timestamps;
   }
 
   public int getSubscriberCount() {

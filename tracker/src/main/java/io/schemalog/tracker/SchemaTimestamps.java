@@ -1,6 +1,7 @@
 package io.schemalog.tracker;
 
 import io.schemalog.catalog.LogPosition;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,22 +19,24 @@ public final class SchemaTimestamps {
   private record Entry(LogPosition position, long epochMillis) {}
 
   private final int capacity;
+  private final InstantSource clock;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final Map<Integer, LogPosition> lastPositionsByShard = new HashMap<>();
 
-  SchemaTimestamps(int capacity) {
+  public SchemaTimestamps(int capacity, InstantSource clock) {
     this.capacity = capacity;
+    this.clock = clock;
   }
 
   /** Records the current time, unless {@code position} is already the last one of its shard. */
-  void addPosition(LogPosition position) {
+  public void addPosition(LogPosition position) {
     if (position.equals(lastPositionsByShard.put(position.shard(), position))) {
       return;
     }
     if (entries.size() == capacity) {
       entries.removeFirst();
     }
-    entries.add(new Entry(position, System.currentTimeMillis()));
+    entries.add(new Entry(position, clock.millis()));
   }
 
   /** Returns one line {@code POSITION EPOCH_MILLIS} for each entry, oldest first. */

@@ -55,6 +55,9 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   private boolean loading;
   private boolean behindAtLastTick;
 
+  /** The consecutive deltas that arrived while an update was loading, as one. */
+  private @Nullable Delta queuedDelta;
+
   /** The server that holds the subscription, if any does. */
   private @Nullable HeartbeatLink source;
 
@@ -211,9 +214,17 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   }
 
   private void onUpdate(HeartbeatLink link, Update update) {
+    if (loading) {
+      if (update instanceof Delta delta && link.equals(source)) {
+        queuedDelta =
+            queuedDelta != null && queuedDelta.position().index() == delta.previousIndex()
+                ? queuedDelta.append(delta)
+                : delta;
+      }
+      return;
+    }
     boolean isNewer = update.position().index() >= minimumIndex;
-    if (loading
-        || !isNewer
+    if (!isNewer
         || (update instanceof Delta delta
             && (!acceptsDelta || delta.previousIndex() >= minimumIndex))) {
       return;
@@ -246,6 +257,11 @@ final class ShardSubscription implements HeartbeatLink.Listener {
     subscribe(true);
     cluster.setShardView(shard, next);
     pending.onView(next);
+    Delta delta = queuedDelta;
+    if (delta != null) {
+      queuedDelta = null;
+      onUpdate(link, delta);
+    }
     return true;
   }
 
@@ -267,6 +283,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   private void abandonUpdate(HeartbeatLink link) {
     link.suspect();
     loading = false;
+    queuedDelta = null;
     source = null;
   }
 

@@ -10,6 +10,7 @@ import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The messages between a {@link SchemaSubscriber} and a {@link SchemaPublisher}. */
 public sealed interface TrackerMessage
@@ -36,8 +37,8 @@ public sealed interface TrackerMessage
 
   /**
    * Asks for one {@link Update} as soon as the server's schema index reaches {@code minimumIndex}.
-   * The subscriber repeats it after each update, so a slow one gets fewer, coalesced updates and no
-   * server queues anything for it.
+   * The subscriber repeats it after each update. A server sends only a few deltas ahead of these
+   * repetitions, so a slow subscriber gets fewer, coalesced updates.
    *
    * @param acceptsDelta whether the subscriber holds the catalog at {@code minimumIndex - 1}
    */
@@ -63,6 +64,15 @@ public sealed interface TrackerMessage
   record Delta(
       long previousIndex, LogPosition position, Fingerprint catalogHash, List<TableDelta> tables)
       implements Update {
+    /** Returns the effect of this delta and then {@code next}. A name's last entry counts. */
+    Delta append(Delta next) {
+      return new Delta(
+          previousIndex,
+          next.position,
+          next.catalogHash,
+          Stream.concat(tables.stream(), next.tables.stream()).toList());
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeVarLong(previousIndex);
       position.encode(writer);

@@ -89,6 +89,62 @@ class NotificationCostTest {
   }
 
   @Test
+  void deliversConsecutiveChangesInOneWayTime() {
+    TrackerFixture cluster = new TrackerFixture(1, 20);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.sentMessages.clear();
+    cluster.latencyMillis = () -> 50;
+    for (int number = 0; number < 10; number++) {
+      cluster.alter(0, "table" + number, number + 1);
+      cluster.runFor(2);
+    }
+    cluster.runFor(50);
+    assertThat(cluster.isCurrent(router, 0)).isTrue();
+    cluster.runFor(500);
+    assertThat(cluster.getSent(Delta.class)).hasSize(10);
+  }
+
+  @Test
+  void mergesTheDeltasThatArriveDuringAFetch() {
+    TrackerFixture cluster = new TrackerFixture(1, 20);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.sentMessages.clear();
+    cluster.latencyMillis = () -> 50;
+    for (int number = 0; number < 10; number++) {
+      cluster.alter(0, "table" + number % 4, 500 + number);
+      cluster.runFor(2);
+    }
+    cluster.runFor(250);
+    assertThat(cluster.isCurrent(router, 0)).isTrue();
+    assertThat(cluster.getSent(Delta.class)).hasSize(10);
+    assertThat(cluster.getSent(Fetch.class)).hasSize(2);
+  }
+
+  @Test
+  void boundsTheDeltasInFlightToASubscriberThatAcknowledgesNone() {
+    TrackerFixture cluster = new TrackerFixture(1, 20);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.setInterceptor(
+        (sender, _, message) -> sender.equals("router") ? List.of() : List.of(message));
+    alterEveryMillisecond(cluster, 100);
+    assertThat(cluster.getSent(Delta.class)).hasSize(PublisherSession.MAX_UNACKNOWLEDGED_DELTAS);
+    cluster.setInterceptor(SimulatedTransport.RELIABLE);
+    cluster.runUntilCurrent(router);
+  }
+
+  @Test
+  void limitsTheUpdateRateOfAMigration() {
+    TrackerFixture cluster = new TrackerFixture(1, 20);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    int intervalMillis = (int) SchemaPublisher.UPDATE_INTERVAL.toMillis();
+    alterEveryMillisecond(cluster, 1000);
+    cluster.runFor(intervalMillis + 1);
+    assertThat(cluster.isCurrent(router, 0)).isTrue();
+    assertThat(cluster.getSent(Delta.class))
+        .hasSizeLessThanOrEqualTo(SchemaPublisher.UPDATE_BURST_SIZE + 1000 / intervalMillis + 1);
+  }
+
+  @Test
   void sharesSubtreesBetweenShardsThatMigratedInDifferentOrders() {
     TrackerFixture cluster = new TrackerFixture(2, 1500);
     SchemaSubscriber router = cluster.startLoadedRouter();
@@ -130,6 +186,13 @@ class NotificationCostTest {
         .allMatch(reply ->
             TrackerMessage.PROTOCOL.codec().toBytes(reply).length
                 < PublisherSession.CHUNK_BYTES + 4096);
+  }
+
+  private static void alterEveryMillisecond(TrackerFixture cluster, int changeCount) {
+    for (int number = 0; number < changeCount; number++) {
+      cluster.alter(0, "table1", number % 20);
+      cluster.runFor(1);
+    }
   }
 
   private static int measureOneChange(int tableCount) {

@@ -83,7 +83,7 @@ class SchemaSubscriberTest {
     SchemaSubscriber router = cluster.startLoadedRouter();
     for (int shape = 100; shape < 5000; shape++) {
       cluster.alter(0, "table1", shape);
-      cluster.runFor(5);
+      cluster.runFor(SchemaPublisher.UPDATE_INTERVAL.toMillis());
     }
     // Unused objects are swept on a tick without a fetch under way.
     cluster.runFor(1000);

@@ -3,6 +3,7 @@ package io.schemalog.tracker;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.replication.simulation.Application;
 import io.schemalog.replication.simulation.Invariant;
@@ -16,11 +17,13 @@ import java.util.stream.IntStream;
 /**
  * Runs the history, publishers and subscribers on the replication simulator. On top of its faults,
  * tracker messages are lost, duplicated and replayed late, connections break, and routers restart.
+ * One more router hears only one server, so it does not notice when that one is deposed.
  */
 class TrackerApplication implements Application, Invariant, SimulatedTransport.Timeline {
   private static final List<String> TABLES =
       List.of("basket", "invoice", "parcel", "payout", "sale");
   private static final int ROUTER_COUNT = 2;
+  private static final String PARTITIONED_ROUTER = "partitioned-router";
   private static final long PROMISED_MILLIS = 10_000;
 
   final Simulation simulation;
@@ -29,6 +32,7 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
 
   private final RandomGenerator random;
   private final int lossPercent;
+  private final String reachableServer;
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final List<Router> routers = new ArrayList<>();
   private final List<TrackerMessage> sentUpdates = new ArrayList<>();
@@ -37,11 +41,14 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
     this.simulation = simulation;
     random = simulation.random();
     lossPercent = 10 * random.nextInt(3);
+    reachableServer = NodeName.server(0, random.nextInt(NodeName.MEMBER_COUNT)).toString();
     int maxLatencyMillis = 2 + 30 * random.nextInt(2);
     transport = new SimulatedTransport(this, () -> 1 + random.nextInt(maxLatencyMillis));
-    transport.setInterceptor((_, _, message) -> injectMessageFault(message));
+    transport.setInterceptor((sender, recipient, message) ->
+        isPartitioned(sender, recipient) ? List.of() : injectMessageFault(message));
     simulation.addInvariant(this);
-    IntStream.range(0, ROUTER_COUNT).forEach(_ -> routers.add(new Router()));
+    IntStream.range(0, ROUTER_COUNT).forEach(_ -> routers.add(new Router("router")));
+    routers.add(new Router(PARTITIONED_ROUTER));
     scheduleRouterEvent();
   }
 
@@ -114,6 +121,12 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
     simulation.scheduler().schedule(delayMillis, task);
   }
 
+  private boolean isPartitioned(String sender, String recipient) {
+    return simulation.isFaultPhase()
+        && recipient.equals(PARTITIONED_ROUTER)
+        && !sender.equals(reachableServer);
+  }
+
   private List<TrackerMessage> injectMessageFault(TrackerMessage message) {
     if (!simulation.isFaultPhase()) {
       return List.of(message);
@@ -138,11 +151,12 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
           switch (random.nextInt(10)) {
             case 0 -> {
               routers.get(number).subscriber.close();
-              routers.set(number, new Router());
+              routers.set(number, new Router("router"));
             }
             case 1 -> transport.closeConnections(routers.get(number).loop);
             default -> routers.get(number).confirm();
           }
+          routers.getLast().confirm();
           if (simulation.isFaultPhase()) {
             scheduleRouterEvent();
           }
@@ -150,14 +164,15 @@ class TrackerApplication implements Application, Invariant, SimulatedTransport.T
   }
 
   private final class Router {
-    final SimulatedTransport.Loop loop = transport.new Loop("router", task -> schedule(0, task));
-    final SchemaSubscriber subscriber =
-        new SchemaSubscriber(loop, 1, SubscriptionMode.values()[random.nextInt(2)]);
+    final SimulatedTransport.Loop loop;
+    final SchemaSubscriber subscriber;
     private final long indexSavedBeforeStart = saved.getSchemaIndex();
     ShardView view;
     long deadlineMillis = nowMillis() + PROMISED_MILLIS;
 
-    Router() {
+    Router(String name) {
+      loop = transport.new Loop(name, task -> schedule(0, task));
+      subscriber = new SchemaSubscriber(loop, 1, SubscriptionMode.values()[random.nextInt(2)]);
       subscriber
           .view()
           .addListener(_ -> {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Real publishers and subscribers in simulated time, with roles and histories set by the test. */
@@ -27,8 +28,12 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
 
   final List<Sent> sentMessages = new ArrayList<>();
 
+  /** The one-way latency of each message. */
+  LongSupplier latencyMillis = () -> 1;
+
   private final SteppedLoop scheduler = new SteppedLoop();
-  private final SimulatedTransport transport = new SimulatedTransport(this, () -> 1);
+  private final SimulatedTransport transport =
+      new SimulatedTransport(this, () -> latencyMillis.getAsLong());
   private final List<List<Server>> shards;
 
   /** Starts shards with tables {@code table0} and up in 100 shapes, and member 0 as the primary. */

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       StatementsCommand.class,
       FaultsCommand.class,
       NotificationCommand.class,
+      ColdStartCommand.class,
       HistoryCostCommand.class,
     })
 public final class BenchCommand {}

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class DatasetLoader {
   /** Holds one row on each completely loaded shard, with the dataset's parameters. */
-  private static final String PARAMETER_TABLE = "bench_dataset";
+  public static final String PARAMETER_TABLE = "bench_dataset";
 
   private static final int ROWS_PER_INSERT = 100;
   private static final int DUPLICATE_KEY_ERROR = 1062;
