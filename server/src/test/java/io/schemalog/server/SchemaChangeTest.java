@@ -79,6 +79,27 @@ class SchemaChangeTest {
   }
 
   @Test
+  void retriedValidationOnlyRequestEndsWithOriginal() {
+    router.write("UPDATE item SET code = 1 WHERE id = " + ROW_COUNT);
+    SchemaChange change = server.resolveDdl("ALTER TABLE item ADD UNIQUE (code)");
+    var request =
+        new ControlRequest.ApplySchemaChanges(
+            0, true, List.of(ControlRequest.ApplySchemaChanges.encodeChange(change)));
+    var original = server.send(request);
+    server.loop.runIteration();
+    var retry = server.send(request);
+    assertThat(original).isNotDone();
+    while (!original.isDone()) {
+      assertThat(server.loop.runIteration()).isTrue();
+      server.log.completeConfirmations();
+    }
+    assertThat(retry).isDone();
+    assertRejected(
+        ((ControlResponse.ChangeOutcomes) retry.join()).outcomes().getFirst(),
+        SqlError.DUPLICATE_ENTRY);
+  }
+
+  @Test
   void statusIsPendingUntilCommitAndAbsentOnceDiscarded() {
     SchemaChange change = server.resolveDdl("ALTER TABLE item ADD note INT");
     var response = server.send(ControlRequest.ApplySchemaChanges.of(0, List.of(change)));

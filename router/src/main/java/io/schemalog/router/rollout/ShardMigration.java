@@ -99,8 +99,19 @@ final class ShardMigration {
     Step step = script.steps().getFirst();
     List<ResolvedStep> resolved = List.of(resolve(step, tables));
     if (altersTable(resolved)
-        && send(resolved, true).getFirst() instanceof ChangeOutcome.Rejected rejected) {
+        && awaitValidation(resolved).getFirst() instanceof ChangeOutcome.Rejected rejected) {
       throw rejected.error();
+    }
+  }
+
+  private List<ChangeOutcome> awaitValidation(List<ResolvedStep> steps) {
+    while (true) {
+      try {
+        return send(steps, true);
+      } catch (UncheckedIOException e) {
+        // A long validation outlasts the request; a shard that is down fails this call too.
+        control.findPrimary(shard);
+      }
     }
   }
 

@@ -32,8 +32,8 @@ final class ChangeBatch implements SliceScheduler.Task {
 
   private final SchemaChanger changer;
   private final ControlRequest.ApplySchemaChanges request;
-  private final Consumer<@Nullable List<ChangeOutcome>> onFinished;
   private final List<ChangeOutcome> outcomes;
+  private Consumer<@Nullable List<ChangeOutcome>> onFinished;
   private @Nullable Map<String, Integer> ordinalsByChangeId;
   private int startedCount;
   private int finishedCount;
@@ -52,13 +52,25 @@ final class ChangeBatch implements SliceScheduler.Task {
   }
 
   boolean isPending(String changeId) {
-    if (ordinalsByChangeId == null) {
-      ordinalsByChangeId = indexChangeIds();
-    }
-    Integer ordinal = ordinalsByChangeId.get(changeId);
+    Integer ordinal = getOrdinalsByChangeId().get(changeId);
     return ordinal != null
         && !request.validateOnly()
         && outcomes.get(ordinal) instanceof ChangeOutcome.Pending;
+  }
+
+  /**
+   * Answers {@code retry} too if both only validate the same changes, and returns whether it does.
+   * A validation that outlasts its request's timeout would otherwise start again with each retry.
+   */
+  boolean tryJoin(ChangeBatch retry) {
+    if (!request.validateOnly()
+        || !retry.request.validateOnly()
+        || request.epoch() != retry.request.epoch()
+        || !getOrdinalsByChangeId().equals(retry.getOrdinalsByChangeId())) {
+      return false;
+    }
+    onFinished = onFinished.andThen(retry.onFinished);
+    return true;
   }
 
   void resume() {
@@ -130,6 +142,13 @@ final class ChangeBatch implements SliceScheduler.Task {
       return;
     }
     changer.submitChange(change, request.epoch(), request.validateOnly(), listener);
+  }
+
+  private Map<String, Integer> getOrdinalsByChangeId() {
+    if (ordinalsByChangeId == null) {
+      ordinalsByChangeId = indexChangeIds();
+    }
+    return ordinalsByChangeId;
   }
 
   private Map<String, Integer> indexChangeIds() {

@@ -56,6 +56,11 @@ final class SchemaChanger {
       ControlRequest.ApplySchemaChanges request,
       Consumer<@Nullable List<ChangeOutcome>> onFinished) {
     ChangeBatch batch = new ChangeBatch(this, request, onFinished);
+    for (ChangeBatch running : batches) {
+      if (running.tryJoin(batch)) {
+        return;
+      }
+    }
     batches.add(batch);
     batch.resume();
   }
