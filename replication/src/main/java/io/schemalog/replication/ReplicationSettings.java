@@ -7,8 +7,8 @@ import java.time.Duration;
  *
  * @param electionTimeoutMillis a follower starts an election after 1 to 1.5 times this long without
  *     a message from its leader; the other timeouts are fractions of it
- * @param hedgeDelayMillis how long a leader waits for one follower before it also asks the other; 0
- *     asks both at once
+ * @param hedgeDelayMillis the least time that a leader waits for one follower before it also asks
+ *     the other; 0 asks both at once
  * @param segmentBytes the size at which a log segment is sealed
  * @param indexIntervalBytes the distance between the points of a segment's sparse index
  * @param cacheBytes the limit on entries kept in memory until they are applied and sent

@@ -72,7 +72,7 @@ public final class Settings {
           new Setting<>(
               "replication_hedge_delay",
               "4ms",
-              "How long a primary waits for one replica before it also asks the other.",
+              "Least time that a primary waits for one replica before it also asks the other.",
               Durations::parse));
 
   public static final Setting<PrimaryReadMode> PRIMARY_READ_MODE =

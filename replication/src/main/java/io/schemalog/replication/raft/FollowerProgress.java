@@ -45,12 +45,6 @@ final class FollowerProgress {
     return inFlightBytes;
   }
 
-  boolean isAheadOf(FollowerProgress other) {
-    return acknowledgedIndex != other.acknowledgedIndex
-        ? acknowledgedIndex > other.acknowledgedIndex
-        : acknowledgedRound > other.acknowledgedRound;
-  }
-
   void recordSent(List<LogEntry> entries) {
     long byteCount = 0;
     for (LogEntry entry : entries) {

@@ -18,6 +18,10 @@ import java.util.List;
  * the entries in them. So the <em>active</em> follower gets everything at once, and the
  * <em>standby</em> gets batches, or everything as soon as the hedge delay passes without a
  * majority. The follower that is further ahead becomes the active one.
+ *
+ * <p>A read round starts with the first message after a read arrives, and its answer confirms all
+ * earlier rounds too. While rounds take longer than the configured hedge delay, they overlap and
+ * alternate between the followers, so each is also the hedge of the one before.
  */
 public final class Leader {
   static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -42,6 +46,8 @@ public final class Leader {
   private long requestedReadRound;
   private long startedReadRound;
   private long confirmedReadRound;
+  private long readRoundSentMillis;
+  private int lastConfirmingPeer;
   private int transferTarget = NO_MEMBER;
   private boolean transferring;
   private boolean timeoutNowSent;
@@ -51,7 +57,9 @@ public final class Leader {
     this.log = context.log;
     activePeer = context.peers[0];
     standbyPeer = context.peers[1];
-    hedgeTimer = new HedgeTimer(context.settings.hedgeDelayMillis());
+    lastConfirmingPeer = activePeer;
+    hedgeTimer =
+        new HedgeTimer(context.settings.hedgeDelayMillis(), context.settings.flushDelayMillis());
     firstIndex = propose(NO_OP_PAYLOAD);
     Arrays.setAll(followers, _ -> new FollowerProgress(firstIndex, true));
     heartbeatDeadlineMillis = context.nowMillis() + context.settings.heartbeatMillis();
@@ -109,17 +117,13 @@ public final class Leader {
   /** Sends what is due, and returns false if this leader has lost its quorum. */
   boolean advance() {
     advanceCommitIndex();
-    if (requestedReadRound > startedReadRound && confirmedReadRound == startedReadRound) {
-      startedReadRound++;
-    }
     long nowMillis = context.nowMillis();
     boolean heartbeatDue = nowMillis >= heartbeatDeadlineMillis;
     if (heartbeatDue) {
       heartbeatDeadlineMillis = nowMillis + context.settings.heartbeatMillis();
     }
-    hedgeTimer.update(
-        nowMillis, context.commitIndex, log.lastIndex(), confirmedReadRound, startedReadRound);
-    if (followers[standbyPeer].isAheadOf(followers[activePeer])) {
+    hedgeTimer.update(nowMillis, context.commitIndex, log.lastIndex());
+    if (followers[standbyPeer].acknowledgedIndex > followers[activePeer].acknowledgedIndex) {
       int formerActivePeer = activePeer;
       activePeer = standbyPeer;
       standbyPeer = formerActivePeer;
@@ -133,6 +137,7 @@ public final class Leader {
       updateFollower(peer, nowMillis, heartbeatDue);
       hasQuorum |= follower.silentHeartbeatCount <= MAX_SILENT_HEARTBEAT_COUNT;
     }
+    sendReadRound(nowMillis);
     continueTransfer();
     return hasQuorum;
   }
@@ -148,8 +153,13 @@ public final class Leader {
   }
 
   long nextDeadlineMillis() {
+    // A step that runs anyway usually sends the read hedge before this later timer expires.
+    long hedgeDeadlineMillis =
+        Math.min(
+            hedgeTimer.nextDeadlineMillis(),
+            computeReadHedgeMillis(context.settings.hedgeDelayMillis() * 3L / 2));
     return Math.min(
-        Math.min(heartbeatDeadlineMillis, hedgeTimer.nextDeadlineMillis()),
+        Math.min(heartbeatDeadlineMillis, hedgeDeadlineMillis),
         Math.min(
             followers[activePeer].flushDeadlineMillis, followers[standbyPeer].flushDeadlineMillis));
   }
@@ -162,7 +172,10 @@ public final class Leader {
   void onAccepted(int peer, AppendAccepted reply) {
     followers[peer].silentHeartbeatCount = 0;
     followers[peer].recordAccepted(reply);
-    confirmedReadRound = Math.max(confirmedReadRound, followers[peer].acknowledgedRound);
+    if (followers[peer].acknowledgedRound > confirmedReadRound) {
+      confirmedReadRound = followers[peer].acknowledgedRound;
+      lastConfirmingPeer = peer;
+    }
   }
 
   void onRejected(int peer, AppendRejected reply) {
@@ -205,10 +218,7 @@ public final class Leader {
       follower.backlogged = follower.nextIndex <= log.lastIndex();
     }
     boolean commitUnsent = follower.sentCommitIndex < context.commitIndex;
-    boolean roundUnsent =
-        follower.sentReadRound < startedReadRound && confirmedReadRound < startedReadRound;
-    if (heartbeatDue
-        || (follower.pipelining && ((flushDue && commitUnsent) || (urgent && roundUnsent)))) {
+    if (heartbeatDue || (follower.pipelining && flushDue && commitUnsent)) {
       sendHeartbeat(peer);
     }
     if (follower.pipelining && follower.sentCommitIndex < context.commitIndex) {
@@ -217,6 +227,28 @@ public final class Leader {
     } else {
       follower.flushDeadlineMillis = NO_DEADLINE;
     }
+  }
+
+  /** Sends a message for the waiting reads, unless another one has carried their round. */
+  private void sendReadRound(long nowMillis) {
+    if (requestedReadRound > startedReadRound && confirmedReadRound >= startedReadRound) {
+      sendHeartbeat(lastConfirmingPeer);
+    }
+    while (nowMillis >= computeReadHedgeMillis(context.settings.hedgeDelayMillis())) {
+      sendHeartbeat(findReadHedgePeer());
+    }
+  }
+
+  /** Returns the time of the next read hedge, if a waiting read's round has yet to reach a peer. */
+  private long computeReadHedgeMillis(long delayMillis) {
+    long coveredRound = Math.max(confirmedReadRound, followers[findReadHedgePeer()].sentReadRound);
+    return requestedReadRound > coveredRound ? readRoundSentMillis + delayMillis : NO_DEADLINE;
+  }
+
+  private int findReadHedgePeer() {
+    return followers[standbyPeer].sentReadRound < followers[activePeer].sentReadRound
+        ? standbyPeer
+        : activePeer;
   }
 
   /** The leader's own sync runs in parallel with its followers', and is just one of three. */
@@ -254,6 +286,12 @@ public final class Leader {
     FollowerProgress follower = followers[peer];
     long previousIndex = follower.nextIndex - 1;
     follower.sentCommitIndex = context.commitIndex;
+    startedReadRound = requestedReadRound;
+    // More rounds to a follower that has yet to answer must not postpone the hedge to the other.
+    if (follower.sentReadRound < startedReadRound
+        && (follower.sentReadRound <= confirmedReadRound || peer == findReadHedgePeer())) {
+      readRoundSentMillis = context.nowMillis();
+    }
     follower.sentReadRound = startedReadRound;
     context.host.send(
         peer,

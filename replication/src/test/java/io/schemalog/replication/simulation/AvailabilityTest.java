@@ -56,6 +56,43 @@ final class AvailabilityTest {
   }
 
   @Test
+  void losingEitherReplicaDelaysReadsOnlyByTheHedge() {
+    runScenario(() -> {
+      setIsolated(replicas.get(simulation.random().nextInt(2)), true);
+      List<PeerMessage> messages = recordMessages();
+      List<Boolean> outcomes = new ArrayList<>();
+      long startMillis = simulation.scheduler().nowMillis();
+      primary.member().confirmLeadership(outcomes::add);
+      simulation.runUntil("the read", () -> !outcomes.isEmpty());
+      assertThat(outcomes).containsExactly(true);
+      // A message that overtakes an entry is rejected, which costs another round trip.
+      long roundTripCount =
+          1 + messages.stream().filter(PeerMessage.AppendRejected.class::isInstance).count();
+      assertThat(simulation.scheduler().nowMillis() - startMillis)
+          .isLessThanOrEqualTo(
+              getReadHedgeMillis() + roundTripCount * 2 * Conditions.RELIABLE.maxDelayMillis());
+    });
+  }
+
+  @Test
+  void readRoundStartsWhileThePreviousOneIsUnanswered() {
+    runScenario(() -> {
+      replicas.forEach(replica ->
+          simulation.network().setBlocked(replica.memberIndex(), primary.memberIndex(), true));
+      List<PeerMessage> messages = recordMessages();
+      simulation.runUntil("an append", () -> findLastReadRound(messages) >= 0);
+      for (int readCount = 0; readCount < 3; readCount++) {
+        long previousRound = findLastReadRound(messages);
+        long startMillis = simulation.scheduler().nowMillis();
+        primary.member().confirmLeadership(confirmed -> assertThat(confirmed).isFalse());
+        simulation.runUntil("a new round", () -> findLastReadRound(messages) > previousRound);
+        assertThat(simulation.scheduler().nowMillis() - startMillis)
+            .isLessThanOrEqualTo(getReadHedgeMillis());
+      }
+    });
+  }
+
+  @Test
   void returningReplicaDoesNotDisturbThePrimary() {
     runScenario(() -> {
       long term = primary.member().term();
@@ -160,6 +197,27 @@ final class AvailabilityTest {
     long lastIndex = primary.member().lastIndex();
     simulation.runUntil("a commit", () -> simulation.committedIndex() > lastIndex);
     return simulation.scheduler().nowMillis() - startMillis;
+  }
+
+  private List<PeerMessage> recordMessages() {
+    List<PeerMessage> messages = new ArrayList<>();
+    simulation.rewriteMessages(message -> {
+      messages.add(message);
+      return message;
+    });
+    return messages;
+  }
+
+  private static long findLastReadRound(List<PeerMessage> messages) {
+    return messages.stream()
+        .mapToLong(
+            message -> message instanceof PeerMessage.Append append ? append.readRound() : -1)
+        .max()
+        .orElse(-1);
+  }
+
+  private long getReadHedgeMillis() {
+    return simulation.settings().hedgeDelayMillis() * 3L / 2;
   }
 
   private void runFor(long durationMillis) {

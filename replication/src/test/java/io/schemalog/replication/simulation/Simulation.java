@@ -163,6 +163,10 @@ public final class Simulation {
     runUntil("the first commits", () -> committedIndex() > 5 && hasConverged());
   }
 
+  ReplicationSettings settings() {
+    return settings;
+  }
+
   Conditions conditions() {
     return conditions;
   }
