@@ -48,7 +48,7 @@ final class Checkpointer {
 
   /** Returns whether the checkpoint covers {@code index}, and obtains one by any means if not. */
   boolean requireCheckpoint(long index) {
-    requiredIndex = Math.max(requiredIndex, index);
+    requiredIndex = index;
     return current.index() >= index;
   }
 
@@ -71,10 +71,17 @@ final class Checkpointer {
     return current.index() > applier.appliedIndex();
   }
 
-  /** Returns the lowest index of the checkpoint to download, or 0 if none is needed. */
+  /**
+   * Returns the lowest index of the checkpoint to download, or 0 if none is needed. What the
+   * current leader requires comes first: a later checkpoint may need a commit, and so this member.
+   */
   long getMissingIndex() {
-    long index = Math.max(Math.max(requiredIndex, preferredIndex), log.baseIndex());
-    return index > Math.max(current.index(), applier.appliedIndex()) ? index : 0;
+    long coveredIndex = Math.max(current.index(), applier.appliedIndex());
+    long index = Math.max(requiredIndex, log.baseIndex());
+    if (index > coveredIndex) {
+      return index;
+    }
+    return preferredIndex > coveredIndex ? preferredIndex : 0;
   }
 
   /**

@@ -5,11 +5,13 @@ import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static io.schemalog.replication.ReplicatedLog.NO_TERM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.message.PeerMessage;
+import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +119,30 @@ final class AvailabilityTest {
       assertThat(simulation.committedIndex()).isEqualTo(committedIndex);
       startAgain(replicas.getLast());
       assertThat(measureMillisUntilCommit()).isLessThan(2 * TIMEOUT);
+    });
+  }
+
+  /** A restarted leader may be unable to write a later checkpoint until this member follows it. */
+  @Test
+  void emptyMemberAcceptsAnyCheckpointThatCoversTheLeadersBase() {
+    runScenario(() -> {
+      SimulatedProcess replica = replicas.getFirst();
+      simulation.removeProcess(replica);
+      simulation.faults().getMachine(replica.memberIndex()).disk = new SimulatedDisk();
+      simulation.runUntil("a long log", () -> simulation.committedIndex() > 100);
+      ByteWriter pruneFloor = new ByteWriter();
+      pruneFloor.writeVarLong(60);
+      primary.member().propose(pruneFloor.toByteArray());
+      simulation.runUntil("pruning", () -> primary.member().reader().baseIndex() > 0);
+      long baseIndex = primary.member().reader().baseIndex();
+      simulation.rewriteMessages(message ->
+          message instanceof CheckpointRequest request
+                  && request.minimumIndex() > primary.member().reader().baseIndex()
+              ? new PeerMessage.Hello()
+              : message);
+      Member restarted = startAgain(replica).member();
+      simulation.runUntil("the recovery", () -> restarted.role() == Role.REPLICA);
+      assertThat(restarted.appliedIndex()).isGreaterThan(baseIndex);
     });
   }
 
