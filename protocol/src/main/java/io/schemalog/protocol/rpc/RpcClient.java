@@ -14,12 +14,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls nodes over one lazily opened connection each. Thread-safe; futures complete on the loop.
  */
 public final class RpcClient<Q, R> {
+  /** With more, a call's timeout would be spent waiting for the other calls' TLS handshakes. */
+  private static final int MAX_CONCURRENT_CALLS = 64;
+
   private final EventLoop loop;
   private final RpcProtocol<Q, R> protocol;
   private final Map<NodeName, Peer> peers = new HashMap<>();
@@ -49,12 +53,18 @@ public final class RpcClient<Q, R> {
   }
 
   /**
-   * Calls all {@code nodes} at once and blocks; those that do not answer are absent from the
+   * Calls all {@code nodes} concurrently and blocks; those that do not answer are absent from the
    * result.
    */
   public Map<NodeName, R> callAll(Collection<NodeName> nodes, Q request, Duration timeout) {
     Map<NodeName, CompletableFuture<R>> calls = new HashMap<>();
-    nodes.forEach(node -> calls.put(node, call(node, request, timeout)));
+    Semaphore slots = new Semaphore(MAX_CONCURRENT_CALLS);
+    for (NodeName node : nodes) {
+      slots.acquireUninterruptibly();
+      CompletableFuture<R> call = call(node, request, timeout);
+      call.whenComplete((_, _) -> slots.release());
+      calls.put(node, call);
+    }
     Map<NodeName, R> responses = new HashMap<>();
     calls.forEach((node, call) -> {
       try {
