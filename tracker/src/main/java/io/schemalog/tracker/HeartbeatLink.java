@@ -37,6 +37,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   private final EventLoop loop;
   private final NodeName node;
   private final Listener listener;
+  private final ConnectionQueue connectionQueue;
   private final Backoff backoff = new Backoff(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
   private Heartbeat heartbeat = new Heartbeat(0, ServerRole.RECOVERING, 0, 0, 0);
   private ServerStatus status;
@@ -46,10 +47,11 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   private boolean refusalLogged;
   private boolean closed;
 
-  HeartbeatLink(EventLoop loop, NodeName node, Listener listener) {
+  HeartbeatLink(EventLoop loop, NodeName node, Listener listener, ConnectionQueue connectionQueue) {
     this.loop = loop;
     this.node = node;
     this.listener = listener;
+    this.connectionQueue = connectionQueue;
     this.status = ServerStatus.of(node, false, heartbeat);
   }
 
@@ -111,6 +113,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     backoff.reset();
     refusalLogged = false;
     listener.onHeartbeat(this, roleChanged);
+    connectionQueue.onAttemptFinished(this);
   }
 
   @Override
@@ -123,8 +126,9 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
       refusalLogged = true;
       LOG.warn("cannot subscribe to {}: {}", node, cause.getMessage());
     }
-    loop.schedule(backoff.nextDelay(), this::connect);
+    loop.schedule(backoff.nextDelay(), () -> connectionQueue.addLink(this));
     markUnreachable();
+    connectionQueue.onAttemptFinished(this);
   }
 
   private void markUnreachable() {

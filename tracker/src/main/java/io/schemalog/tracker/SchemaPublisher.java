@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes one server's schema history to its subscribers. Owned by the server's event loop. */
 public final class SchemaPublisher {
-  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
 
   /** The updates that may follow each other without delay, as those of a small rollout do. */
   static final int UPDATE_BURST_SIZE = 32;

@@ -26,6 +26,7 @@ public final class SchemaSubscriber {
   private final ObjectStore store = new ObjectStore();
   private final ObjectFetcher fetcher = new ObjectFetcher(store);
   private final ClusterView view;
+  private final ConnectionQueue connectionQueue;
   private final List<ShardSubscription> shards;
   private boolean closed;
 
@@ -36,9 +37,11 @@ public final class SchemaSubscriber {
   public SchemaSubscriber(EventLoop loop, int shardCount, SubscriptionMode mode) {
     this.loop = loop;
     this.view = new ClusterView(shardCount, store.getDefinitions());
+    this.connectionQueue = new ConnectionQueue(loop, view);
     this.shards =
         IntStream.range(0, shardCount)
-            .mapToObj(shard -> new ShardSubscription(shard, loop, mode, view, store, fetcher))
+            .mapToObj(shard ->
+                new ShardSubscription(shard, loop, mode, view, store, fetcher, connectionQueue))
             .toList();
   }
 
@@ -48,7 +51,12 @@ public final class SchemaSubscriber {
 
   public void start() {
     loop.execute(() -> {
-      shards.forEach(ShardSubscription::start);
+      shards.forEach(ShardSubscription::confirmFirstIndex);
+      for (int member = 0; member < NodeName.MEMBER_COUNT; member++) {
+        for (ShardSubscription shard : shards) {
+          connectionQueue.addLink(shard.getLink(member));
+        }
+      }
       loop.schedule(TICK_INTERVAL, this::onTick);
     });
   }

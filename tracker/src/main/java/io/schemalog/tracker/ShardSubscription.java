@@ -67,7 +67,8 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       SubscriptionMode mode,
       ClusterView cluster,
       ObjectStore store,
-      ObjectFetcher fetcher) {
+      ObjectFetcher fetcher,
+      ConnectionQueue connectionQueue) {
     this.shard = shard;
     this.mode = mode;
     this.cluster = cluster;
@@ -76,14 +77,9 @@ final class ShardSubscription implements HeartbeatLink.Listener {
     this.pending = new PendingRequests(shard);
     this.links =
         NodeName.serversOf(shard).stream()
-            .map(node -> new HeartbeatLink(loop, node, this))
+            .map(node -> new HeartbeatLink(loop, node, this, connectionQueue))
             .toList();
     publishStatus();
-  }
-
-  void start() {
-    links.forEach(HeartbeatLink::connect);
-    confirmFirstIndex();
   }
 
   void close() {
@@ -159,7 +155,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   }
 
   /** A server's own position could predate a change that was saved before this router started. */
-  private void confirmFirstIndex() {
+  void confirmFirstIndex() {
     confirm("")
         .whenComplete((reply, failure) -> {
           if (failure != null) {

@@ -6,6 +6,7 @@ import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
@@ -54,6 +55,20 @@ class NotificationCostTest {
     assertThat(cluster.getSent(Fetch.class)).hasSizeBetween(5, 10);
     cluster.setInterceptor(SimulatedTransport.RELIABLE);
     cluster.runUntilCurrent(router);
+  }
+
+  @Test
+  void connectsToEveryPrimaryBeforeMostReplicas() {
+    int shardCount = 4 * ConnectionQueue.MAX_ATTEMPT_COUNT;
+    TrackerFixture cluster = new TrackerFixture(shardCount, 1);
+    cluster.getServer(shardCount - 1, 0).setRole(ServerRole.REPLICA, 2);
+    cluster.getServer(shardCount - 1, 2).setRole(ServerRole.PRIMARY, 2);
+    ClusterView view = cluster.startRouter().view();
+    cluster.runUntil(() ->
+        IntStream.range(0, shardCount).allMatch(shard -> view.getShardStatus(shard).isConnected()));
+    assertThat(cluster.getSent(Heartbeat.class)).hasSizeLessThan(2 * shardCount);
+    cluster.runFor(100);
+    assertThat(cluster.getSent(Heartbeat.class)).hasSize(3 * shardCount);
   }
 
   @Test

@@ -125,6 +125,16 @@ class NotificationFaultTest {
   }
 
   @Test
+  void loadsAShardWhileAllOtherServersAreSilent() {
+    TrackerFixture large = new TrackerFixture(256, 1);
+    large.setInterceptor((sender, _, message) ->
+        sender.equals("router") || sender.startsWith("shard255") ? List.of(message) : List.of());
+    SchemaSubscriber router = large.startRouter();
+    large.runFor(1000);
+    assertThat(large.isCurrent(router, 255)).isTrue();
+  }
+
+  @Test
   void neverWaitsOnALaggingReplica() {
     cluster.getServer(0, 1).lagMillis = 90_000;
     cluster.getServer(0, 1).heldBack = true;

@@ -2,6 +2,7 @@ package io.schemalog.cli.bench;
 
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.tracker.MachineShare;
 import io.schemalog.workload.tracker.NotificationBenchmark;
 import io.schemalog.workload.tracker.NotificationDesign;
@@ -53,6 +54,9 @@ final class NotificationCommand implements Callable<Integer> {
   @Option(names = "--base-port", paramLabel = "P", description = "The first port, on 127.0.1.x.")
   private int basePort = 20_000;
 
+  @Option(names = "--tls", description = "Uses TLS on loopback too.")
+  private boolean usesTls;
+
   @ArgGroup(
       exclusive = false,
       heading = "On several machines, in place of --shards, --routers and --base-port:%n")
@@ -84,7 +88,8 @@ final class NotificationCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (machines == null) {
-      createBenchmark(shardCount, routerCount).runLocally();
+      createBenchmark(shardCount, routerCount)
+          .runLocally(Settings.DEFAULTS.with(Settings.TLS.key(), usesTls ? "always" : "auto"));
     } else {
       ClusterDirectory cluster = ClusterDirectory.open(machines.directory);
       createBenchmark(cluster.config().shardCount(), cluster.config().routerCount())

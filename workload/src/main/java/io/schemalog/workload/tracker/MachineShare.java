@@ -25,8 +25,13 @@ public record MachineShare(
     Instant due = start.plus(stepInterval.multipliedBy(step));
     Duration remaining = Duration.between(Instant.now(), due);
     if (remaining.isNegative()) {
-      throw new IllegalArgumentException(
-          "step " + step + " was due at " + due + "; use a later start or a longer step interval");
+      // Exiting would take this machine's servers from all the other machines.
+      System.err.println(
+          "warning: step "
+              + step
+              + " starts "
+              + -remaining.toMillis()
+              + " ms late, which its times include on all machines; use a later --start or a longer --step");
     }
     Thread.sleep(remaining);
     return ProcessGauges.toEpochMicros(due);

@@ -9,6 +9,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.tracker.SchemaPublisher;
 import io.schemalog.workload.tracker.Worker.Step;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -37,7 +38,7 @@ public final class NotificationBenchmark {
   private static final int MAX_SHARDS_PER_PROCESS = 64;
   private static final int SHARDS_PER_ADDRESS = 64;
   private static final long START_DELAY_MICROS = 500_000;
-  private static final Duration IDLE_DURATION = Duration.ofSeconds(3);
+  private static final Duration IDLE_DURATION = SchemaPublisher.HEARTBEAT_INTERVAL.multipliedBy(2);
 
   /**
    * The size and schedule of a run.
@@ -84,7 +85,7 @@ public final class NotificationBenchmark {
   }
 
   /** Runs all nodes on this machine, in a temporary cluster directory. */
-  public void runLocally() throws IOException, InterruptedException {
+  public void runLocally(Settings settings) throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("schemalog-notification");
     try {
       // Several loopback addresses keep the range of ports small.
@@ -100,7 +101,7 @@ public final class NotificationBenchmark {
                   options.routerCount(),
                   hosts,
                   options.basePort(),
-                  Settings.DEFAULTS)));
+                  settings)));
     } finally {
       FileTrees.delete(directory);
     }
@@ -197,17 +198,21 @@ public final class NotificationBenchmark {
   private void measureColdStart(ClusterDirectory cluster, List<NodeName> nodes)
       throws IOException, InterruptedException {
     long startMicros = awaitStep();
-    startWorkers(routers, "routers", cluster, nodes.subList(0, 1), 1);
+    List<long[]> servingTimes = startWorkers(routers, "routers", cluster, nodes.subList(0, 1), 1);
     printTraffic("cold start of one router, JVM included", startMicros);
+    printServingTime(servingTimes, startMicros);
     printHeap();
     startMicros = awaitStep();
-    startWorkers(
-        routers,
-        "routers",
-        cluster,
-        nodes.subList(1, nodes.size()),
-        Math.max(1, MAX_CONNECTIONS_PER_PROCESS / (NodeName.MEMBER_COUNT * options.shardCount())));
+    servingTimes =
+        startWorkers(
+            routers,
+            "routers",
+            cluster,
+            nodes.subList(1, nodes.size()),
+            Math.max(
+                1, MAX_CONNECTIONS_PER_PROCESS / (NodeName.MEMBER_COUNT * options.shardCount())));
     printTraffic("cold start of " + (nodes.size() - 1) + " more routers at once", startMicros);
+    printServingTime(servingTimes, startMicros);
     print("%d server processes, %d router processes", servers.size(), routers.size());
   }
 
@@ -256,7 +261,7 @@ public final class NotificationBenchmark {
     printPercentiles("round-trip probe", probes.build().toArray());
   }
 
-  private void startWorkers(
+  private List<long[]> startWorkers(
       List<WorkerProcess> workers,
       String role,
       ClusterDirectory cluster,
@@ -274,7 +279,7 @@ public final class NotificationBenchmark {
               Arrays.copyOfRange(
                   numbers, offset, Math.min(offset + numbersPerProcess, numbers.length)));
     }
-    awaitResults(workers.subList(firstWorker, workers.size()));
+    return awaitResults(workers.subList(firstWorker, workers.size()));
   }
 
   private void printTraffic(String label, long startMicros) throws IOException {
@@ -289,6 +294,12 @@ public final class NotificationBenchmark {
         Counter.DEFINITIONS.get(counters),
         Counter.CPU_MICROS.get(counters) / 1e6,
         Counter.CPU_MICROS.get(readCounters(servers)) / 1e6);
+  }
+
+  private void printServingTime(List<long[]> epochMicros, long startMicros) {
+    printPercentiles(
+        "a view and a primary for every shard",
+        epochMicros.stream().mapToLong(result -> result[0] - startMicros).toArray());
   }
 
   private void printHeap() throws IOException {

@@ -67,8 +67,10 @@ final class RouterWorker implements Worker {
   private long[] start(long[] routerNumbers) {
     Arrays.stream(routerNumbers)
         .forEach(number -> routers.add(new Router(NodeName.router((int) number))));
+    waitUntil(router -> router.subscriber.view().getLoadedShardCount() == shardCount, () -> {});
+    long servingMicros = ProcessGauges.getEpochMicros();
     waitUntil(Router::isConnected, () -> {});
-    return new long[0];
+    return new long[] {servingMicros};
   }
 
   /** Returns each shard's highest delay, followed by the latencies of this worker's probes. */

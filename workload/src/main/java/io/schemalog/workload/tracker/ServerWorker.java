@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -148,11 +149,7 @@ final class ServerWorker implements Worker {
       NettyEventLoop loop = shard.loop;
       publisher = new SchemaPublisher(loop, this);
       role = node.member() == 0 ? ServerRole.PRIMARY : ServerRole.REPLICA;
-      // Separate processes would not send their heartbeats in step.
-      loop.execute(() ->
-          loop.schedule(
-              Duration.ofMillis(Math.floorMod(node.toString().hashCode() * 7919, 1000)),
-              publisher::start));
+      loop.execute(this::scheduleHeartbeats);
       loop.listen(
           node,
           new ServiceRegistry()
@@ -163,7 +160,15 @@ final class ServerWorker implements Worker {
     void restart() {
       publisher.close();
       publisher = new SchemaPublisher(shard.loop, this);
-      publisher.start();
+      scheduleHeartbeats();
+    }
+
+    /** Separate processes would not send their heartbeats in phase. */
+    private void scheduleHeartbeats() {
+      shard.loop.schedule(
+          Duration.ofNanos(
+              ThreadLocalRandom.current().nextLong(SchemaPublisher.HEARTBEAT_INTERVAL.toNanos())),
+          publisher::start);
     }
 
     @Override

@@ -12,7 +12,10 @@ import java.nio.file.Path;
 interface Worker {
   /** A step. Its arguments and results are numbers. */
   enum Step {
-    /** Arguments: the numbers of the shards or routers. Returns once they serve. */
+    /**
+     * Arguments: the numbers of the shards or routers. Returns once all are connected. Routers
+     * return the epoch microsecond from which they had a view and a primary for every shard.
+     */
     START,
 
     /**

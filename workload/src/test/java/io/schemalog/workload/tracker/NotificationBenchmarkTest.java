@@ -28,7 +28,7 @@ class NotificationBenchmarkTest {
                 20,
                 basePort),
             new PrintStream(output, true, UTF_8))
-        .runLocally();
+        .runLocally(Settings.DEFAULTS);
     assertThat(output.toString(UTF_8))
         .containsPattern("cold start of one router.*, 11 definitions")
         .containsPattern("\nrollout: .*, 2 definitions")
