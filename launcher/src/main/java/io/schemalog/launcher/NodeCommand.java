@@ -31,6 +31,7 @@ final class NodeCommand {
   private static final List<String> SERVER_OPTIONS =
       List.of(
           "-XX:+UseSerialGC",
+          "-XX:+UseCompactObjectHeaders",
           "-Xms24m",
           "-Xmn8m",
           // What survives two young collections is a stored row; see journal/server-allocation.md.

@@ -1,25 +1,35 @@
 package io.schemalog.server;
 
 import io.schemalog.protocol.transport.EventLoop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Requests a full collection when the heap has grown by more than the stored rows have. JDK 25's
- * serial collector enlarges the old generation up to the heap limit before it collects it, so the
- * process would otherwise grow with every replaced row. See journal/server-memory.md.
+ * Requests a full collection when the old generation has grown by more than the stored rows have.
+ * JDK 25's serial collector enlarges the old generation up to the heap limit before it collects it,
+ * so the process would otherwise grow with everything that is promoted. See
+ * journal/server-memory.md.
  */
 final class HeapLimiter {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  /** Includes the young generation, whose use varies between checks. */
-  private static final long MIN_GARBAGE_BYTES = 18 << 20;
+  private static final long MIN_GARBAGE_BYTES = 10 << 20;
 
   /**
-   * Collections pause at most 1/2000 of the time, below the 99.9th percentile. A shard with a high
-   * write rate therefore uses more heap instead.
+   * Collections pause at most 1/500 of the time, below the 99th percentile. A server that promotes
+   * faster therefore uses more heap instead.
    */
-  private static final int INTERVAL_PER_PAUSE = 2_000;
+  private static final int INTERVAL_PER_PAUSE = 500;
+
+  /** Young pools have no usage threshold. */
+  private final MemoryPoolMXBean oldGeneration =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .findFirst()
+          .orElseThrow();
 
   private final EventLoop loop;
   private final LongSupplier storedBytes;
@@ -40,10 +50,11 @@ final class HeapLimiter {
   private void checkHeap() {
     long expectedBytes = baselineBytes + storedBytes.getAsLong();
     Duration delay = CHECK_INTERVAL;
-    if (getUsedBytes() - expectedBytes > Math.max(MIN_GARBAGE_BYTES, expectedBytes / 2)) {
+    if (oldGeneration.getUsage().getUsed() - expectedBytes
+        > Math.max(MIN_GARBAGE_BYTES, expectedBytes / 3)) {
       long startNanos = loop.nanoTime();
       System.gc();
-      baselineBytes = getUsedBytes() - storedBytes.getAsLong();
+      baselineBytes = oldGeneration.getUsage().getUsed() - storedBytes.getAsLong();
       delay = Duration.ofNanos(loop.nanoTime() - startNanos).multipliedBy(INTERVAL_PER_PAUSE);
     }
     loop.schedule(delay, this::checkHeap);

@@ -8,6 +8,7 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.TableView;
 import io.schemalog.server.stream.StreamSource;
 import io.schemalog.tracker.Heartbeat;
@@ -67,7 +68,9 @@ record PublishedState(ServerContext context, BooleanSupplier applyDelayed)
 
   @Override
   public RowSnapshot takeRowSnapshot() {
-    List<Map.Entry<String, TableView>> tables = context.state().rows().captureTables();
+    RowStore rows = context.state().rows();
+    // Not closed, since a background read may outlive its session.
+    List<Map.Entry<String, TableView>> tables = rows.captureTables(rows.takeSnapshot());
     // Filled by the first scan, which is not on the event loop.
     Map<Long, TableView> tablesById = new HashMap<>();
     return version -> {

@@ -201,7 +201,14 @@ class WritePathTest {
     router.write("INSERT INTO account VALUES (50, 0, NULL)", "DELETE FROM account WHERE id = 50");
     ServerFixture restored =
         ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
-    assertThat(restored.state.rows().captureTables().getFirst().getValue().highestAutoIncrement())
+    assertThat(
+            restored
+                .state
+                .rows()
+                .captureTables(restored.state.rows().takeSnapshot())
+                .getFirst()
+                .getValue()
+                .highestAutoIncrement())
         .isEqualTo(50);
   }
 }

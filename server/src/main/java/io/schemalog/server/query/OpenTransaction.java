@@ -185,7 +185,10 @@ final class OpenTransaction {
     registry.addBytes(-sizeBytes);
     writes = WriteSet.EMPTY;
     tableWrites.clear();
-    snapshot = null;
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
     if (waitingStatement != null) {
       waitingStatement.cancelLockWait();
     }

@@ -7,6 +7,7 @@ import io.schemalog.server.execution.StoredRow;
 import io.schemalog.server.execution.TableReader;
 import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.SortedView;
+import io.schemalog.server.storage.StoreSnapshot;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.TableView;
@@ -26,13 +27,17 @@ final class ReadSnapshot {
   /** Beyond this many rows, every row counts as read. */
   private static final int MAX_TRACKED_ROWS = 4096;
 
-  private final SortedView view;
+  private final StoreSnapshot snapshot;
   private final long layoutEpoch;
   private final Set<ByteBuffer> readKeys = new HashSet<>();
 
   ReadSnapshot(RowStore rows) {
-    this.view = rows.takeSnapshot();
+    this.snapshot = rows.takeSnapshot();
     this.layoutEpoch = rows.layoutEpoch();
+  }
+
+  void close() {
+    snapshot.close();
   }
 
   boolean canRead(TableLayout layout) {
@@ -41,7 +46,7 @@ final class ReadSnapshot {
 
   /** Returns a reader of the snapshot plus {@code ownWrites} that records the rows it returns. */
   TableReader openTable(StoredTable table, WriteSet ownWrites) {
-    return new RecordingReader(table.getView(ownWrites.overlay(view)));
+    return new RecordingReader(table.getView(ownWrites.overlay(snapshot.view())));
   }
 
   /** Records that a locking read has returned the row's latest value. */
@@ -59,7 +64,7 @@ final class ReadSnapshot {
         readKeys.size() < MAX_TRACKED_ROWS
             ? readKeys.contains(ByteBuffer.wrap(storageKey))
             : canRead(layout);
-    return wasRead && !Arrays.equals(view.get(storageKey), latest.get(storageKey));
+    return wasRead && !Arrays.equals(snapshot.view().get(storageKey), latest.get(storageKey));
   }
 
   private final class RecordingReader implements TableReader {

@@ -11,6 +11,7 @@ import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.TableReader;
 import io.schemalog.server.storage.SliceScheduler;
+import io.schemalog.server.storage.StoreSnapshot;
 import io.schemalog.server.storage.StoredTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   final RouterConnection connection;
   final QueryRequest.Execute request;
   private @Nullable Execution execution;
+  private @Nullable StoreSnapshot snapshot;
   private int stepCount;
 
   StatementRun(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
@@ -60,7 +62,7 @@ abstract class StatementRun implements SliceScheduler.Task {
       return true;
     }
     // The execution's view must now outlive the writes between its slices.
-    var _ = service.context().state().rows().takeSnapshot();
+    snapshot = service.context().state().rows().takeSnapshot();
     service.context().slices().add(this);
     return false;
   }
@@ -90,6 +92,7 @@ abstract class StatementRun implements SliceScheduler.Task {
 
   private boolean resumeExecution() {
     if (connection.isClosed()) {
+      closeSnapshot();
       onError(new SqlException(SqlError.CONFLICT, "The router's connection closed"));
       return true;
     }
@@ -97,13 +100,22 @@ abstract class StatementRun implements SliceScheduler.Task {
     try {
       result = requireNonNull(execution).resume(ROWS_PER_STEP);
     } catch (RuntimeException e) {
+      closeSnapshot();
       onError(toInternalError(e));
       return true;
     }
     if (result != null) {
+      closeSnapshot();
       onResult(result);
     }
     return result != null;
+  }
+
+  private void closeSnapshot() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
   }
 
   /** An execution changes nothing, so its defects fail one statement rather than the server. */

@@ -9,6 +9,7 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.StoreSnapshot;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.TableView;
 import java.io.DataInputStream;
@@ -48,7 +49,8 @@ final class CheckpointFormat {
     state.fences().encode(metadata);
     SystemRecords systemRecords = state.systemRecords();
     SchemaHistory history = state.getHistory();
-    List<Map.Entry<String, TableView>> tables = state.rows().captureTables();
+    StoreSnapshot snapshot = state.rows().takeSnapshot();
+    List<Map.Entry<String, TableView>> tables = state.rows().captureTables(snapshot);
     return output -> {
       systemRecords.encode(metadata);
       DataOutputStream data = new DataOutputStream(output);
@@ -58,6 +60,7 @@ final class CheckpointFormat {
       for (Map.Entry<String, TableView> table : tables) {
         writeTable(table.getKey(), table.getValue(), block, data);
       }
+      snapshot.close();
       // An empty block ends the checkpoint.
       writeBlock(block, data);
       data.flush();

@@ -1,9 +1,11 @@
 package io.schemalog.server.storage;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ final class OrderedMap implements KeyValueSink {
   /** The value's array header and padding, and the entry's share of a half-full leaf. */
   private static final int ENTRY_OVERHEAD_BYTES = 40;
 
+  private final ValuePool pool = new ValuePool();
+  private WeakReference<SnapshotGroup> snapshots = new WeakReference<>(new SnapshotGroup());
   private long generation;
   private TreeNode root = TreeNode.createEmpty(generation, true);
   private @Nullable View currentView;
@@ -31,18 +35,22 @@ final class OrderedMap implements KeyValueSink {
     var _ = replace(key, value);
   }
 
-  /** Writes like {@link #write} and returns the previous value. */
+  /** Writes like {@link #write} and returns the previous value, which the next write may reuse. */
   byte @Nullable [] replace(byte[] key, byte @Nullable [] value) {
     if (currentView != null) {
-      if (currentView.retained) {
+      if (currentView.group != null) {
         generation++;
       } else {
         currentView.expired = true;
       }
       currentView = null;
     }
-    root = root.prepareRoot(generation);
-    byte[] previous = root.write(key, value);
+    boolean shared = !expireSnapshotsIfClosed();
+    root = root.prepareRoot(generation, shared);
+    byte[] previous = root.write(key, value == null ? null : pool.copyValue(value), shared);
+    if (previous != null && !shared) {
+      pool.recycleArray(previous);
+    }
     sizeBytes += estimateSize(key, value) - estimateSize(key, previous);
     return previous;
   }
@@ -79,11 +87,26 @@ final class OrderedMap implements KeyValueSink {
     return currentView;
   }
 
-  /** Makes the current view permanent, and returns it. */
-  SortedView takeSnapshot() {
+  /** Returns a snapshot of the current view. */
+  StoreSnapshot takeSnapshot() {
+    SnapshotGroup group = snapshots.get();
+    if (group == null) {
+      group = new SnapshotGroup();
+      snapshots = new WeakReference<>(group);
+    }
     View view = (View) getCurrentView();
-    view.retained = true;
-    return view;
+    view.group = group;
+    return new StoreSnapshot(view, group.openCount);
+  }
+
+  /** Returns whether no snapshot is open, and then makes the views of closed ones refuse reads. */
+  private boolean expireSnapshotsIfClosed() {
+    SnapshotGroup group = snapshots.get();
+    if (group != null && group.openCount.get() == 0) {
+      group.expired = true;
+      snapshots.clear();
+    }
+    return group == null || group.expired;
   }
 
   private static long estimateSize(byte[] key, byte @Nullable [] value) {
@@ -91,9 +114,15 @@ final class OrderedMap implements KeyValueSink {
     return value == null ? 0 : ENTRY_OVERHEAD_BYTES + key.length * 3L / 2 + value.length;
   }
 
+  /** Snapshots whose lifetimes overlap. Their views expire together. */
+  private static final class SnapshotGroup {
+    final AtomicInteger openCount = new AtomicInteger();
+    volatile boolean expired;
+  }
+
   private static final class View implements SortedView {
     private final TreeNode root;
-    private boolean retained;
+    private @Nullable SnapshotGroup group;
     private boolean expired;
 
     View(TreeNode root) {
@@ -142,7 +171,7 @@ final class OrderedMap implements KeyValueSink {
     }
 
     private void requireUnexpired() {
-      if (expired) {
+      if (expired || (group != null && group.expired)) {
         throw new IllegalStateException("the map was written after this view was taken");
       }
     }

@@ -58,16 +58,15 @@ public final class RowStore {
     return map.getCurrentView();
   }
 
-  /** Makes the current view permanent and readable by any thread, in constant time. */
-  public SortedView takeSnapshot() {
+  /** Returns a snapshot of the current view, in constant time. */
+  public StoreSnapshot takeSnapshot() {
     return map.takeSnapshot();
   }
 
-  /** Captures every table, in no particular order, for reading on any thread. Copies no row. */
-  public List<Map.Entry<String, TableView>> captureTables() {
-    SortedView snapshot = map.takeSnapshot();
+  /** Returns every table of {@code snapshot}, which was just taken, in no particular order. */
+  public List<Map.Entry<String, TableView>> captureTables(StoreSnapshot snapshot) {
     List<Map.Entry<String, TableView>> views = new ArrayList<>(tables.size());
-    tables.forEach((name, table) -> views.add(Map.entry(name, table.getView(snapshot))));
+    tables.forEach((name, table) -> views.add(Map.entry(name, table.getView(snapshot.view()))));
     return views;
   }
 

@@ -3,7 +3,10 @@ package io.schemalog.server.storage;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
-/** A map of byte strings in unsigned byte order, as it was at one moment. */
+/**
+ * A map of byte strings in unsigned byte order, as it was at one moment. Values are not copied, and
+ * must not be used after the view has expired.
+ */
 public interface SortedView {
   /** One key with its value. */
   record Entry(byte[] key, byte[] value) {}

@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node of a B+ tree. It is changed in place by writes of its own generation, and copied by later
- * ones, since a snapshot may then share it. Nodes split when full and are removed when empty. An
+ * ones while an open snapshot may share it. Nodes split when full and are removed when empty. An
  * inner node's keys are its children's lower bounds, of which the first is never compared.
  */
 final class TreeNode extends PackedKeys {
-  private final long generation;
   private final boolean leaf;
+  private long generation;
 
   /**
    * A leaf's values, or an inner node's children. Null while all values are empty, as in an index,
@@ -78,14 +78,14 @@ final class TreeNode extends PackedKeys {
   }
 
   /** Returns this root, or its replacement, such that {@link #write} may be called on it. */
-  TreeNode prepareRoot(long currentGeneration) {
+  TreeNode prepareRoot(long currentGeneration, boolean shared) {
     if (!leaf && size() <= 1) {
       return size() == 0
           ? createEmpty(currentGeneration, true)
-          : getChild(0).prepareRoot(currentGeneration);
+          : getChild(0).prepareRoot(currentGeneration, shared);
     }
     if (size() < CAPACITY) {
-      return toWritable(currentGeneration);
+      return toWritable(currentGeneration, shared);
     }
     TreeNode parent = createEmpty(currentGeneration, false);
     parent.insert(0, copyKey(0), this);
@@ -93,7 +93,7 @@ final class TreeNode extends PackedKeys {
   }
 
   /** Sets or removes a key and returns its previous value. This node is writable and not full. */
-  byte @Nullable [] write(byte[] key, byte @Nullable [] value) {
+  byte @Nullable [] write(byte[] key, byte @Nullable [] value, boolean shared) {
     if (leaf) {
       return writeLeaf(key, value);
     }
@@ -101,7 +101,7 @@ final class TreeNode extends PackedKeys {
     TreeNode child = getChild(index);
     // Storing an unchanged reference would still make the next collection scan this node.
     if (child.generation != generation) {
-      child = child.toWritable(generation);
+      child = child.toWritable(generation, shared);
       setValue(index, child);
     }
     if (child.size() == CAPACITY) {
@@ -113,7 +113,7 @@ final class TreeNode extends PackedKeys {
         index++;
       }
     }
-    byte[] previous = child.write(key, value);
+    byte[] previous = child.write(key, value, shared);
     if (child.size() == 0) {
       remove(index);
     }
@@ -137,7 +137,10 @@ final class TreeNode extends PackedKeys {
     return previous;
   }
 
-  private TreeNode toWritable(long currentGeneration) {
+  private TreeNode toWritable(long currentGeneration, boolean shared) {
+    if (!shared) {
+      generation = currentGeneration;
+    }
     return generation == currentGeneration ? this : new TreeNode(currentGeneration, this, 0);
   }
 

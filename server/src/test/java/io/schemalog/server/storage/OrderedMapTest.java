@@ -25,11 +25,11 @@ class OrderedMapTest {
     for (int round = 0; round < 20; round++) {
       for (int count = random.nextInt(3_000); count > 0; count--) {
         byte[] key = createKey(random);
-        byte[] value = random.nextInt(5) == 0 ? null : new byte[] {(byte) round};
+        byte[] value = random.nextInt(5) == 0 ? null : createValue(random);
         assertThat(map.replace(key, value))
-            .isSameAs(value == null ? model.remove(key) : model.put(key, value));
+            .isEqualTo(value == null ? model.remove(key) : model.put(key, value));
       }
-      snapshots.add(new Snapshot(map.takeSnapshot(), new TreeMap<>(model)));
+      snapshots.add(new Snapshot(map.takeSnapshot().view(), new TreeMap<>(model)));
       byte[] bound = createKey(random);
       for (byte[] key :
           List.copyOf(
@@ -37,7 +37,7 @@ class OrderedMapTest {
                       ? model
                       : round % 2 == 0 ? model.headMap(bound) : model.tailMap(bound))
                   .keySet())) {
-        assertThat(map.replace(key, null)).isSameAs(model.remove(key));
+        assertThat(map.replace(key, null)).isEqualTo(model.remove(key));
       }
       assertMatchesModel(new Snapshot(map.getCurrentView(), model), random);
     }
@@ -57,11 +57,12 @@ class OrderedMapTest {
       byte[] key =
           Arrays.copyOf(
               new byte[] {(byte) keyspace, (byte) (number >> 8), (byte) number}, 3 + number % 300);
-      byte[] value = !isIndex ? new byte[1] : random.nextInt(4) == 0 ? null : Keyspace.EMPTY;
+      byte[] value =
+          !isIndex ? createValue(random) : random.nextInt(4) == 0 ? null : Keyspace.EMPTY;
       assertThat(map.replace(key, value))
-          .isSameAs(value == null ? model.remove(key) : model.put(key, value));
+          .isEqualTo(value == null ? model.remove(key) : model.put(key, value));
       if (sequence % 1_250 == 0) {
-        snapshots.add(new Snapshot(map.takeSnapshot(), new TreeMap<>(model)));
+        snapshots.add(new Snapshot(map.takeSnapshot().view(), new TreeMap<>(model)));
       }
     }
     for (Snapshot snapshot : snapshots) {
@@ -71,10 +72,53 @@ class OrderedMapTest {
           .forEach((key, value) -> {
             SortedView.Entry entry = entries.next();
             assertThat(entry.key()).isEqualTo(key);
-            assertThat(entry.value()).isSameAs(value);
+            assertThat(entry.value()).isEqualTo(value);
           });
       assertThat(entries).isExhausted();
     }
+  }
+
+  @Property(tries = 20)
+  void openSnapshotsMatchModelWhileOthersAreClosed(@ForAll long seed) {
+    Random random = new Random(seed);
+    OrderedMap map = new OrderedMap();
+    NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+    List<Runnable> checks = new ArrayList<>();
+    for (int round = 0; round < 200; round++) {
+      for (int count = random.nextInt(3) * 50; count > 0; count--) {
+        byte[] key = createKey(random);
+        byte[] value = random.nextInt(4) == 0 ? null : createValue(random);
+        assertThat(map.replace(key, value))
+            .isEqualTo(value == null ? model.remove(key) : model.put(key, value));
+      }
+      if (checks.isEmpty() || random.nextInt(3) == 0) {
+        StoreSnapshot snapshot = map.takeSnapshot();
+        Snapshot expected = new Snapshot(snapshot.view(), new TreeMap<>(model));
+        checks.add(() -> {
+          assertMatchesModel(expected, random);
+          snapshot.close();
+          // A repeated call must not close another snapshot.
+          snapshot.close();
+        });
+      } else {
+        checks.remove(random.nextInt(checks.size())).run();
+      }
+    }
+    checks.forEach(Runnable::run);
+  }
+
+  @Test
+  void writesReuseArraysOfClosedSnapshotWhichThenRefusesReads() {
+    OrderedMap map = new OrderedMap();
+    byte[] key = {0};
+    map.write(key, new byte[] {1});
+    StoreSnapshot snapshot = map.takeSnapshot();
+    byte[] storedArray = snapshot.view().get(key);
+    snapshot.close();
+    map.write(key, new byte[] {2});
+    map.write(key, new byte[] {3});
+    assertThat(map.getCurrentView().get(key)).isSameAs(storedArray).containsExactly(3);
+    assertThatThrownBy(() -> snapshot.view().get(key)).isInstanceOf(IllegalStateException.class);
   }
 
   @Test
@@ -99,10 +143,16 @@ class OrderedMapTest {
           .view()
           .scan(from, to, descending)
           .forEachRemaining(entry -> actual.add(entry.value()));
-      // Arrays are compared by identity, and each write has its own.
-      assertThat(actual).isEqualTo(descending ? expected.reversed() : expected);
-      assertThat(snapshot.view().get(from)).isSameAs(snapshot.expected().get(from));
+      assertThat(actual.toArray())
+          .isEqualTo((descending ? expected.reversed() : expected).toArray());
+      assertThat(snapshot.view().get(from)).isEqualTo(snapshot.expected().get(from));
     }
+  }
+
+  private static byte[] createValue(Random random) {
+    byte[] value = new byte[8 + random.nextInt(3)];
+    random.nextBytes(value);
+    return value;
   }
 
   private static byte[] createKey(Random random) {
