@@ -13,7 +13,12 @@ import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Submits requests at their arrival times, whatever has been answered. Its loop owns all state. */
+/**
+ * Submits requests at their arrival times, whatever has been answered. Its loop owns all state.
+ *
+ * <p>A request runs the same code during the warm-up and after it. A branch on that would
+ * deoptimize the loop just as the measurement starts.
+ */
 final class GeneratorThread implements AutoCloseable {
   private static final long TIMEOUT_CHECK_MILLIS = 100;
 
@@ -38,7 +43,7 @@ final class GeneratorThread implements AutoCloseable {
   private long measurementStartNanos;
   private long nextArrivalNanos;
   private long endNanos;
-  private long startCpuNanos = -1;
+  private long startCpuNanos;
   private long cpuNanos;
   private long answerCount;
   private boolean stopped;
@@ -63,8 +68,16 @@ final class GeneratorThread implements AutoCloseable {
           this.measurementStartNanos = measurementStartNanos;
           this.endNanos = endNanos;
           latencies =
-              new LatencyLog(measurementStartNanos, context.settings().changingTableCount());
+              new LatencyLog(
+                  startNanos, measurementStartNanos, context.settings().changingTableCount());
           nextArrivalNanos = startNanos;
+          // The first call loads classes.
+          resetMeasurement();
+          loop.getNettyLoop()
+              .schedule(
+                  this::resetMeasurement,
+                  measurementStartNanos - System.nanoTime(),
+                  TimeUnit.NANOSECONDS);
           submitDueOperations();
           loop.getNettyLoop()
               .scheduleWithFixedDelay(
@@ -101,17 +114,17 @@ final class GeneratorThread implements AutoCloseable {
     }
   }
 
+  private void resetMeasurement() {
+    sendDelays.reset();
+    startCpuNanos = readCpuNanos();
+  }
+
   private void submitDueOperations() {
     long nowNanos = System.nanoTime();
     for (int count = 0;
         count < MAX_ARRIVALS_PER_TASK && nextArrivalNanos <= Math.min(nowNanos, endNanos);
         count++) {
-      if (nextArrivalNanos >= measurementStartNanos) {
-        if (startCpuNanos < 0) {
-          startCpuNanos = readCpuNanos();
-        }
-        sendDelays.recordValue((nowNanos - nextArrivalNanos) / 1000);
-      }
+      sendDelays.recordValue((nowNanos - nextArrivalNanos) / 1000);
       Operation operation = source.drawOperation(nextArrivalNanos - startNanos);
       operation.intendedNanos = nextArrivalNanos;
       tracker.submit(operation);
@@ -120,7 +133,7 @@ final class GeneratorThread implements AutoCloseable {
     }
     if (nextArrivalNanos > endNanos) {
       stopped = true;
-      cpuNanos = startCpuNanos < 0 ? 0 : readCpuNanos() - startCpuNanos;
+      cpuNanos = readCpuNanos() - startCpuNanos;
     } else {
       // A delay of 1 ns, unlike 0, lets the loop poll its sockets first.
       loop.getNettyLoop()
@@ -138,9 +151,7 @@ final class GeneratorThread implements AutoCloseable {
 
   private void record(CompletedOperation operation) {
     ledger.record(operation);
-    if (operation.intendedNanos() >= measurementStartNanos) {
-      requireNonNull(latencies).record(operation);
-    }
+    requireNonNull(latencies).record(operation);
     switch (operation.outcome()) {
       case SUCCEEDED -> answerCount++;
       case FAILED -> measurements.addToCounter(Metric.FAILURES, 1);

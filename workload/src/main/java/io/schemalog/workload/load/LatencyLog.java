@@ -40,16 +40,19 @@ final class LatencyLog {
   }
 
   /**
-   * An entry holds milliseconds since the origin (24 bits), microseconds (24), shard (12), flags
-   * (4).
+   * An entry holds milliseconds since the warm-up began (24 bits), microseconds (24), shard (12),
+   * flags (4).
    */
   private final List<long[]> chunks = new ArrayList<>();
 
   private final long originNanos;
+  private final long warmUpMillis;
   private final int changingTableCount;
   private long entryCount;
 
-  LatencyLog(long originNanos, int changingTableCount) {
+  /** Requests intended before {@code originNanos} are recorded, but not reported. */
+  LatencyLog(long warmUpStartNanos, long originNanos, int changingTableCount) {
+    this.warmUpMillis = Math.ceilDiv(Math.max(0, originNanos - warmUpStartNanos), 1_000_000);
     this.originNanos = originNanos;
     this.changingTableCount = changingTableCount;
   }
@@ -68,7 +71,7 @@ final class LatencyLog {
       chunks.add(new long[CHUNK_LENGTH]);
     }
     chunks.getLast()[(int) (entryCount++ % CHUNK_LENGTH)] =
-        ((operation.intendedNanos() - originNanos) / 1_000_000) << 40
+        ((operation.intendedNanos() - originNanos + warmUpMillis * 1_000_000) / 1_000_000) << 40
             | Math.min(nanos / 1000, MAX_24_BITS) << 16
             | (operation.shard() & 0xFFF) << 4
             | flags;
@@ -79,7 +82,10 @@ final class LatencyLog {
     Histogram[] writeHistograms = getHistograms(Metric.WRITES, target);
     for (long index = 0; index < entryCount; index++) {
       long entry = chunks.get((int) (index / CHUNK_LENGTH))[(int) (index % CHUNK_LENGTH)];
-      long millis = entry >>> 40;
+      long millis = (entry >>> 40) - warmUpMillis;
+      if (millis < 0) {
+        continue;
+      }
       long nanos = originNanos + millis * 1_000_000;
       long micros = entry >>> 16 & MAX_24_BITS;
       int shard = (int) (entry >>> 4 & 0xFFF);

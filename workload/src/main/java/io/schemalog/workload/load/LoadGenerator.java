@@ -97,9 +97,9 @@ public final class LoadGenerator implements AutoCloseable {
    * warmUp}.
    */
   public void start(Instant start, Duration warmUp, Duration duration) {
-    if (duration.compareTo(MAX_DURATION) > 0) {
+    if (warmUp.plus(duration).compareTo(MAX_DURATION) > 0) {
       throw new IllegalArgumentException(
-          "duration " + duration + " is longer than " + MAX_DURATION);
+          "warm-up " + warmUp + " plus duration " + duration + " is longer than " + MAX_DURATION);
     }
     long nowNanos = System.nanoTime();
     long startNanos = nowNanos + Duration.between(Instant.now(), start).toNanos();
