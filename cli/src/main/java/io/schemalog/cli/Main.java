@@ -19,6 +19,7 @@ import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.HandshakeException;
+import io.schemalog.protocol.transport.TransportPreloader;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +57,12 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    if (arguments.length > 0 && arguments[0].equals("stream")) {
+      TransportPreloader.start();
+    }
+    int exitStatus = createCommandLine(arguments).execute(arguments);
+    TransportPreloader.awaitNetty();
+    System.exit(exitStatus);
   }
 
   /** Registers only the command that {@code arguments} name, if any: reflection is slow. */

@@ -50,6 +50,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Creates a loop on a new thread named {@code localName}. */
   public static NettyEventLoop start(
       ClusterDirectory directory, Credential credential, String localName) {
+    TransportPreloader.awaitNetty();
     return new NettyEventLoop(new IoThread(localName), directory, credential, localName);
   }
 
