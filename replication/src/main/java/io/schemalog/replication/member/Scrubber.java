@@ -52,7 +52,9 @@ final class Scrubber {
     long lastIndex = reader.readableIndex();
     try {
       for (int batch = 0; batch < BATCHES_PER_SLICE; batch++) {
-        if (cursor.read(lastIndex, settings.batchBytes()).isEmpty()) {
+        long firstIndex = cursor.nextIndex();
+        cursor.scan(lastIndex, settings.batchBytes(), (_, _, _, _) -> {});
+        if (cursor.nextIndex() == firstIndex) {
           return true;
         }
       }

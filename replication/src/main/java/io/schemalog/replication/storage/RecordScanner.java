@@ -46,9 +46,14 @@ final class RecordScanner {
   void seek(SparseIndex index, long maxIndex, long timeLimit) {
     int point = index.findPoint(maxIndex, timeLimit);
     if (point >= 0) {
-      nextIndex = index.getIndex(point);
-      nextOffset = index.getOffset(point);
+      seek(index.getIndex(point), index.getOffset(point));
     }
+  }
+
+  /** Before the first {@link #advance}, skips to record {@code index} at {@code offset}. */
+  void seek(long index, long offset) {
+    nextIndex = index;
+    nextOffset = offset;
   }
 
   /** Reads the next record, or returns false and stays if no valid record of that index follows. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads segments on any thread, without locks: it works on an immutable list, opens its own file
@@ -72,8 +73,8 @@ final class SegmentReader implements LogReader {
     return scanSegment(
         segment,
         lastIndex,
-        timestampMillis,
         scanner -> {
+          scanner.seek(segment.loadIndex(disk), lastIndex, timestampMillis);
           while (scanner.nextIndex() <= lastIndex) {
             if (!scanner.advance()) {
               throw reportUnreadable(scanner.nextIndex());
@@ -112,46 +113,18 @@ final class SegmentReader implements LogReader {
   /** Reads at least one entry, from one segment. All through {@code lastIndex} must be written. */
   List<LogEntry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
     List<LogEntry> entries = new ArrayList<>();
-    scanEntries(firstIndex, lastIndex, maxBytes, LogCursor.Visitor.collectInto(entries));
+    new Cursor(firstIndex).scanEntries(lastIndex, maxBytes, LogCursor.Visitor.collectInto(entries));
     return entries;
   }
 
-  /** Visits the entries of {@link #readEntries}, and returns the index after the last. */
-  private long scanEntries(
-      long firstIndex, long lastIndex, int maxBytes, LogCursor.Visitor visitor) {
-    SegmentList list = segments;
-    if (firstIndex <= list.baseIndex()) {
-      throw reportUnreadable(firstIndex);
-    }
-    int position = list.findPosition(firstIndex);
-    long limit = Math.min(lastIndex, list.getIndexLimit(position));
-    return scanSegment(
-        list.get(position),
-        firstIndex,
-        Long.MAX_VALUE,
-        scanner -> {
-          if (!scanner.advanceTo(firstIndex) || !scanner.advance()) {
-            throw reportUnreadable(scanner.nextIndex());
-          }
-          long byteCount = 0;
-          do {
-            byteCount += LogEntry.OVERHEAD_BYTES + scanner.visitEntry(visitor);
-          } while (byteCount < maxBytes && scanner.nextIndex() <= limit && scanner.advance());
-          return scanner.nextIndex();
-        });
-  }
-
-  private <T> T scanSegment(
-      Segment segment, long maxIndex, long timeLimit, Function<RecordScanner, T> action) {
+  private <T> T scanSegment(Segment segment, long index, Function<RecordScanner, T> action) {
     try (DiskFile file = disk.openForReading(segment.fileName)) {
       if (file == null) {
         throw reportUnreadable(segment.firstIndex);
       }
-      RecordScanner scanner = new RecordScanner(file, segment, indexIntervalBytes);
-      scanner.seek(segment.loadIndex(disk), maxIndex, timeLimit);
-      return action.apply(scanner);
+      return action.apply(new RecordScanner(file, segment, indexIntervalBytes));
     } catch (UncheckedIOException e) {
-      LogReadException failure = reportUnreadable(maxIndex);
+      LogReadException failure = reportUnreadable(index);
       failure.initCause(e);
       throw failure;
     }
@@ -168,6 +141,10 @@ final class SegmentReader implements LogReader {
   private final class Cursor implements LogCursor {
     private long nextIndex;
 
+    // Where the last scan ended, so that the next in that segment need not load the sparse index.
+    private @Nullable Segment lastSegment;
+    private long nextOffset;
+
     Cursor(long firstIndex) {
       nextIndex = firstIndex;
     }
@@ -181,8 +158,41 @@ final class SegmentReader implements LogReader {
     public void scan(long throughIndex, int maxBytes, Visitor visitor) {
       long lastIndex = Math.min(throughIndex, readableIndex);
       if (nextIndex <= lastIndex) {
-        nextIndex = scanEntries(nextIndex, lastIndex, maxBytes, visitor);
+        scanEntries(lastIndex, maxBytes, visitor);
       }
+    }
+
+    /** Visits the entries that {@link #readEntries} returns. */
+    void scanEntries(long lastIndex, int maxBytes, Visitor visitor) {
+      SegmentList list = segments;
+      if (nextIndex <= list.baseIndex()) {
+        throw reportUnreadable(nextIndex);
+      }
+      int position = list.findPosition(nextIndex);
+      Segment segment = list.get(position);
+      long limit = Math.min(lastIndex, list.getIndexLimit(position));
+      RecordScanner finished =
+          scanSegment(
+              segment,
+              nextIndex,
+              scanner -> {
+                if (segment.equals(lastSegment)) {
+                  scanner.seek(nextIndex, nextOffset);
+                } else {
+                  scanner.seek(segment.loadIndex(disk), nextIndex, Long.MAX_VALUE);
+                }
+                if (!scanner.advanceTo(nextIndex) || !scanner.advance()) {
+                  throw reportUnreadable(scanner.nextIndex());
+                }
+                long byteCount = 0;
+                do {
+                  byteCount += LogEntry.OVERHEAD_BYTES + scanner.visitEntry(visitor);
+                } while (byteCount < maxBytes && scanner.nextIndex() <= limit && scanner.advance());
+                return scanner;
+              });
+      lastSegment = segment;
+      nextIndex = finished.nextIndex();
+      nextOffset = finished.nextOffset();
     }
   }
 }
