@@ -52,7 +52,7 @@ final class DemoTest {
             new PatchedClasses(directory)
                 .replace(
                     "stream/EntryTranslator",
-                    "(?<=TableRows\\()version.fingerprint\\(\\)",
+                    "(?<=TableRows.encodePrefix\\()version.fingerprint\\(\\)",
                     currentFingerprint)
                 .compile());
     assertThat(result.exitStatus()).isOne();
