@@ -190,6 +190,19 @@ class ShardsDifferTest {
   }
 
   @Test
+  void refusesStarOverSwappedNamesButNotOverCrossedIds() throws SQLException {
+    String table = createParcels("swapped", 0);
+    String swap = "RENAME COLUMN sender TO receiver, RENAME COLUMN receiver TO sender";
+    alterTable(table, 0, swap);
+    assertRetryable("SELECT * FROM " + table);
+
+    alterTable(table, 0, swap + ", ADD width INT, ADD height INT");
+    alterTable(table, 1, "ADD height INT, ADD width INT");
+    assertThat(queryBothWays("SELECT * FROM " + table).labels())
+        .containsExactly("id", "sender", "receiver", "width", "height");
+  }
+
+  @Test
   void refusesARenameThatPrecedesManyVersionsWhenColumnIdsDiffer() throws SQLException {
     String table = createParcelsWithUnequalIds("revised", 1);
     alterTable(table, 1, "DROP sender, CHANGE weight sender VARCHAR(20)");

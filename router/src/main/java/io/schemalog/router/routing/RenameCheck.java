@@ -62,11 +62,27 @@ final class RenameCheck {
     CompletableFuture.allOf(sides.toArray(CompletableFuture<?>[]::new))
         .thenRun(() ->
             sides.forEach(here ->
-                sides.forEach(elsewhere -> checkOmittedColumns(here.join(), elsewhere.join()))))
+                sides.forEach(elsewhere -> {
+                  checkSwappedColumns(here.join(), elsewhere.join());
+                  checkOmittedColumns(here.join(), elsewhere.join());
+                })))
         .whenCompleteAsync(
             (_, failure) ->
                 listener.accept(failure == null ? null : RoutingErrors.toSqlException(failure)),
             context.loop());
+  }
+
+  /** Columns that were added in different orders also have crossed ids, but no extra rename. */
+  private static void checkSwappedColumns(Side here, Side elsewhere) {
+    for (Column column : here.definition().columns()) {
+      Column other = elsewhere.definition().findColumnById(column.id());
+      if (other != null
+          && !other.name().equalsIgnoreCase(column.name())
+          && elsewhere.listNames(other).anyMatch(column.name()::equalsIgnoreCase)
+          && elsewhere.listNames(other).count() > here.listNames(column).count()) {
+        throw ResultMerger.createRenameError(column.name(), other.name());
+      }
+    }
   }
 
   private static void checkOmittedColumns(Side here, Side elsewhere) {

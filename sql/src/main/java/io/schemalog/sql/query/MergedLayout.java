@@ -49,7 +49,10 @@ final class MergedLayout {
     return columns;
   }
 
-  /** Returns whether {@code *} omits a column that another definition may have under another id. */
+  /**
+   * Returns whether {@code *} omits a column that another definition may have under another id, or
+   * covers columns that may have swapped names.
+   */
   boolean mayHideRename() {
     if (plans.size() == 1 || select.items().stream().allMatch(item -> item.expression() != null)) {
       return false;
@@ -57,8 +60,10 @@ final class MergedLayout {
     return plans.stream()
         .anyMatch(first ->
             plans.stream()
-                .anyMatch(
-                    second -> hasOwnColumn(first, second) && hasUnmatchedColumn(second, first)));
+                .anyMatch(second ->
+                    hasOwnColumn(first, second)
+                        ? hasUnmatchedColumn(second, first)
+                        : hasIdWithAnotherName(first, second)));
   }
 
   /** Returns, for each merged column, its ordinal in the rows of {@code plan}. */
@@ -166,6 +171,14 @@ final class MergedLayout {
   private static boolean hasOwnColumn(QueryPlan plan, QueryPlan other) {
     return plan.definition().columns().stream()
         .anyMatch(column -> other.definition().findOrdinal(column.name()) < 0);
+  }
+
+  private static boolean hasIdWithAnotherName(QueryPlan plan, QueryPlan other) {
+    return plan.definition().columns().stream()
+        .anyMatch(column -> {
+          Column match = other.definition().findColumnById(column.id());
+          return match != null && !match.name().equalsIgnoreCase(column.name());
+        });
   }
 
   private static boolean hasUnmatchedColumn(QueryPlan plan, QueryPlan other) {
