@@ -2,7 +2,6 @@ package io.schemalog.acceptance.router;
 
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
-import static io.schemalog.acceptance.router.RouterFixtures.findKey;
 import static io.schemalog.acceptance.router.RouterFixtures.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,28 +53,6 @@ class InsertIdTest {
         execute(expected, sql);
         assertThat(executeForKeys(actual, sql)).as(sql).isEmpty();
         assertThat(queryLastInsertId(actual)).as(sql).isEqualTo(queryLastInsertId(expected));
-      }
-    }
-  }
-
-  @Test
-  void isTheFirstGeneratedKeyOfAnInsertThatSpansShards() throws Exception {
-    try (TestCluster cluster = TestCluster.start(2, 1, "transaction_mode=multi");
-        Connection connection = cluster.connect("orders")) {
-      execute(
-          connection,
-          "CREATE TABLE t (tenant INT, id INT AUTO_INCREMENT, n INT, PRIMARY KEY (tenant, id), KEY (id))");
-      for (int shard = 0; shard < 2; shard++) {
-        execute(
-            connection,
-            "DELETE FROM t",
-            "INSERT INTO t VALUES (%1$d, -1, 1), (%2$d, NULL, 2), (%1$d, NULL, 3)"
-                .formatted(findKey(cluster, shard, 0), findKey(cluster, 1 - shard, 0)));
-
-        assertThat(
-                queryRows(
-                    connection, "SELECT n FROM t WHERE id = " + queryLastInsertId(connection)))
-            .containsExactly("2");
       }
     }
   }

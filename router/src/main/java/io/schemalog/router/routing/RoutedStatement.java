@@ -101,6 +101,12 @@ final class RoutedStatement implements Consumer<CallOutcome> {
         && !context.settings().allowsMultiShardWrites()) {
       failAfterRefresh(
           RoutingErrors.createCrossShard(transaction == null ? "The write" : "The transaction"));
+    } else if (query.kind().isWrite() && query.hasLimit()) {
+      failAfterRefresh(
+          new SqlException(
+              SqlError.CROSS_SHARD_WRITE,
+              "LIMIT of a write cannot span shards, since each would apply it separately; restrict the write to one"
+                  + " value of the first primary-key column, or run it on each shard's target, such as orders:0"));
     } else if (query.kind().isWrite()) {
       String partialEffect =
           transaction == null ? "was applied on the others" : "the transaction was rolled back";

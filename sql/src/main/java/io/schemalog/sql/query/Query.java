@@ -54,6 +54,15 @@ public final class Query {
     return shape.statement().kind();
   }
 
+  public boolean hasLimit() {
+    return switch (shape.statement()) {
+      case Statement.Select select -> select.selection().limit() != null;
+      case Statement.Update update -> update.selection().limit() != null;
+      case Statement.Delete delete -> delete.selection().limit() != null;
+      case Statement.Insert _ -> false;
+    };
+  }
+
   public boolean insertsManyRows() {
     return parameters.rows().size() > 1;
   }
