@@ -120,6 +120,9 @@ class DmlDifferentialTest {
         SELECT COUNT(*) AS n FROM t ORDER BY n
         SELECT id FROM t ORDER BY id LIMIT 6, 18446744073709551615
         SELECT -id AS id FROM t ORDER BY id LIMIT 2
+        SELECT id, -id AS id FROM t ORDER BY id LIMIT 2
+        SELECT id, ID FROM t ORDER BY id LIMIT 2
+        SELECT id AS x, a AS x FROM t ORDER BY x
         SELECT * FROM t ORDER BY 3 DESC, 1 LIMIT 2
         SELECT id FROM t WHERE id = 1 FOR UPDATE
         SELECT id FROM t ORDER BY 2

@@ -131,6 +131,54 @@ class SessionTest {
   }
 
   @Test
+  void aLimitOverridesSqlSelectLimit() throws SQLException {
+    try (Connection connection = cluster.connect("orders")) {
+      execute(connection, "SET sql_select_limit = 1");
+      assertThat(queryRows(connection, "SELECT id FROM account")).hasSize(1);
+      assertThat(queryRows(connection, "SELECT id FROM account LIMIT 2")).hasSize(2);
+    }
+  }
+
+  @Test
+  void rowCountDescribesThePreviousStatement() throws SQLException {
+    String update = "UPDATE account SET balance = 100 WHERE id = " + firstKey;
+    try (Connection connection = cluster.connect("orders")) {
+      execute(connection, update);
+      assertThat(queryRows(connection, "SELECT ROW_COUNT()")).containsExactly("1");
+      assertThat(queryRows(connection, "SELECT ROW_COUNT()")).containsExactly("-1");
+      execute(connection, update, "COMMIT");
+      assertThat(queryRows(connection, "SELECT ROW_COUNT()")).containsExactly("0");
+      assertFails(SqlError.SYNTAX_ERROR, () -> execute(connection, update, "UPDATE account SET"));
+      assertThat(queryRows(connection, "SELECT ROW_COUNT()")).containsExactly("-1");
+    }
+  }
+
+  @Test
+  void commitResetsTheAccessModeOfTheNextTransaction() throws SQLException {
+    createAccounts("deposit");
+    cluster.execute(
+        "orders",
+        "SET TRANSACTION READ ONLY",
+        "COMMIT",
+        "DELETE FROM deposit WHERE id = " + firstKey);
+    assertThat(cluster.queryRows("orders:0", "SELECT id FROM deposit")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER TABLE account ADDD note TEXT, SYNTAX_ERROR",
+    "CREATE TEMPORARY TABLE scratch (id INT PRIMARY KEY), NOT_SUPPORTED"
+  })
+  void invalidOrTemporaryDdlDoesNotCommit(String ddl, SqlError expected) throws SQLException {
+    try (Connection connection = cluster.connect("orders:0")) {
+      execute(connection, "BEGIN", "UPDATE account SET balance = 1");
+      assertFails(expected, () -> execute(connection, ddl));
+      execute(connection, "ROLLBACK");
+      assertThat(queryRows(connection, "SELECT balance FROM account")).containsExactly("100");
+    }
+  }
+
+  @Test
   void aTransactionIsInvisibleUntilCommittedAndStaysOnOneShard() throws SQLException {
     createAccounts("wallet");
     String select = "SELECT balance FROM wallet WHERE id = " + firstKey;

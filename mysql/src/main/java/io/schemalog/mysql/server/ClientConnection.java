@@ -33,6 +33,7 @@ public final class ClientConnection {
   private CharacterSet statementCharacterSet;
   private CharacterSet resultCharacterSet;
   private @Nullable CachedColumnNames cachedNames;
+  private long lastAffectedRows;
   private int firstSequence;
   private boolean binaryRows;
   private boolean replyPending;
@@ -92,12 +93,19 @@ public final class ClientConnection {
     return statementTranscoded;
   }
 
+  /** Returns {@code ROW_COUNT()}: the latest reply's count, or -1 if it had rows or an error. */
+  public long getLastAffectedRows() {
+    return lastAffectedRows;
+  }
+
   public void sendOk(long affectedRows, long lastInsertId) {
+    lastAffectedRows = affectedRows;
     StatusPackets.writeOk(beginReply(), affectedRows, lastInsertId, getStatusFlags());
     finishReply();
   }
 
   public void sendError(SqlException error) {
+    lastAffectedRows = -1;
     if (error.error().isRetryable()) {
       commands.getSession().rollBackTransaction();
     }
@@ -112,6 +120,7 @@ public final class ClientConnection {
    */
   public void sendRows(
       ResultLayout layout, String databaseName, String tableName, int rowCount, byte[] rows) {
+    lastAffectedRows = -1;
     int status = getStatusFlags();
     // The rows and their encoding.
     long requiredBytes = 2L * rows.length;

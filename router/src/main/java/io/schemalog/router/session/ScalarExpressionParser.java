@@ -121,7 +121,7 @@ final class ScalarExpressionParser {
           case "CONNECTION_ID" -> scope -> (long) scope.session().getConnection().getId();
           case "LAST_INSERT_ID" ->
               scope -> Values.fromUnsignedBits(scope.session().getLastInsertId());
-          case "ROW_COUNT" -> scope -> scope.session().getAffectedRows();
+          case "ROW_COUNT" -> scope -> scope.session().getConnection().getLastAffectedRows();
           case "NOW", "CURRENT_TIMESTAMP", "UTC_TIMESTAMP" ->
               _ -> LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS);
           default -> throw Refusals.create("the function " + name);

@@ -18,6 +18,8 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.query.MergedResult;
@@ -211,20 +213,20 @@ final class Session implements SessionHandler {
   }
 
   private void sendOutcome(Query query, Outcome outcome) {
-    String table = query.tableName();
     state.onQueryFinished();
     switch (outcome) {
       case Outcome.Rows rows ->
-          sendRows(context.getLayout(rows.plan()), table, rows.rowCount(), rows.rows());
+          sendRows(context.getLayout(rows.plan()), query, rows.rowCount(), rows.rows());
       case Outcome.MergedRows(MergedResult merged) ->
           sendRows(
               SessionContext.createLayout(merged.columns(), _ -> false),
-              table,
+              query,
               merged.rowCount(),
               merged.rows());
       case Outcome.Written written -> {
-        state.recordResult(
-            written.affectedRows(), written.isInsertIdGenerated() ? written.lastInsertId() : 0);
+        if (written.isInsertIdGenerated()) {
+          state.setLastInsertId(written.lastInsertId());
+        }
         // Drivers count up from the insert id, but only a single shard's keys are consecutive.
         boolean hasKeyGaps = query.insertsManyRows() && context.getShardCount() > 1;
         connection.sendOk(written.affectedRows(), hasKeyGaps ? 0 : written.lastInsertId());
@@ -233,17 +235,22 @@ final class Session implements SessionHandler {
     }
   }
 
-  private void sendRows(ResultLayout layout, String table, int rowCount, byte[] rows) {
-    state.recordResult(-1, 0);
-    int sentCount = (int) Math.min(rowCount, state.getVariables().getSelectLimit());
-    connection.sendRows(layout, ClusterDirectory.DATABASE, table, sentCount, rows);
+  private void sendRows(ResultLayout layout, Query query, int rowCount, byte[] rows) {
+    int sentCount =
+        query.hasLimit()
+            ? rowCount
+            : (int) Math.min(rowCount, state.getVariables().getSelectLimit());
+    connection.sendRows(layout, ClusterDirectory.DATABASE, query.tableName(), sentCount, rows);
   }
 
-  /** As in MySQL, a schema change first commits the open transaction. */
+  /** As in MySQL, a schema change first commits the open transaction, unless it does not parse. */
   private void executeSchemaChange(String sql) {
     Target target = state.getTarget();
     requireWritable(target);
     boolean commits = state.isInTransaction();
+    if (commits) {
+      var _ = DdlResolver.parse(sql, DdlRules.forCluster(context.getShardCount()));
+    }
     state.commit(() -> applySchemaChange(target, sql, commits));
   }
 

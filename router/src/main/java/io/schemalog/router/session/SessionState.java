@@ -21,7 +21,6 @@ final class SessionState {
   private @Nullable Boolean readOnly;
 
   private long lastInsertId;
-  private long affectedRows = -1;
 
   SessionState(QueryRouter router, ClientConnection connection) {
     this.router = router;
@@ -62,14 +61,8 @@ final class SessionState {
     return lastInsertId;
   }
 
-  /** Returns the rows that the latest query changed, or -1 if it was a SELECT. */
-  long getAffectedRows() {
-    return affectedRows;
-  }
-
-  void recordResult(long newAffectedRows, long insertId) {
-    affectedRows = newAffectedRows;
-    lastInsertId = insertId == 0 ? lastInsertId : insertId;
+  void setLastInsertId(long generatedId) {
+    lastInsertId = generatedId;
   }
 
   boolean isInTransaction() {

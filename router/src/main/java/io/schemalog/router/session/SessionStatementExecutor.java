@@ -31,7 +31,11 @@ final class SessionStatementExecutor {
         sendOk();
       }
       case SessionStatement.Begin begin -> state.commit(() -> beginTransaction(begin.readOnly()));
-      case SessionStatement.Commit _ -> state.commit(this::sendOk);
+      case SessionStatement.Commit _ ->
+          state.commit(() -> {
+            state.onQueryFinished();
+            sendOk();
+          });
       case SessionStatement.Rollback _ -> {
         state.rollBack();
         sendOk();

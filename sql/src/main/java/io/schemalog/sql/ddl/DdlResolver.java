@@ -54,6 +54,9 @@ public final class DdlResolver {
    */
   public static DdlResolver parse(String sql, DdlRules rules) {
     DdlStatement statement = DdlParser.parseStatement(sql);
+    if (statement instanceof Temporary) {
+      rules.refuseOnCluster("temporary tables");
+    }
     for (TableName table : statement.listTables()) {
       String database = table.database();
       if (!rules.isOffline() && database != null && !database.equals(Catalog.DATABASE_NAME)) {
@@ -110,10 +113,7 @@ public final class DdlResolver {
         String name = truncate.table().name();
         namespace.replaceTable(name, namespace.getVersion(name).definition(), 0);
       }
-      case Temporary temporary -> {
-        rules.refuseOnCluster("temporary tables");
-        applyStatement(temporary.statement(), namespace);
-      }
+      case Temporary temporary -> applyStatement(temporary.statement(), namespace);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
@@ -256,16 +257,30 @@ final class StatementParser {
     boolean endsKey =
         next.kind() == Token.Kind.END
             || Stream.of(",", "ASC", "DESC", "LIMIT", "FOR").anyMatch(next::matches);
-    if (endsKey && tokens.isAtIdentifier()) {
-      for (Statement.Item item : items) {
-        if (item.expression() != null
-            && item.name().equalsIgnoreCase(tokens.peekToken(0).value())) {
-          tokens.readToken();
-          return item.expression();
-        }
-      }
+    if (!endsKey || !tokens.isAtIdentifier()) {
+      return null;
     }
-    return null;
+    String alias = tokens.peekToken(0).value();
+    Expression.Name column = null;
+    for (Statement.Item item : items) {
+      if (item.expression() == null || !item.name().equalsIgnoreCase(alias)) {
+        continue;
+      }
+      // As in MySQL, a computed item takes precedence over an earlier column of the same name.
+      if (!(item.expression() instanceof Expression.Name name)) {
+        tokens.readToken();
+        return item.expression();
+      }
+      if (column != null && !column.name().equalsIgnoreCase(name.name())) {
+        throw new SqlException(
+            SqlError.AMBIGUOUS_COLUMN, "Column '" + alias + "' in order clause is ambiguous");
+      }
+      column = name;
+    }
+    if (column != null) {
+      tokens.readToken();
+    }
+    return column;
   }
 
   private static void collectConjuncts(Expression condition, List<Expression> conjuncts) {
