@@ -6,6 +6,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,7 +43,19 @@ public final class AotCache {
     if (Files.exists(directory)) {
       FileTrees.delete(directory);
     }
+    recorded.extractTlsLibrary();
     Files.move(recorded.directory, directory);
+  }
+
+  /** Netty otherwise extracts a copy for each process, whose 2 MB of pages are not shared. */
+  private void extractTlsLibrary() throws IOException {
+    String fileName = "libnetty_tcnative_linux_x86_64.so";
+    try (InputStream library =
+        ClassLoader.getSystemResourceAsStream("META-INF/native/" + fileName)) {
+      if (library != null) {
+        Files.copy(library, directory.resolve(fileName));
+      }
+    }
   }
 
   List<String> getUseOptions(NodeName node) {
@@ -51,7 +64,8 @@ public final class AotCache {
         ? List.of(
             "-XX:AOTCache=" + getFile(node.isServer()),
             "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:ArchiveRelocationMode=0")
+            "-XX:ArchiveRelocationMode=0",
+            "-Djava.library.path=" + directory)
         : List.of();
   }
 

@@ -37,9 +37,13 @@ final class NodeCommand {
           // What survives two young collections is a stored row; see journal/server-allocation.md.
           "-XX:MaxTenuringThreshold=1",
           "-XX:CICompilerCount=2",
-          // Less inlining halves C2's compile time and peak memory, for 2% slower code.
+          // Less inlining halves C2's compile time and peak memory, for 4% slower code.
           "-XX:InlineSmallCode=1000",
-          "-XX:FreqInlineSize=150",
+          "-XX:FreqInlineSize=100",
+          "-XX:MaxInlineLevel=9",
+          "-XX:LoopUnrollLimit=0",
+          // Each segment would round up to a huge page.
+          "-XX:-SegmentedCodeCache",
           // Replay keeps C2 from every method that the short training run did not compile with it.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-AOTReplayTraining",
