@@ -122,6 +122,9 @@ class DmlDifferentialTest {
         SELECT -id AS id FROM t ORDER BY id LIMIT 2
         SELECT id, -id AS id FROM t ORDER BY id LIMIT 2
         SELECT id, ID FROM t ORDER BY id LIMIT 2
+        SELECT -id AS id FROM t ORDER BY (id) LIMIT 2
+        SELECT -id AS id FROM t ORDER BY (id) + 0 LIMIT 2
+        SELECT id FROM t ORDER BY (+1) DESC LIMIT 2
         SELECT id AS x, a AS x FROM t ORDER BY x
         SELECT * FROM t ORDER BY 3 DESC, 1 LIMIT 2
         SELECT id FROM t WHERE id = 1 FOR UPDATE

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The grammar of queries, by recursive descent over the text of one shape. */
@@ -240,9 +239,16 @@ final class StatementParser {
   }
 
   private Statement.Ordering parseOrdering(List<Statement.Item> items) {
+    // MySQL drops parentheses and unary plus before it looks for a position or an alias.
+    int start = tokens.getIndex();
+    int depth = 0;
+    while (tokens.isAtAny("(", "+")) {
+      depth += tokens.readToken().matches("(") ? 1 : 0;
+    }
     boolean isNumber = tokens.isAt(Token.Kind.NUMBER);
-    Expression expression = acceptAlias(items);
+    Expression expression = tokens.isAtIdentifier() ? readAlias(items, depth) : null;
     if (expression == null) {
+      tokens.rewindTo(start);
       expression = expressions.parseExpression();
     }
     boolean descending = tokens.isAt("DESC");
@@ -252,15 +258,16 @@ final class StatementParser {
   }
 
   /** A sort key that is a bare name means a result column before it means a table's column. */
-  private @Nullable Expression acceptAlias(List<Statement.Item> items) {
-    Token next = tokens.peekToken(1);
-    boolean endsKey =
-        next.kind() == Token.Kind.END
-            || Stream.of(",", "ASC", "DESC", "LIMIT", "FOR").anyMatch(next::matches);
-    if (!endsKey || !tokens.isAtIdentifier()) {
+  private @Nullable Expression readAlias(List<Statement.Item> items, int parenthesisDepth) {
+    String alias = tokens.readIdentifier();
+    for (int depth = 0; depth < parenthesisDepth; depth++) {
+      if (!tokens.accept(")")) {
+        return null;
+      }
+    }
+    if (!tokens.isAtEnd() && !tokens.isAtAny(",", "ASC", "DESC", "LIMIT", "FOR")) {
       return null;
     }
-    String alias = tokens.peekToken(0).value();
     Expression.Name column = null;
     for (Statement.Item item : items) {
       if (item.expression() == null || !item.name().equalsIgnoreCase(alias)) {
@@ -268,7 +275,6 @@ final class StatementParser {
       }
       // As in MySQL, a computed item takes precedence over an earlier column of the same name.
       if (!(item.expression() instanceof Expression.Name name)) {
-        tokens.readToken();
         return item.expression();
       }
       if (column != null && !column.name().equalsIgnoreCase(name.name())) {
@@ -277,9 +283,7 @@ final class StatementParser {
       }
       column = name;
     }
-    if (column != null) {
-      tokens.readToken();
-    }
+
     return column;
   }
 
