@@ -84,7 +84,8 @@ The first row was a wrong guess: a plain partition does not exercise the witness
    up to 35.6 s after another router had answered with the new one. Names and values agree, so promise 2 holds, but "never an
    old structure" is true only relative to that view.
 3. One `rollout start` during a 40 s partition failed with "the primary of shard 0 did not answer within 30s", although the
-   majority side was serving. The message suggests that it went through the cut-off router. This was not investigated.
+   majority side was serving. The message suggests that it went through the cut-off router. It is reproduced and
+   fixed in [rollout-start-failover.md](rollout-start-failover.md).
 
 ## Not checked
 

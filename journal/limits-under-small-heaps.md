@@ -27,4 +27,5 @@ normalizing runs in one step on the event loop. A document now has at most 500,0
 With 16 shards of 20 MB each and `router_heap=128MB`, `SELECT *` got error 1104 after 4.9 s. The router
 survived, but ran out of direct memory and reopened connections to the shards, since it receives all
 parts at once. A fix needs a byte limit in each shard's request, and a second attempt for the shards
-that exceed their share. This was measured before the servers' result limit followed their heap.
+that exceed their share. This was measured before the servers' result limit followed their heap. It was later
+fixed in another way; see [large-results.md](large-results.md).

@@ -25,7 +25,8 @@ other shard has dropped that name, or the retained history covers the life of th
 The strictest rule, to refuse unless both columns' whole lives are retained, was rejected: after one reverted drop, ids
 differ for good, and every later `ADD` would be refused during its rollout. So one case remains open. With unequal ids
 for `y`, one shard runs `DROP y, RENAME x TO y` and is pruned past that, while another still retains the earlier `ADD x`.
-That takes a manual `prune` or the size limit; pruning by age removes the older event first.
+That takes a manual `prune` or the size limit; pruning by age removes the older event first. It is closed in
+[former-column-names.md](former-column-names.md).
 
 ## Suspicions that were wrong
 
