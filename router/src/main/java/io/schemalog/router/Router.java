@@ -122,7 +122,7 @@ final class Router {
     view.addListener(shard -> {
       ShardView shardView = view.getShardView(shard);
       if (shardView != null) {
-        timestamps.addPosition(shardView.position());
+        timestamps.addIndex(shard, shardView.schemaIndex());
       }
     });
     return timestamps;

@@ -90,6 +90,8 @@ final class DatabaseServer {
     ProcessMetrics.register(metrics, List.of(loop.getTraffic()));
     new MonitoringServer(metrics, this::findHealthProblem)
         .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.timestamps()::formatLines)
+        .addTextRoute(
+            SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, machine.acknowledgements()::formatLines)
         .listen(loop, name);
   }
 

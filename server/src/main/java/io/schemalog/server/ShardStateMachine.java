@@ -44,6 +44,8 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   private final StreamService streams;
   private final SchemaTimestamps timestamps =
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
+  private final SchemaTimestamps acknowledgements =
+      new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
   private @Nullable PrimaryTerm primaryTerm;
   private Duration applyDelay = Duration.ZERO;
 
@@ -56,6 +58,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
     this.queries = new QueryService(context);
     this.control = new ControlService(context, this);
     this.publisher = new SchemaPublisher(context.loop(), published);
+    publisher.setAcknowledgementListener(index -> recordIfPrimary(acknowledgements, index));
     this.streams =
         new StreamService(
             context.loop(),
@@ -83,6 +86,11 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
     return timestamps;
   }
 
+  /** Returns when all routers had acknowledged those changes. */
+  SchemaTimestamps acknowledgements() {
+    return acknowledgements;
+  }
+
   StreamService streams() {
     return streams;
   }
@@ -97,9 +105,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
     state.apply(entry.term(), entry.index(), record);
     streams.onApplied(entry);
     if (record instanceof LogRecord.SchemaChanged(SchemaChange change)) {
-      if (log.role() == Role.PRIMARY) {
-        timestamps.addPosition(state.getHistory().schemaPosition());
-      }
+      recordIfPrimary(timestamps, state.schemaIndex());
       log.announceCommit();
       publisher.onSchemaChanged();
       queries.onSchemaChanged(change);
@@ -180,6 +186,12 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   @Override
   public void handOver(int member, ReplicatedLog.Completion completion) {
     new Handover(context, queries, member, completion).start();
+  }
+
+  private void recordIfPrimary(SchemaTimestamps target, long schemaIndex) {
+    if (log.role() == Role.PRIMARY) {
+      target.addIndex(state.shard(), schemaIndex);
+    }
   }
 
   private void setPrimaryTerm(@Nullable PrimaryTerm term) {

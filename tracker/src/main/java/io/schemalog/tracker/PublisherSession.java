@@ -39,6 +39,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   private final PublisherHost host;
   private final UpdateBuilder updates;
   private final Set<PublisherSession> openSessions;
+  private final Runnable onAcknowledged;
   private @Nullable Connection<TrackerMessage> connection;
   private @Nullable Subscribe subscription;
 
@@ -53,11 +54,22 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   private Catalog announcedCatalog = Catalog.EMPTY;
 
   private int pendingConfirmationCount;
+  private long acknowledgedIndex;
 
-  PublisherSession(PublisherHost host, UpdateBuilder updates, Set<PublisherSession> openSessions) {
+  PublisherSession(
+      PublisherHost host,
+      UpdateBuilder updates,
+      Set<PublisherSession> openSessions,
+      Runnable onAcknowledged) {
     this.host = host;
     this.updates = updates;
     this.openSessions = openSessions;
+    this.onAcknowledged = onAcknowledged;
+  }
+
+  /** Returns the last schema index that the subscriber is known to hold. */
+  long getAcknowledgedIndex() {
+    return acknowledgedIndex;
   }
 
   @Override
@@ -132,6 +144,10 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
 
   /** Any request but an acknowledgement, a repeated one included, restarts from its index. */
   private void onSubscribe(Subscribe request) {
+    if (request.acceptsDelta()) {
+      acknowledgedIndex = request.minimumIndex() - 1;
+      onAcknowledged.run();
+    }
     int acknowledgedCount = expectedAcknowledgements.indexOf(request) + 1;
     if (acknowledgedCount == 0) {
       expectedAcknowledgements.clear();

@@ -5,6 +5,7 @@ import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes one server's schema history to its subscribers. Owned by the server's event loop. */
@@ -23,6 +24,7 @@ public final class SchemaPublisher {
   private final UpdateBuilder updates = new UpdateBuilder();
 
   private EventLoop.@Nullable Timer heartbeatTimer;
+  private LongConsumer acknowledgementListener = _ -> {};
   private boolean publishScheduled;
 
   /** The time up to which updates have used the budget of one for each {@link #UPDATE_INTERVAL}. */
@@ -31,6 +33,13 @@ public final class SchemaPublisher {
   public SchemaPublisher(EventLoop loop, PublisherHost host) {
     this.loop = loop;
     this.host = host;
+  }
+
+  /**
+   * Sets the receiver of the schema index that every connected subscriber has confirmed to hold.
+   */
+  public void setAcknowledgementListener(LongConsumer listener) {
+    acknowledgementListener = listener;
   }
 
   /** Starts the heartbeats. */
@@ -46,7 +55,7 @@ public final class SchemaPublisher {
 
   /** Returns the handler for one accepted connection of {@link TrackerMessage#PROTOCOL}. */
   public ConnectionHandler<TrackerMessage> newConnectionHandler() {
-    return new PublisherSession(host, updates, sessions);
+    return new PublisherSession(host, updates, sessions, this::reportAcknowledgedIndex);
   }
 
   /** Announces the host's history. All calls until the update is due make one update. */
@@ -82,6 +91,14 @@ public final class SchemaPublisher {
       heartbeatTimer.cancel();
     }
     sessions.forEach(PublisherSession::close);
+  }
+
+  private void reportAcknowledgedIndex() {
+    long index = Long.MAX_VALUE;
+    for (PublisherSession session : sessions) {
+      index = Math.min(index, session.getAcknowledgedIndex());
+    }
+    acknowledgementListener.accept(index);
   }
 
   private void sendHeartbeats() {

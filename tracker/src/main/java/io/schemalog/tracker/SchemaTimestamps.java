@@ -1,6 +1,5 @@
 package io.schemalog.tracker;
 
-import io.schemalog.catalog.LogPosition;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,40 +8,44 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The wall-clock times at which a node reached its latest schema positions. A primary's and a
+ * The wall-clock times at which a node reached its latest schema indexes. A primary's and a
  * router's together give the notification delay. Owned by one event loop.
  */
 public final class SchemaTimestamps {
-  /** The HTTP path at which a node serves {@link #formatLines}. */
+  /** The HTTP path of the times at which a primary saved a change, or a router installed it. */
   public static final String HTTP_PATH = "/schema-timestamps";
 
-  private record Entry(LogPosition position, long epochMillis) {}
+  /** The HTTP path of the times at which a primary had every router's acknowledgement. */
+  public static final String ACKNOWLEDGED_HTTP_PATH = HTTP_PATH + "/acknowledged";
+
+  private record Entry(int shard, long index, long epochMillis) {}
 
   private final int capacity;
   private final InstantSource clock;
   private final Deque<Entry> entries = new ArrayDeque<>();
-  private final Map<Integer, LogPosition> lastPositionsByShard = new HashMap<>();
+  private final Map<Integer, Long> lastIndexesByShard = new HashMap<>();
 
   public SchemaTimestamps(int capacity, InstantSource clock) {
     this.capacity = capacity;
     this.clock = clock;
   }
 
-  /** Records the current time, unless {@code position} is already the last one of its shard. */
-  public void addPosition(LogPosition position) {
-    if (position.equals(lastPositionsByShard.put(position.shard(), position))) {
+  /** Records the current time, unless {@code index} is already the last one of its shard. */
+  public void addIndex(int shard, long index) {
+    Long lastIndex = lastIndexesByShard.put(shard, index);
+    if (lastIndex != null && lastIndex == index) {
       return;
     }
     if (entries.size() == capacity) {
       entries.removeFirst();
     }
-    entries.add(new Entry(position, clock.millis()));
+    entries.add(new Entry(shard, index, clock.millis()));
   }
 
-  /** Returns one line {@code POSITION EPOCH_MILLIS} for each entry, oldest first. */
+  /** Returns one line {@code SHARD INDEX EPOCH_MILLIS} for each entry, oldest first. */
   public String formatLines() {
     return entries.stream()
-        .map(entry -> entry.position() + " " + entry.epochMillis())
+        .map(entry -> entry.shard() + " " + entry.index() + " " + entry.epochMillis())
         .collect(Collectors.joining("\n"));
   }
 }

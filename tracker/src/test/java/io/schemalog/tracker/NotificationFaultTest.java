@@ -135,6 +135,18 @@ class NotificationFaultTest {
   }
 
   @Test
+  void reportsAChangeAsAcknowledgedOnceEveryRouterHasIt() {
+    List<SchemaSubscriber> routers =
+        List.of(cluster.startLoadedRouter(), cluster.startLoadedRouter());
+    AtomicBoolean lost = new AtomicBoolean();
+    cluster.setInterceptor((_, _, message) ->
+        message instanceof Delta && !lost.getAndSet(true) ? List.of() : List.of(message));
+    long index = cluster.alter(0, "table1", 500);
+    cluster.runUntil(() -> cluster.getServer(0, 0).acknowledgedIndex == index);
+    assertThat(routers).allMatch(router -> cluster.isCurrent(router, 0));
+  }
+
+  @Test
   void neverWaitsOnALaggingReplica() {
     cluster.getServer(0, 1).lagMillis = 90_000;
     cluster.getServer(0, 1).heldBack = true;

@@ -18,7 +18,7 @@ class PublisherSessionTest {
   private final TrackerFixture cluster = new TrackerFixture(1, 50);
   private final PublisherHost host = cluster.getServer(0, 0);
   private final PublisherSession session =
-      new PublisherSession(host, new UpdateBuilder(), new HashSet<>());
+      new PublisherSession(host, new UpdateBuilder(), new HashSet<>(), () -> {});
   private final CongestedConnection connection = new CongestedConnection();
 
   @Test

@@ -163,6 +163,7 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
     final NodeName node;
     SchemaHistory history;
     long lagMillis;
+    long acknowledgedIndex;
 
     /** Whether the server misses new changes and cannot reach a majority. */
     boolean heldBack;
@@ -182,6 +183,7 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
     void start() {
       loop = transport.new Loop(node.toString(), task -> schedule(0, task));
       publisher = loop.startPublisher(node, this);
+      publisher.setAcknowledgementListener(index -> acknowledgedIndex = index);
     }
 
     void crash() {

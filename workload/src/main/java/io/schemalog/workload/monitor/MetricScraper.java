@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
@@ -21,7 +20,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,20 +76,26 @@ final class MetricScraper {
                 sample -> sample.group(1), sample -> Double.parseDouble(sample.group(2))));
   }
 
-  /**
-   * Returns when a router installed its latest views, or when a server saved its latest changes.
-   */
-  List<SchemaSighting> readSightings(NodeName node) {
-    String observer = node.isServer() ? SchemaSighting.COMMIT : node.toString();
-    return readLines(node, SchemaTimestamps.HTTP_PATH)
+  /** Returns all of the node's {@link SchemaTimestamps}. */
+  Stream<SchemaSighting> readSightings(NodeName node) {
+    return node.isServer()
+        ? Stream.concat(
+            readSightings(node, SchemaTimestamps.HTTP_PATH, SchemaSighting.COMMIT),
+            readSightings(
+                node, SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, SchemaSighting.ACKNOWLEDGEMENT))
+        : readSightings(node, SchemaTimestamps.HTTP_PATH, node.toString());
+  }
+
+  private Stream<SchemaSighting> readSightings(NodeName node, String path, String observer) {
+    return readLines(node, path)
         .filter(line -> !line.isEmpty())
-        .map(line -> {
-          String[] fields = line.split(" ", 2);
-          LogPosition position = LogPosition.parse(fields[0]);
-          return new SchemaSighting(
-              observer, position.shard(), position.index(), Long.parseLong(fields[1]));
-        })
-        .toList();
+        .map(line -> line.split(" ", 3))
+        .map(fields ->
+            new SchemaSighting(
+                observer,
+                Integer.parseInt(fields[0]),
+                Long.parseLong(fields[1]),
+                Long.parseLong(fields[2])));
   }
 
   private Stream<String> readLines(NodeName node, String path) {

@@ -79,7 +79,8 @@ public final class NodeMonitor {
         continue;
       }
       try {
-        scraper.readSightings(node.name()).stream()
+        scraper
+            .readSightings(node.name())
             .filter(sighting -> sighting.epochMillis() >= start.toEpochMilli())
             .forEach(measurements::addSighting);
       } catch (UncheckedIOException exception) {

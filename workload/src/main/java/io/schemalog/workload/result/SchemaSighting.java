@@ -9,4 +9,7 @@ package io.schemalog.workload.result;
 public record SchemaSighting(String observer, int shard, long index, long epochMillis) {
   public static final String LOG = "log";
   public static final String COMMIT = "commit";
+
+  /** The observer for the time at which the primary had every router's acknowledgement. */
+  public static final String ACKNOWLEDGEMENT = "acknowledgement";
 }

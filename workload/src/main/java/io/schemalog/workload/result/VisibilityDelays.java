@@ -30,12 +30,33 @@ final class VisibilityDelays {
         .forEach(sightings -> recordShard(sightings, measurements));
   }
 
+  /** Both times are from the primary's clock, so no offset between machines affects the result. */
+  private static void recordRoundTrips(
+      Map<Long, Long> commitTimes,
+      NavigableMap<Long, Long> acknowledgementTimes,
+      Measurements measurements) {
+    commitTimes.forEach((index, commitTime) -> {
+      Map.Entry<Long, Long> acknowledgement = acknowledgementTimes.ceilingEntry(index);
+      if (acknowledgement != null) {
+        measurements
+            .getHistogram("schema change, from saved to acknowledged by all")
+            .recordValue(Math.max(0, acknowledgement.getValue() - commitTime) * 1000);
+      }
+    });
+  }
+
   private static void recordShard(List<SchemaSighting> sightings, Measurements measurements) {
     Map<String, NavigableMap<Long, Long>> timesByRouter = new HashMap<>();
     for (SchemaSighting sighting : sightings) {
       timesByRouter
           .computeIfAbsent(sighting.observer(), _ -> new TreeMap<>())
           .merge(sighting.index(), sighting.epochMillis(), Math::min);
+    }
+    NavigableMap<Long, Long> commitTimes = timesByRouter.get(SchemaSighting.COMMIT);
+    NavigableMap<Long, Long> acknowledgementTimes =
+        timesByRouter.remove(SchemaSighting.ACKNOWLEDGEMENT);
+    if (commitTimes != null && acknowledgementTimes != null) {
+      recordRoundTrips(commitTimes, acknowledgementTimes, measurements);
     }
     Map<String, NavigableMap<Long, Long>> timesByOrigin = new HashMap<>(timesByRouter);
     timesByOrigin.keySet().retainAll(HISTOGRAMS_BY_ORIGIN.keySet());

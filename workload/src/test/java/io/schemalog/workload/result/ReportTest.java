@@ -48,13 +48,15 @@ final class ReportTest {
             new SchemaSighting("router1", 0, 5, 900),
             new SchemaSighting(SchemaSighting.LOG, 0, 8, 1000),
             new SchemaSighting(SchemaSighting.COMMIT, 0, 8, 1003),
+            new SchemaSighting(SchemaSighting.ACKNOWLEDGEMENT, 0, 9, 1025),
             new SchemaSighting("router0", 0, 8, 1004),
             new SchemaSighting("router0", 0, 8, 1200),
             new SchemaSighting("router1", 0, 9, 1020))
         .forEach(measurements::addSighting);
     assertThat(print(new Report(measurements)::print))
         .containsPattern("from log entry to all routers +1 +20\\.")
-        .containsPattern("from saved to all routers +1 +17\\.");
+        .containsPattern("from saved to all routers +1 +17\\.")
+        .containsPattern("acknowledged by all +1 +22\\.");
   }
 
   private Report mergeTwoGenerators(long observedRevisionChange) throws IOException {
