@@ -49,7 +49,8 @@ MySQL refuses; and `time_column = ''`, which we read as midnight.
 
 - 3,160 random reads during 79 changes that had reached one or two of three shards. Each answer had to be MySQL's for the old or
   the new structure, or a refusal; 42 were neither. The first of each kind of change was examined: MySQL prints `BIT` as decimal
-  digits under `DISTINCT`, and swapped names are merged by name ([former-column-names.md](former-column-names.md)).
+  digits under `DISTINCT`, and swapped names are merged by name ([former-column-names.md](former-column-names.md)). After the fix, 8,266 reads
+  during 222 new changes had no difference, leaving out `DISTINCT` with `BIT` and named columns during a swap.
 - About 3,100 inserts and lookups on 20 types of sharding key. No row was misrouted. Nine differed: `''` as a `TIME`, a constant
   that the key's type cannot hold exactly, and a time-zone offset inside `IN`.
 - Statements and rows of 16 MiB, give or take a few bytes, and rows of 32 MiB agree with MySQL. A packet of exactly
