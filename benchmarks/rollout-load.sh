@@ -75,8 +75,9 @@ HEADER
 phases=(expand contract)
 run_count=0
 for rate in $rates; do
+  phase=${phases[run_count++ % 2]}
   # In the background, because 'set -e' has no effect in a function on the left of '||'.
-  measure_rate "$rate" "${phases[run_count++ % 2]}" >"$work/log" 2>&1 &
+  measure_rate "$rate" "$phase" >"$work/log" 2>&1 &
   wait $! || {
     tail -n 30 "$work/log"
     cat "$work/summary"
