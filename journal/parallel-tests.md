@@ -1,0 +1,32 @@
+# Parallel acceptance tests
+
+## Problem
+
+`.ci/run` took 889 s against a limit of 900. In a repeat of 795 s, the acceptance tests took 619 s, one class at a time. They could not
+overlap because a temporary cluster chose random ports that were free at that moment. A node's port is also free before the node starts
+and while a test keeps it down. Two concurrent `demo`s or cache trainings had the same race.
+
+## Options for the ports
+
+| Option | Result |
+|---|---|
+| A port range for each test JVM | Not built: it fixes one build's tests, but neither the product nor two builds on one machine. |
+| Lock files | Not built: they need a directory that all users and all values of `java.io.tmpdir` share. |
+| A UDP socket on the number of each TCP port | Chosen. Its scope is the network namespace, as the port's is, and the kernel releases it after a crash. |
+
+A reservation lasts until its process exits. A command creates one temporary cluster, and a test JVM needs far fewer than the 3,300 ports.
+
+## Result
+
+Surefire starts one JVM for every four cores. Every class must pass alone on two cores, so this leaves a factor of two.
+
+| `.ci/run`, one run each | Whole run | Acceptance module |
+|---|---|---|
+| One JVM, shared machine (dfb1256) | 795 s | 619 s |
+| Eight JVMs, 32 idle cores, cold caches (0ec8a11) | 310 s | 148 s |
+| The same, warm caches | 172 s | 126 s |
+
+In both parallel runs one test failed at once, for an unrelated reason: its source patch no longer matched. It takes about 20 s.
+
+`ImplicitCommitTest` waits 60 s for the router's fixed timeouts on a shard that is down. A setting for them would serve only this test,
+and the wait now overlaps other classes, so it stays.
