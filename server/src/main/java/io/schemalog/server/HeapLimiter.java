@@ -34,8 +34,11 @@ final class HeapLimiter {
   private final EventLoop loop;
   private final LongSupplier storedBytes;
 
-  /** The live heap other than stored rows, as of the last full collection. */
-  private long baselineBytes = 8 << 20;
+  /**
+   * The live heap other than stored rows, as of the last full collection. Initially that of a shard
+   * with 5,000 tables under load.
+   */
+  private long baselineBytes = 15 << 20;
 
   /** {@code storedBytes} gives the size of all rows in this process, and is called on the loop. */
   HeapLimiter(EventLoop loop, LongSupplier storedBytes) {
