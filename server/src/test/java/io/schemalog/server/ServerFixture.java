@@ -37,7 +37,13 @@ final class ServerFixture {
           loop,
           log,
           new ServerOptions(
-              1, MAX_TABLES, MAX_STORED_BYTES, Duration.ofHours(24), Long.MAX_VALUE, Duration.ZERO),
+              1,
+              MAX_TABLES,
+              MAX_STORED_BYTES,
+              Duration.ofHours(24),
+              Long.MAX_VALUE,
+              Duration.ZERO,
+              1),
           () -> 0);
   final ShardState state = context.state();
   final ShardStateMachine machine =

@@ -45,7 +45,11 @@ public final class KeyCodec {
 
   /** Appends the key of {@code row} and returns whether any of its parts is NULL. */
   public boolean writeKey(byte[] row, ByteWriter writer) {
-    RowCursor cursor = new RowCursor().reset(row);
+    return writeKey(new RowCursor().reset(row), writer);
+  }
+
+  /** Like {@link #writeKey(byte[], ByteWriter)}, for the row in {@code cursor}. */
+  public boolean writeKey(RowCursor cursor, ByteWriter writer) {
     boolean hasNull = false;
     for (Part part : parts) {
       hasNull |= cursor.seek(part.ordinal()).isNull();

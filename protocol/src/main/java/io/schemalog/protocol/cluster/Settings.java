@@ -115,6 +115,12 @@ public final class Settings {
 
   public static final Setting<Integer> MAX_TABLES =
       declare(Setting.ofCount("max_tables", 50_000, "Tables that one shard may have."));
+  public static final Setting<Integer> DDL_SPEED =
+      declare(
+          Setting.ofCount(
+              "ddl_speed",
+              1,
+              "Multiplies the rate of DDL on a server that has queries, and raises their p99."));
 
   public static final Setting<AotMode> AOT_CACHE =
       declare(

@@ -28,7 +28,7 @@ final class ChangeBatch implements SliceScheduler.Task {
    * The time between groups of changes while the server has queries. Each change leaves some
    * kilobytes for the next collection to copy, on all three servers.
    */
-  private static final Duration PAUSE_WHILE_BUSY = Duration.ofMillis(20);
+  private static final Duration PAUSE_WHILE_BUSY = Duration.ofMillis(80);
 
   private final SchemaChanger changer;
   private final ControlRequest.ApplySchemaChanges request;
@@ -59,12 +59,11 @@ final class ChangeBatch implements SliceScheduler.Task {
   }
 
   /**
-   * Answers {@code retry} too if both only validate the same changes, and returns whether it does.
-   * A validation that outlasts its request's timeout would otherwise start again with each retry.
+   * Answers {@code retry} too if it repeats this request, and returns whether it does. A validation
+   * that outlasts its request's timeout would otherwise start again with each retry.
    */
   boolean tryJoin(ChangeBatch retry) {
-    if (!request.validateOnly()
-        || !retry.request.validateOnly()
+    if (request.validateOnly() != retry.request.validateOnly()
         || request.epoch() != retry.request.epoch()
         || !getOrdinalsByChangeId().equals(retry.getOrdinalsByChangeId())) {
       return false;
@@ -110,7 +109,13 @@ final class ChangeBatch implements SliceScheduler.Task {
     if (startedCount == outcomes.size()) {
       return false;
     }
-    changer.context().loop().schedule(PAUSE_WHILE_BUSY, () -> slices.add(this));
+    if (finishedCount == startedCount) {
+      // Nothing was logged, as after a fence, whose sender waits for the end of this batch.
+      slices.addMaintenance(this);
+    } else {
+      Duration pause = PAUSE_WHILE_BUSY.dividedBy(changer.context().options().ddlSpeed());
+      changer.context().loop().schedule(pause, () -> slices.add(this));
+    }
     return true;
   }
 

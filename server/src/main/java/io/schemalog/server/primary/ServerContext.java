@@ -27,7 +27,7 @@ public record ServerContext(
       ReplicatedLog log,
       ServerOptions options,
       LongSupplier usedHeapBytes) {
-    SliceScheduler slices = new SliceScheduler(loop, usedHeapBytes);
+    SliceScheduler slices = new SliceScheduler(loop, usedHeapBytes, options.ddlSpeed());
     return new ServerContext(
         loop, background, slices, log, new ShardState(shard, loop, background, slices), options);
   }

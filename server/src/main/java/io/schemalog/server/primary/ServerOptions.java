@@ -15,7 +15,8 @@ public record ServerOptions(
     long maxStoredBytes,
     Duration logRetention,
     long logSizeLimit,
-    Duration streamBatchDelay) {
+    Duration streamBatchDelay,
+    int ddlSpeed) {
   /** The remainder is for garbage collection, schema history, snapshots and index builds. */
   private static final double STORED_FRACTION_OF_HEAP = 0.5;
 
@@ -27,6 +28,7 @@ public record ServerOptions(
         (long) (settings.get(Settings.SERVER_HEAP) * STORED_FRACTION_OF_HEAP),
         settings.get(Settings.LOG_RETENTION),
         settings.get(Settings.LOG_SIZE_LIMIT),
-        settings.get(Settings.STREAM_BATCH_DELAY));
+        settings.get(Settings.STREAM_BATCH_DELAY),
+        settings.get(Settings.DDL_SPEED));
   }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The keys with one four-byte prefix: a table's rows or an index. Ids are local to a process. */
 record Keyspace(int id) {
   static final byte[] EMPTY = {};
-  private static final int PREFIX_BYTES = Integer.BYTES;
+  static final int PREFIX_BYTES = Integer.BYTES;
 
   byte[] addPrefix(byte[] key) {
     byte[] result = new byte[PREFIX_BYTES + key.length];

@@ -3,6 +3,7 @@ package io.schemalog.server.storage;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.KeyCodec;
+import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -26,12 +27,18 @@ record SecondaryIndex(
   }
 
   byte[] encodeEntry(byte[] primaryKey, byte[] row) {
-    ByteWriter writer = new ByteWriter(48);
+    return encodeEntry(primaryKey, 0, new RowCursor().reset(row), new ByteWriter(48));
+  }
+
+  /** The primary key is {@code key} from {@code keyOffset} on. Overwrites {@code writer}. */
+  byte[] encodeEntry(byte[] key, int keyOffset, RowCursor row, ByteWriter writer) {
+    int length = key.length - keyOffset;
+    writer.clear();
     writer.writeInt(keyspace.id());
     keyCodec.writeKey(row, writer);
-    writer.writeRaw(primaryKey);
-    writer.writeByte(primaryKey.length >>> Byte.SIZE);
-    writer.writeByte(primaryKey.length);
+    writer.writeRaw(key, keyOffset, length);
+    writer.writeByte(length >>> Byte.SIZE);
+    writer.writeByte(length);
     return writer.toByteArray();
   }
 

@@ -18,8 +18,8 @@ public final class SliceScheduler {
   /** The minimum time between slices of maintenance while the server has queries. */
   private static final long MIN_PAUSE_NANOS = 1_000_000;
 
-  /** Limits maintenance to 16 MB of allocation a second while the server has queries. */
-  private static final long PAUSE_NANOS_PER_ALLOCATED_BYTE = 60;
+  /** Limits maintenance to 5 MB of allocation a second while the server has queries. */
+  private static final long PAUSE_NANOS_PER_ALLOCATED_BYTE = 200;
 
   private static final long SLICE_NANOS = 100_000;
   private static final long BUSY_NANOS = 100_000_000;
@@ -35,15 +35,20 @@ public final class SliceScheduler {
 
   private final EventLoop loop;
   private final LongSupplier usedHeapBytes;
+  private final int speed;
   private final TaskQueue awaitedTasks = new TaskQueue(false);
   private final TaskQueue maintenanceTasks = new TaskQueue(true);
   private boolean queried;
   private long busyUntilNanos;
 
-  /** The growth of {@code usedHeapBytes} during a slice counts as that slice's allocation. */
-  public SliceScheduler(EventLoop loop, LongSupplier usedHeapBytes) {
+  /**
+   * Creates a scheduler that counts the growth of {@code usedHeapBytes} during a slice as its
+   * allocation, and divides the pauses of maintenance by {@code speed}.
+   */
+  public SliceScheduler(EventLoop loop, LongSupplier usedHeapBytes, int speed) {
     this.loop = loop;
     this.usedHeapBytes = usedHeapBytes;
+    this.speed = speed;
     this.busyUntilNanos = loop.nanoTime();
   }
 
@@ -102,7 +107,7 @@ public final class SliceScheduler {
         long pauseNanos =
             Math.max(MIN_PAUSE_NANOS, allocatedBytes * PAUSE_NANOS_PER_ALLOCATED_BYTE);
         // The loop polls its sockets before it runs a timer, but not between tasks from execute().
-        loop.schedule(Duration.ofNanos(paced && isBusy() ? pauseNanos : 0), this::runSlice);
+        loop.schedule(Duration.ofNanos(paced && isBusy() ? pauseNanos / speed : 0), this::runSlice);
       }
     }
 

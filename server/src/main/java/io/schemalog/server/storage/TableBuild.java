@@ -1,5 +1,6 @@
 package io.schemalog.server.storage;
 
+import io.schemalog.catalog.row.RowCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -15,6 +16,8 @@ final class TableBuild implements SliceScheduler.Task {
   private final StoredTable table;
   private final Runnable onFinished;
   private final List<Runnable> waiters = new ArrayList<>();
+  private final RowCursor cursor = new RowCursor();
+  private final IndexLoader loader;
   private byte[] nextKey = Keyspace.EMPTY;
   private boolean ended;
 
@@ -23,6 +26,7 @@ final class TableBuild implements SliceScheduler.Task {
     this.slices = slices;
     this.table = table;
     this.onFinished = onFinished;
+    this.loader = new IndexLoader(map);
   }
 
   /** Adds a waiter, for which the build runs at full speed from now on. */
@@ -50,11 +54,10 @@ final class TableBuild implements SliceScheduler.Task {
     List<SortedView.Entry> entries =
         map.readStep(rekeying == null ? layout.rows() : rekeying.source(), nextKey);
     for (SortedView.Entry entry : entries) {
-      byte[] key = Keyspace.removePrefix(entry.key());
-      byte[] row = layout.formats().decode(entry.value());
       if (rekeying == null) {
-        indexRow(layout, key, row);
+        indexRow(layout, entry);
       } else {
+        byte[] row = layout.formats().decode(entry.value());
         map.write(entry.key(), null);
         layout.formats().countRow(entry.value(), -1);
         byte[] newKey = layout.encodePrimaryKey(row);
@@ -71,10 +74,11 @@ final class TableBuild implements SliceScheduler.Task {
     return ended;
   }
 
-  private void indexRow(TableLayout layout, byte[] key, byte[] row) {
+  private void indexRow(TableLayout layout, SortedView.Entry entry) {
+    RowCursor row = layout.formats().openRow(entry.value(), cursor);
     for (SecondaryIndex index : layout.indexes()) {
       if (!index.complete()) {
-        index.update(key, null, row, map);
+        loader.addRow(index, entry.key(), row);
       }
     }
   }

@@ -32,6 +32,10 @@ public final class Validation {
   private final Consumer<Keyspace> reclaimer;
   private final List<SecondaryIndex> indexes = new ArrayList<>();
   private final RowCursor cursor = new RowCursor();
+  private final IndexLoader loader;
+
+  /** False if the scan can read each row where it is stored, which allocates much less. */
+  private final boolean needsConvertedRows;
 
   /** The rows before this key are checked; null once the scan has reached the end. */
   private byte @Nullable [] nextKey = Keyspace.EMPTY;
@@ -52,6 +56,10 @@ public final class Validation {
     for (IndexDefinition index : findIndexesToBuild(plan)) {
       indexes.add(SecondaryIndex.create(plan.target(), index, map.createKeyspace(), true));
     }
+    this.loader = new IndexLoader(map);
+    this.needsConvertedRows =
+        indexes.stream()
+            .anyMatch(index -> index.definition().isUnique() || !plan.converter().isIdentity());
   }
 
   static boolean isNeeded(AlterPlan plan) {
@@ -118,12 +126,15 @@ public final class Validation {
 
   private void checkStoredRow(SortedView.Entry entry) {
     RowFormats formats = plan.source().formats();
-    if (!indexes.isEmpty()) {
+    if (needsConvertedRows) {
       checkRow(Keyspace.removePrefix(entry.key()), null, formats.decode(entry.value()));
     } else if (violation == null) {
       RowCursor row = formats.openRow(entry.value(), cursor);
       try {
         plan.converter().checkRow(row);
+        for (SecondaryIndex index : indexes) {
+          loader.addRow(index, entry.key(), row);
+        }
       } catch (SqlException e) {
         violation = e;
       }

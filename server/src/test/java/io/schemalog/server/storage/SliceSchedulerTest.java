@@ -8,16 +8,17 @@ import org.junit.jupiter.api.Test;
 
 class SliceSchedulerTest {
   private static final long TASK_BYTES = 100_000_000;
+  private static final int SPEED = 3;
 
   private final SteppedLoop loop = new SteppedLoop();
   private long usedHeapBytes;
-  private final SliceScheduler slices = new SliceScheduler(loop, () -> usedHeapBytes);
+  private final SliceScheduler slices = new SliceScheduler(loop, () -> usedHeapBytes, SPEED);
 
   @Test
   void maintenanceHasLimitedAllocationRateUntilQueriesStop() {
     slices.addMaintenance(this::allocateStep);
     runQueriesForOneSecond();
-    assertThat(usedHeapBytes).isBetween(15_000_000L, 18_000_000L);
+    assertThat(usedHeapBytes).isBetween(SPEED * 4_800_000L, SPEED * 5_200_000L);
     loop.runFor(Duration.ofMillis(300));
     assertThat(usedHeapBytes).isEqualTo(TASK_BYTES);
   }
