@@ -96,8 +96,11 @@ final class LogRepair {
       firstDecliner = sender;
     } else {
       request = null;
-      LOG.warn("No peer has damaged entry {}; discarding the log from it onward", reply.index());
-      unrepairableListener.accept(reply.index());
+      // The damage report may be older than a repair, and this copy the last one.
+      if (log.isDamaged(reply.index())) {
+        LOG.warn("No peer has damaged entry {}; discarding the log from it onward", reply.index());
+        unrepairableListener.accept(reply.index());
+      }
     }
   }
 

@@ -196,6 +196,15 @@ public final class SegmentLog implements RaftLog {
     return true;
   }
 
+  /** Reads the record of {@code index} from its file, and returns whether that record fails. */
+  public boolean isDamaged(long index) {
+    try {
+      return index <= writer.lastIndex() && reader.readEntries(index, index, 1).isEmpty();
+    } catch (LogReadException e) {
+      return e.index() == index;
+    }
+  }
+
   /** Deletes the entries from {@code index}, or from earlier damage in its segment, onward. */
   public void discardFromDamage(long index) {
     truncateTo(scanThrough(index - 1));

@@ -4,14 +4,17 @@ import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static io.schemalog.replication.ReplicatedLog.NO_TERM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
+import io.schemalog.replication.message.PeerMessage.RepairReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,6 +146,31 @@ final class AvailabilityTest {
       Member restarted = startAgain(replica).member();
       simulation.runUntil("the recovery", () -> restarted.role() == Role.REPLICA);
       assertThat(restarted.appliedIndex()).isGreaterThan(baseIndex);
+    });
+  }
+
+  @Test
+  void outdatedDamageReportDoesNotDiscardAnEntryThatNoPeerHas() {
+    runScenario(() -> {
+      simulation.rewriteMessages(message ->
+          message instanceof RepairReply reply
+              ? new RepairReply(reply.index(), reply.term(), List.of())
+              : message);
+      SimulatedDisk disk = simulation.faults().getMachine(primary.memberIndex()).disk;
+      String segmentName =
+          disk.listFiles().stream().filter(name -> name.endsWith(".log")).toList().getLast();
+      Member member = primary.member();
+      long term = member.term();
+      long firstIndex = Long.parseLong(segmentName.substring(0, segmentName.indexOf('-')));
+      simulation.runUntil("its commit", () -> member.reader().readableIndex() >= firstIndex);
+      disk.flipBit(segmentName, 0, 0);
+      assertThatThrownBy(
+              () -> member.reader().openCursor(firstIndex).scan(firstIndex, 1, (_, _, _, _) -> {}))
+          .isInstanceOf(LogReadException.class);
+      disk.flipBit(segmentName, 0, 0);
+      runFor(TIMEOUT);
+      assertThat(member.witnessTerm()).isEqualTo(term);
+      assertThat(member.role()).isEqualTo(Role.PRIMARY);
     });
   }
 
