@@ -28,8 +28,7 @@ The rows change more than one thing, since each cost two minutes of a cluster. W
 - **A larger young generation was a wrong guess.** It made pauses rarer and longer, 27 ms instead of 10 ms,
   so something does survive in proportion. ZGC's pauses were all under 0.7 ms at the same router CPU.
 - **C2 on servers** saves 10% of their CPU once warm, costs 17% more for the first minute, and adds 20 MB,
-  which breaks the 120 MB target. Servers stay on C1. For a few heavily loaded servers,
-  `SCHEMALOG_SERVER_OPTIONS=-XX:TieredStopAtLevel=4` turns it on.
+  which breaks the 120 MB target. Servers stayed on C1 until the second round, below.
 - **Memory** is in `server-memory.md`.
 
 C1 alone did not rescue the ten-machine layout. At 45,000 queries/s its slowest machine had 10% idle time
@@ -52,6 +51,58 @@ malloc trimming for 20 minutes: it had a median PSS of 126 MB, so targets 3 and 
 | Change | Measured |
 |---|---|
 | BouncyCastle off the nodes' class path | A TLS router without the ahead-of-time cache started with 5.0 to 5.4 s of CPU instead of 6.6 to 7.4 s (three alternating runs, busy machine). |
-| `Unsafe` allowed on nodes | Expected to make C1's buffer access cheaper. Not measured alone; the servers used 134 cores before it and 136 after, with the read mode changed too. |
-| The ahead-of-time cache | Not measured alone. |
+| `Unsafe` allowed on nodes | Expected to make C1's buffer access cheaper. Measured in the second round. |
+| The ahead-of-time cache | Measured in the second round. |
 | `SoftMaxHeapSize` on routers | PSS 430 MB instead of 1,200 MB at a quarter of the load, with about 4% more router CPU. |
+
+## Second round: C2 within the memory limit
+
+The choice of C1 above was wrong, and so was the belief that the kernel dominates. A profile of a C1 primary put 63% of its
+time in compiled Java and 26% in the kernel. No method had over 1.1%: with cold caches every call that is not inlined is a miss.
+
+**The ahead-of-time cache had hidden C2's gain.** With a cache recorded under C1, `-XX:TieredStopAtLevel=4` compiled almost
+nothing with C2 and gained nothing (417 µs against 407 in the event loop). With `-XX:-AOTReplayTraining` it did. A cache recorded
+with C2 was neutral after training on an idle machine, and 20% worse after 2 minutes when trained on a busy one. Replay is off.
+
+### Each option alone
+
+`benchmarks/server-options.py` at commit 6241e46: 20 shards side by side on an idle 32-core machine, one option set each, with TLS,
+1,172 requests/s a shard and 60 consumers. One run. CPU is in µs a request, for a shard's three servers. Start-up includes
+recovering 5,000 tables. PSS is the largest server's, as if 8 servers shared their files.
+
+| Options | Start-up, s | CPU, 0 to 30 s | CPU, 120 to 150 s | PSS at 150 s (highest), MB |
+|---|---|---|---|---|
+| C1 and C2, `InlineSmallCode=1000`, `FreqInlineSize=150`, huge pages; three shards | 5.4 to 5.5 | 567 to 588 | 234 to 238 | 101 to 102 (105) |
+| C1 only and no huge pages, as in 0.1.0 | 3.0 | 433 | 370 | 86 (86) |
+| No huge pages | 5.7 | 618 | 251 | 96 (100) |
+| The JVM's inlining limits | 6.0 | 746 | 234 | 104 (121) |
+| C2 only | 5.0 | 803 | 236 | 87 (92) |
+| No ahead-of-time cache | 6.3 | 601 | 239 | 123 (130) |
+| No cache, compact object headers | 6.2 | 607 | 237 | 122 (124) |
+| Profile replay | 5.3 | 553 | 237 | 101 (101) |
+| `-Dio.netty.noUnsafe=true` | 5.4 | 586 | 235 | 104 (111) |
+| Young generation of 4 MB; of 16 MB | 5.5 | 596; 579 | 233; 232 | 105; 114 |
+| Generational Shenandoah, a cycle every 5 s, no huge pages | 6.8 | 714 | 278 | 122 (151) |
+
+- **The cache** saves 22 MB and 0.9 s of start-up CPU a server, and no steady CPU. **`Unsafe`** gains nothing measurable on a C2 server.
+- **Huge pages** save 6% (8 to 10% on a busy machine). A young collection that touches a new one took up to 10 ms, against at most 2.7 ms without.
+- **Compact headers** gave 8% fewer young collections.
+- **C2 only** is the smallest, but schema changes, failover and even the log sync stay interpreted for minutes or for good.
+- **Shenandoah** paused at most 0.7 ms, against a median of 1.2 ms for young and 60 ms for full serial collections. It misses the memory target.
+- **G1**, under C1 on a busy machine: young pauses of 5.1 ms against 2.2, remark pauses of 11 ms, and 6% more CPU.
+- Within 3% of the default: lower C2 thresholds, `TrustFinalNonStaticFields`, `UseAVX=2`, and Netty without bounds checks.
+
+### C2's peak memory
+
+One compilation took up to 21 MB, which the process keeps for up to 10 s. Schema changes cause recompilation, so among 768
+servers some are always at that peak. Largest compilation of three servers, from `-XX:CompileCommand=MemStat`, on a busy machine:
+
+| Options, with `LoopUnrollLimit=0` | Largest, MB | Compilations over 10 MB | Event loop CPU |
+|---|---|---|---|
+| `FreqInlineSize=150` | 16 | 11 | |
+| **`FreqInlineSize=100`, `MaxInlineLevel=9`** | 14 | 2 | +2% |
+| `InlineSmallCode=500`, `MaxInlineLevel=7`, fewer loop optimizations | 15 | 5 | +4% |
+| `MemLimit` of 10 MB, which leaves the largest methods to C1 | 14 | 11 | +2% |
+
+An unsegmented code cache commits 15 MB instead of 19 to 22 (measured together with `MaxInlineLevel`, `LoopUnrollLimit` and no OSR).
+Less C1 inlining saved 1 MB. Netty's pooled allocator with 256 KB chunks saved 3 MB for 2 to 4% more CPU. Neither is used.
