@@ -61,3 +61,27 @@ delivered an event.
 | TLS, with the start-up changes but no class archive (12 runs) | 2.5 to 4.9 s by position; 3.2 to 6.5 s by time, which needs a connection to the primary first. The runs over 3.3 s came as the load average rose from 29 to 48 |
 
 Slices also start at 4 KB and double. That was not measured by itself; it keeps the one batch per shard small.
+
+## The slow runs after start-up
+
+Runs of up to 1.2 s just after the servers' start were first attributed to cold servers. They were the installation's first runs,
+before the class archive exists: without the archive, every run is that slow, and with it none is.
+
+Start-up was one thread that loaded picocli, YAML, Netty, BoringSSL and the JDK's TLS classes in turn. `TransportPreloader` initializes
+the last three on two other threads. Netty gets one thread, which the main thread joins, because its class initializers have cycles.
+
+| One shard, 2.5 million entries, TLS, reader on 4 cores; alternated | Before | After |
+|---|---|---|
+| Only this change, busy machine, with the archive (10 runs) | 0.82 to 1.02 s | 0.63 to 0.93 s |
+| The same without an archive (10 runs) | 1.51 to 1.90 s | 1.04 to 1.38 s |
+| 15054cb against 62f1c9d, idle machine, with the archive (12 runs) | 0.56 to 0.82 s | 0.42 to 0.52 s |
+| The same without an archive, just after the servers' start (6 runs) | 1.05 to 1.30 s | 0.74 to 1.02 s |
+
+What remains without the archive is the loading of 3,800 classes, with no large item. Only the first runs after an installation or
+upgrade pay it.
+
+For 256 shards (3,000 entries each, TLS, 128 servers a process, the archive, a busy machine, before the preloader; 4 runs each), every
+shard had delivered after 2.6 to 3.0 s by position and 3.2 to 3.9 s by time. Certificate verification in Java, the suspect, was 3% of the reader's
+event loop; the profile is flat at about 2 ms a connection. C1 alone gained 0.3 s in one pair, and was rejected because decoding needs C2.
+
+Against Debezium at 62f1c9d, on 4 cores of the busy machine: 3.5, 2.7 and 3.0 µs a row against 40.0, 35.8 and 40.7, which is 11.3 to 13.8 times.

@@ -25,18 +25,36 @@ def read_tcp_counters(pid):
     )
 
 
+def print_rates(groups, seconds):
+    """Prints each group's counters for one shard and second, over the next `seconds`."""
+
+    def read_counters():
+        counters = {name: read_scheduler_counters(pids) for name, pids in groups.items()}
+        return time.monotonic(), counters | {"stream": read_tcp_counters(*groups["consumers"])}
+
+    start, before = read_counters()
+    time.sleep(max(0, start + seconds - time.monotonic()))
+    end, after = read_counters()
+    if not after["stream"] - before["stream"]:
+        raise RuntimeError("the consumers ended before the second sample; increase --seconds")
+    shard_seconds = (end - start) * len(groups["primary"])
+    print("For each shard and second:")
+    for name, counters in after.items():
+        used = counters - before[name]
+        print(f"  {name}:", *(f"{key} {value / shard_seconds:.3g}" for key, value in used.items()))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cluster", type=pathlib.Path, default=".schemalog")
     parser.add_argument("--consumers", type=int, default=60)
-    parser.add_argument("--seconds", type=int, default=15, help="of warm-up, and of measurement")
+    parser.add_argument("--seconds", type=int, default=20, help="of warm-up, and of measurement")
     options = parser.parse_args()
     cluster = Cluster(options.cluster)
     groups = cluster.get_pids_by_role()
-    shard_count = len(groups["primary"])
     schedule = ["--warm-up", f"{options.seconds}s", "--duration", f"{options.seconds}s"]
     schedule += ["--start-at", int(time.time()) + START_SECONDS]
-    rate = QUERIES_PER_SHARD * shard_count
+    rate = QUERIES_PER_SHARD * len(groups["primary"])
     with (
         cluster.start_command("bench", "run", "--no-audit", "--rate", rate, *schedule) as load,
         cluster.start_command(
@@ -45,20 +63,7 @@ def main():
     ):
         groups["consumers"] = [consumers.pid]
         time.sleep(START_SECONDS + options.seconds)
-        tcp_before = read_tcp_counters(consumers.pid)
-        before = {name: read_scheduler_counters(pids) for name, pids in groups.items()}
-        sample_seconds = options.seconds - 2
-        time.sleep(sample_seconds)
-        shard_seconds = sample_seconds * shard_count
-        print("For each shard:")
-        for name, pids in groups.items():
-            used = read_scheduler_counters(pids) - before[name]
-            print(
-                f"  {name}: {used['cpu_seconds'] / shard_seconds:.4f} cores,"
-                f" {used['wake_ups'] / shard_seconds:.0f} wake-ups/s"
-            )
-        for name, count in (read_tcp_counters(consumers.pid) - tcp_before).items():
-            print(f"  {count / shard_seconds:.0f} stream {name}/s")
+        print_rates(groups, options.seconds * 2 / 3)
         for process in (load, consumers):
             output = wait_for_output(process)
             print(*re.findall(r"^(?:Latency|reads  |writes  |stream lag).*", output, re.M), sep="\n")
