@@ -1,10 +1,14 @@
 package io.schemalog.router.rollout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
@@ -34,7 +38,7 @@ final class ShardMigration {
   private static final ReentrantLock RESOLUTION_LOCK = new ReentrantLock(true);
 
   /** A step in the form in which it is sent, which is much smaller than its resolved change. */
-  private record ResolvedStep(Step step, byte[] encodedChange, boolean altersTable) {}
+  private record ResolvedStep(Step step, byte[] encodedChange, boolean needsValidation) {}
 
   private final ControlClient control;
   private final int shard;
@@ -98,7 +102,7 @@ final class ShardMigration {
   void validate(Map<String, TableVersion> tables) {
     Step step = script.steps().getFirst();
     List<ResolvedStep> resolved = List.of(resolve(step, tables));
-    if (altersTable(resolved)
+    if (needsValidation(resolved)
         && awaitValidation(resolved).getFirst() instanceof ChangeOutcome.Rejected rejected) {
       throw rejected.error();
     }
@@ -179,7 +183,7 @@ final class ShardMigration {
             ControlResponse.Tables.class);
     LogPosition describedPosition = tables.position();
     List<ResolvedStep> resolved = resolvePrefix(batch, floors.raiseCounters(tables.tables()));
-    if (resolved.size() > 1 && altersTable(resolved)) {
+    if (resolved.size() > 1 && needsValidation(resolved)) {
       long passingCount =
           send(resolved, true).stream()
               .takeWhile(outcome -> !(outcome instanceof ChangeOutcome.Rejected))
@@ -225,11 +229,20 @@ final class ShardMigration {
         ControlRequest.ApplySchemaChanges.encodeChange(
             new SchemaChange(
                 step.getChangeId(changeIdPrefix), step.statement().sql(), rolloutId, changes)),
-        changes.stream().anyMatch(TableChange.Alter.class::isInstance));
+        changes.stream().anyMatch(change -> canRowsViolate(change, tables)));
   }
 
-  private static boolean altersTable(List<ResolvedStep> steps) {
-    return steps.stream().anyMatch(ResolvedStep::altersTable);
+  private static boolean canRowsViolate(TableChange change, Map<String, TableVersion> tables) {
+    if (!(change instanceof TableChange.Alter alter)) {
+      return false;
+    }
+    TableDefinition source = requireNonNull(tables.get(alter.sourceName())).definition();
+    return !source.indexes().equals(alter.definition().indexes())
+        || RowConverter.between(source, alter.definition(), alter.fillValues()).canFail();
+  }
+
+  private static boolean needsValidation(List<ResolvedStep> steps) {
+    return steps.stream().anyMatch(ResolvedStep::needsValidation);
   }
 
   private List<ChangeOutcome> send(List<ResolvedStep> steps, boolean validateOnly) {
