@@ -34,6 +34,18 @@ statements succeed, not their rows; the script checks a count and a row after lo
 With prepared statements the ratio is at the target in one run and below it in the other. The router's
 figure did not move; the proxy's did.
 
+## On an idle machine
+
+`run.py --subject-cpus 0-3 --other-cpus 4-31 --seconds 10` at commit f4942f0, with the 90 s warm-up; one run of three alternating rounds.
+
+| CPU µs per query | ShardingSphere | Schemalog | Ratio of medians | 5,000 tables | Against 2 |
+|---|---|---|---|---|---|
+| Prepared | 395, 311, 323 | 37.8, 28.2, 31.9 | **10.1** | 33.6, 30.2, 32.1 | +1% |
+| Text | 404, 368, 430 | 32.4, 29.3, 36.2 | **12.5** | 30.8, 33.8, 29.4 | −5% |
+
+A run with one core for each subject, on a busy machine, gave ratios of 18 and 31, and +16% and −18% at 5,000 tables. It does not count: the proxy's
+cost halved between its rounds, so it was not warm.
+
 ## Where the time goes
 
 About 6 µs is user time, with a flat profile: no compiled method, with what it inlines, is above 2.1% of

@@ -33,7 +33,8 @@ segments between a router and its servers. The 40 ms cannot be raised per socket
 
 **Deoptimization** at the first schema change was suspected of stalling the loop. The trap limits cut its count from 109 to 8, but there
 was no stall to remove: without them, the loop's busiest 100 ms used 0.43 to 0.46 of a core in the steady state, 0.44 to 0.45 during the first
-rollout and 0.43 to 0.44 during the first promotion.
+rollout and 0.43 to 0.44 during the first promotion. On separate machines p99 did rise from 24 to 42 ms for 2 to 3 s at that point; whether the limits
+remove that was not measured.
 
 ## Where the time goes
 
