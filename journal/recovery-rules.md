@@ -34,6 +34,17 @@ It found no fault in the election and recovery rules. After the fixes, 200,000 s
 threads: 1.4 billion steps, 27.8 million entries, 130,000 old disks, 125,000 empty disks, 137,000 flipped
 bits, 128,000 replacements and 280,000 failed writes or syncs.
 
+A later change of the hedge timing gave every seed a new schedule, and two of them found older defects:
+
+- **A repaired entry was discarded** (1 seed in 200,000). A second report of the same damage started another
+  repair after the first had succeeded. Then the only peer with the entry lost its disk, both peers declined,
+  and the member cut its log at a good, committed entry. It now reads the record again before cutting.
+- **A shard that never recovered** (1 seed in 20,000). Both followers needed a checkpoint, and asked for the later
+  one that they preferred. The leader had restarted, and could not write it without a commit, which needs a
+  follower. A member now asks first for what the current leader requires.
+
+`AvailabilityTest` has a case for each that fails without the fix. Afterwards 500,000 seeds passed.
+
 ## Can it fail?
 
 Each fault is planted by rewriting messages. The counts are from the first version of the fault schedule.
