@@ -45,12 +45,13 @@ measure_rate() {
   for pid in "${pids[@]}"; do wait "$pid"; done
 }
 
-# Prints the main figures of the report on standard input, which was measured at rate $1.
+# Prints the main figures of the report on standard input. The rate is the measured one, which is
+# below the requested one if the generator started late.
 summarize_report() {
-  awk -F '  +' -v rate="$1" '
+  awk -F '  +' '
     { count[$1] = $2; percentiles[$1] = $3 "/" $4 "/" $5; p99[$1] = $4 }
     END {
-      printf "%6d %23s %23s %9.2f %7.1f %7.1f %6d %5d\n", rate, percentiles["reads"],
+      printf "%6d %23s %23s %9.2f %7.1f %7.1f %6d %5d\n", count["requests per second"], percentiles["reads"],
         percentiles["writes"], p99["generator send delay"], count["servers: busy millicores"] / 1000,
         count["routers: busy millicores"] / 1000, count["failed requests"], count["violations"]
     }'
@@ -85,7 +86,7 @@ for rate in $rates; do
   }
   echo "Rate: $rate requests/s"
   "$schemalog" bench report "$work"/{run,consume,monitor}.json | tee "$work/report"
-  summarize_report "$rate" <"$work/report" >>"$work/summary"
+  summarize_report <"$work/report" >>"$work/summary"
   warm_up_seconds=${LATER_WARM_UP_SECONDS:-10}
 done
 cat "$work/summary"
