@@ -83,8 +83,17 @@ final class BenchTest {
         .contains(
             "stream lag", "servers: busy millicores", "reads, unchanged tables, shard under DDL")
         .containsPattern("routers: received_bytes_total.*tracker")
+        .contains("from saved to all routers", "from saved to acknowledged by all")
         .doesNotContain("client errors");
     assertThat(Files.readString(series)).contains("\nreads,", "\nwrites,");
+  }
+
+  @Test
+  void timesTheColdStartOfARouter() {
+    assertThat(cluster.runCommand("bench", "cold-start", "--router", "router1").requireSuccess())
+        .containsPattern("router1: read all shards after \\d+ ms");
+    assertThat(cluster.runCommand("bench", "cold-start", "--router", "shard0-a").errors())
+        .contains("shard0-a is not a router");
   }
 
   @Test
