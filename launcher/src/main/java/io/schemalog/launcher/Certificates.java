@@ -71,8 +71,7 @@ final class Certificates {
     }
   }
 
-  private static X509v3CertificateBuilder createBuilder(
-      X500Name issuer, X500Name subject, KeyPair keys) {
+  static X509v3CertificateBuilder createBuilder(X500Name issuer, X500Name subject, KeyPair keys) {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
         issuer,
@@ -83,7 +82,7 @@ final class Certificates {
         keys.getPublic());
   }
 
-  private static void writePem(Path file, Object content) throws IOException {
+  static void writePem(Path file, Object content) throws IOException {
     StringWriter text = new StringWriter();
     try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
       writer.writeObject(content);

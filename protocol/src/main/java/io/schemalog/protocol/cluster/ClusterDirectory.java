@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.cert.X509Certificate;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -147,10 +149,11 @@ public final class ClusterDirectory {
   public synchronized SslContext getServerSslContext() {
     if (serverSslContext == null) {
       serverSslContext =
-          buildSslContext(() ->
-              SslContextBuilder.forServer(
-                  PemFiles.readPrivateKey(getNodeKeyFile(path)),
-                  PemFiles.readCertificates(getNodeCertificateFile(path))));
+          buildSslContext(() -> {
+            List<X509Certificate> chain = PemFiles.readCertificates(getNodeCertificateFile(path));
+            return SslContextBuilder.forServer(
+                PemFiles.readPrivateKey(getNodeKeyFile(path), chain.getFirst()), chain);
+          });
     }
     return serverSslContext;
   }

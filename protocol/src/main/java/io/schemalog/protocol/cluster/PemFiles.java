@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -20,11 +21,11 @@ import java.util.List;
 final class PemFiles {
   private PemFiles() {}
 
-  /** Reads an unencrypted PKCS #8 elliptic-curve key, as the launcher generates it. */
-  static PrivateKey readPrivateKey(Path file) {
+  /** Reads an unencrypted PKCS #8 key with the algorithm of {@code certificate}. */
+  static PrivateKey readPrivateKey(Path file, X509Certificate certificate) {
     try {
       String base64 = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
-      return KeyFactory.getInstance("EC")
+      return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
           .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new IllegalArgumentException("no valid private key in " + file + ": " + e, e);
@@ -33,9 +34,14 @@ final class PemFiles {
 
   static List<X509Certificate> readCertificates(Path file) {
     try (InputStream input = Files.newInputStream(file)) {
-      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-          .map(X509Certificate.class::cast)
-          .toList();
+      List<X509Certificate> chain =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (chain.isEmpty()) {
+        throw new CertificateException("the file is empty");
+      }
+      return chain;
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("no valid certificate in " + file + ": " + e, e);
     }

@@ -1,0 +1,33 @@
+package io.schemalog.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Settings;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeKeyTest {
+  @Test
+  void loadsAnRsaKey(@TempDir Path temporary) throws Exception {
+    Path directory = temporary.resolve("cluster");
+    ClusterDirectory cluster =
+        ClusterInitializer.create(directory, FreePorts.createLayout(1, 1, Settings.DEFAULTS));
+    KeyPair keys = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+    X500Name name = new X500Name("CN=node");
+    Certificates.writePem(
+        ClusterDirectory.getNodeCertificateFile(directory),
+        Certificates.createBuilder(name, name, keys)
+            .build(new JcaContentSignerBuilder("SHA256withRSA").build(keys.getPrivate())));
+    Certificates.writePem(
+        ClusterDirectory.getNodeKeyFile(directory), new JcaPKCS8Generator(keys.getPrivate(), null));
+
+    assertThat(cluster.getServerSslContext().isServer()).isTrue();
+  }
+}
