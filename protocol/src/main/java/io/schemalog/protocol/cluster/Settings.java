@@ -31,6 +31,7 @@ public final class Settings {
 
   /** How a read on a primary is made linearizable. */
   public enum PrimaryReadMode {
+    AUTO,
     TERM_WITNESS,
     READ_INDEX
   }
@@ -79,8 +80,8 @@ public final class Settings {
       declare(
           Setting.ofChoice(
               "primary_read_mode",
-              PrimaryReadMode.TERM_WITNESS,
-              "term_witness or read_index: how reads on a primary are made linearizable."));
+              PrimaryReadMode.AUTO,
+              "term_witness, read_index or auto (by shard count): how primary reads are linearized."));
   public static final Setting<Duration> MAX_REPLICA_LAG =
       declare(
           Setting.ofDuration(
