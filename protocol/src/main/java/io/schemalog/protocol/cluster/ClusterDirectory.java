@@ -167,7 +167,9 @@ public final class ClusterDirectory {
       clientSslContext =
           buildSslContext(() ->
               SslContextBuilder.forClient()
-                  .trustManager(getAuthorityCertificateFile(path).toFile())
+                  .trustManager(
+                      new CachingTrustManager(
+                          PemFiles.readCertificates(getAuthorityCertificateFile(path))))
                   .endpointIdentificationAlgorithm(null));
     }
     return clientSslContext;
