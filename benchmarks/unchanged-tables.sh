@@ -34,8 +34,9 @@ build_index() { run_sql <<<"CREATE INDEX by_code ON large (code); DROP INDEX by_
 migrate_tables() { run_rollout add && run_rollout drop; }
 
 run_load() {
-  "$schemalog" bench run "${cluster[@]}" --rate "$rate" --connections 32 --no-audit \
-    --warm-up "$1" --duration "${seconds}s" 2>/dev/null
+  # C2 would still be compiling the generator during these short runs.
+  SCHEMALOG_OPTIONS=-XX:TieredStopAtLevel=1 "$schemalog" bench run "${cluster[@]}" --rate "$rate" \
+    --connections 32 --no-audit --warm-up "$1" --duration "${seconds}s" 2>/dev/null
 }
 
 "$schemalog" cluster up "${cluster[@]}" --shards 1 --routers 1 --base-port "${1:-13300}" >&2

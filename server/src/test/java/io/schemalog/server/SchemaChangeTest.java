@@ -221,7 +221,7 @@ class SchemaChangeTest {
     var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
     server.runUntilIdle();
     assertThat(server.state.appliedIndex()).isEqualTo(startIndex + 4);
-    server.loop.advanceClock(Duration.ofMillis(80));
+    server.loop.advanceClock(Duration.ofMillis(20));
     assertThat(((ControlResponse.ChangeOutcomes) server.await(response)).outcomes())
         .hasSize(6)
         .hasOnlyElementsOfType(Saved.class);

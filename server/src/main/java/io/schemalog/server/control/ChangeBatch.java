@@ -28,7 +28,7 @@ final class ChangeBatch implements SliceScheduler.Task {
    * The time between groups of changes while the server has queries. Each change leaves some
    * kilobytes for the next collection to copy, on all three servers.
    */
-  private static final Duration PAUSE_WHILE_BUSY = Duration.ofMillis(80);
+  private static final Duration PAUSE_WHILE_BUSY = Duration.ofMillis(20);
 
   private final SchemaChanger changer;
   private final ControlRequest.ApplySchemaChanges request;
