@@ -43,3 +43,61 @@ entries packed into their leaves instead of one array each, or a concurrent coll
 
 The price of pacing: under load, a 5,000-table migration takes at least 10 s a shard, and a scan or build about ten
 times its CPU time.
+
+## Causes, by measurement
+
+On a shared machine p99 cannot resolve 20%, so each change was judged by pause time from the collector's log and by
+each thread's CPU time. Single runs of 10 s on four cores; the primary pauses about 10 ms without DDL.
+
+| Change | Measured on the primary | Before | After |
+|---|---|---|---|
+| Packed keys (alone in `row-store.md`; here with C2 too) | Pauses in an index build | 156 ms | 81 ms |
+| C2 and packed keys, with pacing by time | Pauses in a type change | 51 ms | 177 ms |
+| Pacing by allocation, 16 MB/s, and less allocation a row | Pauses in a type change | 177 ms | 33 to 37 ms |
+| The same | Pauses in an index build | 81 ms | 33 to 85 ms |
+| Finding a definition by fingerprint before building it | Decoding 15 columns, first 5,000 times, alone | 66 to 90 µs | 40 to 46 µs |
+| That, C2, and 4 changes every 20 ms instead of 1 every 2 ms | Event loop time that a migration adds | 250 ms/s | 30 ms/s |
+
+- **Pacing by time was the wrong measure.** Faster code allocates more in its 100 µs, so C2 tripled the collections.
+  The pause after a slice is now proportional to the heap's growth during it.
+- **Sorting on another thread** was considered and not built. Collections stop every thread, and packed leaves
+  remove the objects and dirty cards that sorting would.
+- **A migration's pauses did not fall:** 30 to 45 ms on each server, for the history that the changes leave. Most of
+  that time goes to scanning and copying small objects.
+- **Compilation.** In a process's first migration, a scheduler trace showed event loops waiting 230 ms in 8 s behind
+  compiler threads, against 2 ms without DDL. A 300 µs scheduler slice for the loops (`sched_setattr`) halved the wait
+  per second of compilation in one noisy pair. It needs a native call, and was not adopted.
+- **Not addressed:** a checkpoint of a million converted rows causes about 90 young collections in 2 s, and a full
+  collection takes 230 to 300 ms. Single young pauses of 10 to 18 ms appear while the old generation grows; the
+  untested guess is first-touch page faults in the virtual machine.
+
+## Results on an idle machine
+
+Four clusters side by side on 8 cores each, sharing a disk, after 35 s of warm-up, with the generator on C1. Each entry
+is read p99 with DDL over that of the run before it. No request failed and no answer was wrong.
+
+| DDL | Pacing | Run length | Six pairs | Median | Median for writes |
+|---|---|---|---|---|---|
+| None | | 15 s | 1.71, 0.88, 0.92, 1.37, 0.83, 0.57 | 0.90 | 1.15 |
+| Type change | 16 MB/s | 10 s | 1.20, 1.33, 0.89, 1.08, 1.66, 1.51 | 1.27 | 1.23 |
+| Type change | **5 MB/s** | 15 s | 1.06, 1.08, 1.08, 1.38, 0.73, 0.63 | 1.07 | 1.13 |
+| Index build | 16 MB/s | 10 s | 1.49, 1.10, 2.00, 0.90, 1.24, 1.66 | 1.37 | 1.36 |
+| Index build | **5 MB/s**, rows not copied | 15 s | 1.21, 1.30, 1.69, 1.69, 0.91, 0.65 | 1.26 | 1.19 |
+| Migration | **200 changes/s** | 10 s | 1.67, 1.64, 1.33, 0.89, 1.73, 2.18 | 1.66 | 1.38 |
+| Migration | 50 changes/s (abdff10) | 15 s | 1.44, 1.65, 1.13, 2.18, 0.89, 1.57 | 1.50 | 1.32 |
+| Migration | 200 changes/s, `MaxTenuringThreshold=0` | 10 s | 1.56, 1.55, 1.63, 1.26, 1.49; one control stalled | 1.55 | 1.45 |
+
+The defaults are in bold. The first row shows that the noise exceeds the 20% in question, so the type change is only
+probably within the target, and the index build probably outside it. The migration misses it. Its ratio rose from 1.35
+because the control fell from about 2.1 to 1.3 ms, while its own p99 fell only from 2.6 to 2.2 ms. A quarter of the rate
+gained nothing beyond the noise and took 124 s, so it was reverted. These runs cover only a migration's first 15 to 20 s,
+when the compilers are busiest, and the benchmark drops an index before the replicas have built it.
+
+| Duration on a shard that has queries | 0.1.0 | Now |
+|---|---|---|
+| Migration of 5,000 tables | At least 20 s by its pacing; not timed | 29 s |
+| `MODIFY` on two shards of a million rows each, which scans twice | Failed after 45 s | 84 s |
+| `ADD INDEX` there, which builds twice | Failed after 45 s | 142 s; 7 s without queries |
+
+The failures were a bug: each retry of a validation that outlasted its timeout queued another scan. A retry now joins
+the batch in progress.

@@ -33,3 +33,21 @@ to continue in a later slice. Reading an expired view throws, so a mistake canno
 
 Nodes are removed when empty but never merged. A table from which most rows are deleted keeps up to 320 bytes a row
 until the server restarts.
+
+## Packed keys
+
+An index build still paused the loop for 6 ms at a time. Each entry was an array for the collector to copy, and each
+insertion dirtied the cards of two reference arrays in the old generation. A node now keeps its keys in one byte array
+(`PackedKeys`), an index leaf has no value array, and ascending insertions fill a leaf instead of half of it.
+
+100,000 rows of 170 bytes, then a million index entries in scattered order. C2, three alternating runs on a busy machine:
+
+| | An array per key | Packed |
+|---|---|---|
+| Heap for a row / an index entry | 236 / 47 B | 211 / 30 B |
+| Get | 1.5 to 1.7 µs | 1.0 to 1.2 µs |
+| Index entry | 1.7 to 2.4 µs | 1.3 to 1.4 µs |
+| Young pauses for the million entries | 211 to 232 ms | 72 to 77 ms |
+| Full collection of the rows | 31 to 41 ms | 17 to 27 ms |
+
+The cost is that a scan copies each key.
