@@ -59,7 +59,7 @@ Its own gain was not measured.
 
 Not built: values packed into leaves, because a transaction's snapshot would then make each write copy 4 KB; and weak references
 alone instead of closing snapshots, because a promoted view would count as open until a full collection. The weak reference remains for
-snapshots that are never closed, such as a stream's: reuse then stops until the view is collected. A read of a closed snapshot throws once its arrays can be reused.
+snapshots that are never closed, such as one that a stream reader abandons: reuse then stops until the view is collected. A read of a closed snapshot throws once its arrays can be reused.
 
 ### Result
 

@@ -3,17 +3,20 @@ package io.schemalog.server;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.StoreSnapshot;
 import io.schemalog.server.storage.TableView;
 import io.schemalog.server.stream.StreamSource;
 import io.schemalog.tracker.Heartbeat;
 import io.schemalog.tracker.PublisherHost;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -69,16 +72,24 @@ record PublishedState(ServerContext context, BooleanSupplier applyDelayed)
   @Override
   public RowSnapshot takeRowSnapshot() {
     RowStore rows = context.state().rows();
-    // Not closed, since a background read may outlive its session.
-    List<Map.Entry<String, TableView>> tables = rows.captureTables(rows.takeSnapshot());
+    StoreSnapshot snapshot = rows.takeSnapshot();
+    List<Map.Entry<String, TableView>> tables = rows.captureTables(snapshot);
     // Filled by the first scan, which is not on the event loop.
     Map<Long, TableView> tablesById = new HashMap<>();
-    return version -> {
-      if (tablesById.isEmpty()) {
-        tables.forEach(table ->
-            tablesById.put(table.getValue().layout().version().tableId(), table.getValue()));
+    return new RowSnapshot() {
+      @Override
+      public Iterator<byte[]> scanRows(TableVersion version) {
+        if (tablesById.isEmpty()) {
+          tables.forEach(table ->
+              tablesById.put(table.getValue().layout().version().tableId(), table.getValue()));
+        }
+        return requireNonNull(tablesById.get(version.tableId())).scanAllRows();
       }
-      return requireNonNull(tablesById.get(version.tableId())).scanAllRows();
+
+      @Override
+      public void close() {
+        snapshot.close();
+      }
     };
   }
 }

@@ -1,6 +1,7 @@
 package io.schemalog.acceptance.stream;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.NodeName;
@@ -15,6 +16,7 @@ import io.schemalog.server.stream.StreamSource;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.stream.LongStream;
 
 /**
@@ -26,6 +28,7 @@ final class ScriptedServer implements StreamSource, LogReader {
   Role role;
   int leader;
   long lagMillis;
+  int openSnapshotCount;
   boolean damaged;
   boolean diskHangs;
 
@@ -104,13 +107,23 @@ final class ScriptedServer implements StreamSource, LogReader {
   @Override
   public RowSnapshot takeRowSnapshot() {
     ScriptedShard.Step step = shard.getStep(appliedIndex);
-    return version ->
-        step.keysByTable().entrySet().stream()
+    openSnapshotCount++;
+    return new RowSnapshot() {
+      @Override
+      public Iterator<byte[]> scanRows(TableVersion version) {
+        return step.keysByTable().entrySet().stream()
             .filter(
                 table -> step.history().findCurrent(table.getKey()).tableId() == version.tableId())
             .flatMap(table -> table.getValue().stream())
             .map(key -> ScriptedShard.encodeRow(version.definition(), key))
             .iterator();
+      }
+
+      @Override
+      public void close() {
+        openSnapshotCount--;
+      }
+    };
   }
 
   @Override

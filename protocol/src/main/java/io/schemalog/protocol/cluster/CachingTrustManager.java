@@ -22,9 +22,6 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
   private volatile List<X509Certificate> validatedChain = List.of();
 
   CachingTrustManager(List<X509Certificate> authorities) {
-    if (authorities.isEmpty()) {
-      throw new IllegalArgumentException("the authority's certificate file is empty");
-    }
     try {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);

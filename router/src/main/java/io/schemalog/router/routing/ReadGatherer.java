@@ -26,7 +26,6 @@ final class ReadGatherer {
   private final boolean inTransaction;
   private @Nullable CallOutcome failure;
   private int remainingCount;
-
   private boolean finished;
 
   ReadGatherer(

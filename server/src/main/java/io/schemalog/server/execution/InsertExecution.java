@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs an INSERT, one row after another, each seeing the earlier ones. */
 final class InsertExecution implements Execution {
-
   private final Plan.Insert plan;
   private final Parameters parameters;
   private final Evaluator evaluator;

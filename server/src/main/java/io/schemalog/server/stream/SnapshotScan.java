@@ -64,6 +64,9 @@ final class SnapshotScan {
           new StreamRecord.Rows(position, timestampMillis, List.of(part)), writer);
       rowNumber += rowCount;
     }
+    if (complete) {
+      snapshot.close();
+    }
     return new Slice(position, timestampMillis, writer.toByteArray());
   }
 

@@ -11,6 +11,9 @@ public interface StreamSource {
   interface RowSnapshot {
     /** Returns the rows of {@code version}, which is current in the snapshot, in its definition. */
     Iterator<byte[]> scanRows(TableVersion version);
+
+    /** Called after the last read. An abandoned snapshot ends when it is garbage collected. */
+    void close();
   }
 
   /** Returns the history with every applied change. */
