@@ -53,6 +53,7 @@ received 59 MB, or 46 B per changed table, and 300 new definitions.
 
 - **The router pulls.** One `Subscribe` buys one update. Pushing would save that 9 B request, but needs a queue and an overflow rule on
   the server, and a buffer on the router for deltas that arrive during a fetch. Pulling needs none, and coalesces by itself.
+  `notification-under-load.md` later added a window of 16 deltas.
 - **Catalogs are transferred as a Merkle trie.** The alternative was to ask for a difference from a catalog that the router holds.
   That works only if the server once had that catalog, which fails when the first shard loaded is the one that is ahead.
   Fetching nodes by hash works between any two catalogs, and makes manifests and definitions one mechanism.
