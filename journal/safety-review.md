@@ -63,3 +63,49 @@ Two defects that this review left open, an unsynced parent directory and a repai
 Lost, repeated and stale notifications are covered by `NotificationFaultTest` and `FailoverTest`, an isolated primary by
 `IsolatedPrimaryTest`, an interrupted change and the table limit by `ServerScenarioTest`, and damaged records by `DiskFaultTest`. Replacement at a new address and a slow subscriber
 (`PublisherSessionTest`) had no test before.
+
+## The performance changes after 0.1.0
+
+A second review, by someone who wrote none of them, read the product changes from dfb1256 to 0756e0e. It found no wrong answer and no
+data loss.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Only elliptic-curve node keys loaded (4e3f8e8). | A cluster with an RSA `node.key` served on 0.1.0, and did not start after the upgrade. | Fixed in ea686f0; `NodeKeyTest`. |
+| A stream's row snapshot was never closed, which suspended array reuse until it was collected. | Known; see [server-memory.md](server-memory.md). | Closed after its last row in 0756e0e. The gain was not measured. An abandoned one still ends by collection, since a background read may outlive its session. |
+| A 0.1.0 server exits when it downloads a checkpoint with former column names. | Rename, prune on upgraded peers, then start an empty 0.1.0 replica. Restarted from the new release, it recovers. | In the changelog. There is no downgrade. |
+| The new `rollout start` reports `connection closed` on a 0.1.0 router. | Run. | In the changelog. |
+| DDL pacing is a step, not proportional to the load. | `ADD INDEX` on 300,000 rows took 0.6 s at 0 and 1 queries/s, 1.2 s at 5, and 18 to 19 s at 20 and 200; one or two runs each. | Open, and documented. Scaling the pause with the query rate would remove it. |
+| No document gave the upgrade procedure. | | Added to the operations manual, with `benchmarks/rolling-upgrade.sh`. |
+
+### Suspicions that were wrong
+
+| Suspicion | Why it does not happen |
+|---|---|
+| A reused array is still held by a result, a batch or a transaction. | Rows leave the store as copies. A sliced statement takes its own snapshot, so aborting its transaction does not expire its view. |
+| An overlapping round confirms a read that arrived after it was sent. | A read always asks for the round after the last one sent. |
+| A hedged replica read returns rows of an earlier plan. | Replanning ends the attempt, and a hedge counts only while its attempt is unanswered. |
+| Two different statements join one validation. | Change ids outside a rollout have a random prefix. |
+| The k-way merge trusts shards that sort differently. | Differing label orders are refused, and so is a sort under any collation but the binary one. |
+| The router skips a validation that a lossy conversion of a unique key needs. | Every conversion that changes an encoding counts as one that can fail. |
+| A new primary holds writes for the whole paced index build. | A waiting write ends the pacing: the first write after a promotion took 0.6 s, where the paced build takes 18 s. |
+| `auto` defaults make `cluster.yaml` unreadable for 0.1.0 consumers. | Defaults are written as comments. |
+
+### Runs
+
+All on one machine, so without partitions or power loss. None had a violation.
+
+| Run | Checked |
+|---|---|
+| Three rolling upgrades of 2 shards under 0.1.0's fault harness, whose readers and rollout client are those of 0.1.0: servers first, routers first with TLS, and read index with TLS | 363,000 answers, 843,000 events. The only failed requests, 15 to 29 a run, were writes with an unknown outcome. |
+| Four runs of `bench faults` on 2 shards, 17 minutes and 179 faults, in both read modes; the last on 0756e0e | 1.02 million answers, 2.2 million events |
+| Data written, renamed and pruned by 0.1.0, then read by both releases' commands from new nodes | Equal snapshots of 40,000 rows, and equal history. In a second cluster, equal events from the log, with and without a filter. |
+| Transfers between accounts beside multi-shard scans, repeated reads in transactions, index builds, primary key changes and snapshot readers of both releases | Constant sums and intact rows over 46,000 transfers and 3,300 scans |
+| A 5,000-table migration under load, with the primary killed, then paused and resumed | 5,000 saved statements, and three equal histories |
+
+### Changed tests
+
+No checker changed, and no check is weaker. `OrderedMapTest` compares values by content instead of identity, and makes them random
+to keep them distinct. `SchemaSubscriberTest` waits one update interval between changes, so that each is still a delta of its own.
+`ReadRoutingTest` expects a hedge for one silent witness, and the former fallback for two. `bench notification` warns of a late step
+instead of exiting, and the step's times include the delay.
