@@ -28,6 +28,12 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   private static final long TICK_NANOS = QueryRouter.TICK.toNanos();
 
+  /**
+   * An unanswered ping is repeated at this interval. A partition can leave the connection
+   * half-open, and only new data makes the server's kernel reset it.
+   */
+  private static final long PING_INTERVAL_TICKS = Duration.ofMillis(500).toNanos() / TICK_NANOS;
+
   /** Awaits one response. */
   interface Receiver {
     /** Reserves memory for a response of {@code byteCount} bytes, or returns why it cannot. */
@@ -130,10 +136,12 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     boolean awaitsResponse = !receivers.isEmpty() || pingTick > 0;
     if (state != State.OPEN || !awaitsResponse) {
       silentTicks = 0;
-    } else if (!isPingExpired()) {
+    } else {
       silentTicks++;
       if (pingTick == 0 && silentTicks >= pingDelay.getNanos() / TICK_NANOS) {
         pingTick = silentTicks;
+      }
+      if (pingTick > 0 && (silentTicks - pingTick) % PING_INTERVAL_TICKS == 0) {
         send(new QueryRequest.GetTerm(++lastCorrelationId));
       }
     }

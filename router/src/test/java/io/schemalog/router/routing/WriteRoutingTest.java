@@ -95,6 +95,22 @@ class WriteRoutingTest {
   }
 
   @Test
+  void aPingWhoseResponseWasLostIsRepeated() {
+    primary.silent = true;
+    fixture.execute(PRIMARY, UPDATE);
+    primary.takeExecute();
+    fixture.loop.runFor(Duration.ofSeconds(2));
+    var held = fixture.execute(PRIMARY, UPDATE);
+    assertThat(primary.requests).isEmpty();
+    assertThat(primary.termRequestCount).isEqualTo(4);
+
+    primary.silent = false;
+    fixture.loop.runFor(Duration.ofMillis(500));
+    primary.respond(new QueryResponse.Written(primary.takeExecute().correlationId(), 1, 0));
+    assertThat(held).isCompletedWithValue(new Outcome.Written(1, 0));
+  }
+
+  @Test
   void anEarlierOutageDoesNotShortenTheNextHold() {
     fixture.execute(PRIMARY, UPDATE);
     primary.respond(
