@@ -24,7 +24,7 @@ stalled for 58 ms, which set the p99.9. It ran on the serial collector, so `benc
 itself and did not remove all stalls: later runs still show send delays of up to 40 ms, cause unknown.
 
 40,000, 60,000 and 80,000 requests/s (one run each) overloaded the cluster, with each single-threaded router at 0.85 cores. The highest
-rate that holds the latency target was not searched for.
+rate that holds the latency target is in the last section.
 
 ## Baseline against de81c5a
 
@@ -91,3 +91,57 @@ The proxy and the routers were warmed for 60 s instead of 90. An earlier measure
 against those, the ratios would be 6.1 and 8.3 rather than 9.8 and 10.9.
 
 Resuming in a six-hour log took 0.92 to 1.21 s in the first round after the cluster started, and 0.48 to 0.92 s in the next two.
+
+## The highest rate that holds the latency target
+
+No rate holds it between the separate machines, since their bare echo does not. So a quarter of the cluster ran on this one machine:
+192 server processes, 10 routers, 5,000 tables, 60 consumers and the generator, with fsync, without TLS, during a rollout.
+
+```sh
+export SCHEMALOG=BUILD/bin/schemalog CLUSTER=BUILD/cluster SHARDS=64 ROUTERS=10 CONSUMERS=60
+RATES= benchmarks/rollout-load.sh    # loads the tables, once for each build
+RATES="20000 10000 15000 20000 25000 30000 40000 50000" FIRST_WARM_UP_SECONDS=50 LATER_WARM_UP_SECONDS=8 \
+  SECONDS_PER_RUN=12 benchmarks/rollout-load.sh
+```
+
+0.1.0 (dfb1256) and ea686f0 alternated three times, each with its own generator and consumers. Every run restarts the cluster, and its
+first rate is the warm-up. **0.1.0's second run and ea686f0's first met host contention**: the virtual CPUs waited 49, 314 and 3 s for
+the host in 0.1.0's runs, and 581, 13 and 16 s in ea686f0's. No run had a violation.
+
+| Requests/s | Read p99, 0.1.0 | ea686f0 | Write p99, 0.1.0 | ea686f0 |
+|---|---|---|---|---|
+| 20,000, warm-up | 13, 69, 8.2 | 4,014, 6.8, 8.5 | 16, 80, 11 | 4,047, 9.7, 11 |
+| 10,000 | 3.0, 532, 2.5 | 332, 4.0, 4.0 | 5.7, 537, 5.2 | 334, 6.4, 6.1 |
+| 15,000 | 3.2, 19, 3.0 | 14, 3.8, 3.7 | 6.0, 25, 5.6 | 19, 6.4, 6.6 |
+| 20,000 | 5.2, 28, 5.02 | 23, 3.3, 8.3 | 7.4, 34, 7.6 | 28, 6.3, 11 |
+| 25,000 | 9.8, 43, 13 | 27, 7.1, 9.1 | 12, 44, 15 | 34, 9.9, 12 |
+| 30,000 | 15, 24, 15 | 52, 15, 16 | 18, 27, 18 | 61, 19, 20 |
+| 40,000 | 938, 1,892, 545 | 2,998, 64, 30 | 963, 1,933, 586 | 3,047, 75, 35 |
+| 50,000 | 5,276, 5,014, 3,932 | 8,225, 34, 90 | 5,308, 5,046, 3,981 | 8,290, 40, 99 |
+
+| Requests/s | Read p99.9, 0.1.0 | ea686f0 | Write p99.9, 0.1.0 | ea686f0 |
+|---|---|---|---|---|
+| 10,000 | 20, 549, 19 | 365, 6.7, 6.6 | 20, 553, 23 | 367, 8.8, 9.3 |
+| 15,000 | 20, 32, 23 | 22, 6.9, 6.4 | 21, 39, 25.5 | 26, 10, 9.6 |
+| 20,000 | 27, 40, 24 | 44, 6.2, 13 | 29, 46, 28 | 49, 9.3, 15 |
+
+| At 30,000 requests/s | 0.1.0 | ea686f0 |
+|---|---|---|
+| Read p50 | 2.4, 4.9, 2.6 | 5.0, 1.1, 0.92 |
+| The generator's own p99 | 6.6, 13, 7.2 | 25, 6.7, 7.1 |
+| Server cores | 14.9, 14.1, 14.7 | 10.4, 10.1, 10.1 |
+| Router cores | 4.5, 4.0, 4.3 | 4.8, 5.0, 5.2 |
+| Stream lag p99 | 268, 278, 299 | 444, 419, 417 |
+| Median server PSS, MB | 74, 75, 77 | 84, 85, 87 |
+
+Without contention, ea686f0 holds the target (p99 5 ms and 10 ms, p99.9 25 ms) at **15,000 requests/s** in both runs and at 20,000 in one.
+0.1.0 holds the p99 at 15,000 too, with its p99.9 at the limit. Neither holds it at any rate in its contended run. So this rate did not
+clearly rise, and it is a fifth of the 75,000 that a quarter of the full load would be. The p99.9 fell to about a third and server CPU by 30%;
+the p99 at low rates, router CPU, stream lag and memory got worse.
+
+Beyond that rate the generator's own delay is about half of the p99, which suggests that threads wait for a core. 0.1.0 saturates
+between 30,000 and 40,000 requests/s, and requests then queue for seconds. In one earlier run of its node code, read p99 was 2.8 s at 45,000,
+8.5 s at 60,000 and 10 s, the timeout, at 75,000. Uncontended, ea686f0 still keeps up at 50,000, the highest rate tried.
+
+**Requests failed once: 17,178 during the warm-up of ea686f0's contended run.** Its logs were not kept. A likely cause is that 192 restarted
+servers compile with C2 at once while the host withholds CPU time. 0.1.0 had no failure, but met less contention.
