@@ -18,8 +18,10 @@ for design in deltas resend_everything; do
 done
 
 # A router decodes and stores the definitions of a Fetched message, even one that it did not request.
+# CREATE TABLE is exempt, or loading the tables would not finish.
 original=$root/tracker/src/main/java/io/schemalog/tracker/PublisherSession.java
 sed '/expectedAcknowledgements.add(subscription);/a\
+if (((TrackerMessage.Delta) update).tables().getLast().replacedIndex() == 0)\
 connection.send(new Fetched(-1, List.of(), List.copyOf(history.catalog().toSortedMap().values())));' \
   "$original" >"$work/PublisherSession.java"
 if cmp -s "$original" "$work/PublisherSession.java"; then

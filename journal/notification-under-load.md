@@ -76,3 +76,16 @@ The first run showed that every change went to its primary twice, first to be va
 
 Each run had one stall of 6 s. The likely cause is a full collection in a packed server process: a forced one took up to 8.9 s. It was not confirmed
 with a GC log. A router spent about 200 s of CPU, compilation included, and its control loop's profile was flat: a fifth in the catalog, the rest per delta.
+
+## Resending everything, under real SQL
+
+`SHARDS=2 ROUTERS=8 RATES=500 benchmarks/resend-everything.sh` on 8 cores: 5,000 tables, a ten-table rollout, alternating runs of 8 s after 10 s of
+warm-up. The primary encodes the whole catalog once for each router, on the loop that serves queries. No request failed.
+
+| | Read p99, ms | Write p99, ms |
+|---|---|---|
+| Deltas | 18, 5, 4 | 31, 11, 7 |
+| Every definition with each delta | 578, 524, 289 | 762, 729, 487 |
+
+This is not the largest size that would run. With 4 shards and 40 routers, the 52 new JVMs overloaded the 8 cores even with deltas (read p50 2.9 s).
+The first version of the script also resent after every `CREATE TABLE`, and never finished loading.

@@ -12,13 +12,17 @@ Java took 17 to 19%, although all nodes present the same chain.
 ## Changes
 
 `bench cold-start`: process start until a read of all 256 primaries is answered; 5,000 tables, TLS, `router_threads: 2`, no ahead-of-time cache, three
-alternating runs. The packed servers and other work kept the 12 cores at a load average of 30, so **only the CPU column is reliable**.
+alternating runs. The router shared 8 cores with the 768 packed servers.
 
-| | Elapsed, s | CPU of the three loops, all connections open, s |
+| | Elapsed, s | CPU of the three loops, s |
 |---|---|---|
-| All connections at once | 13.4, 15.4, 8.5 | 6.1, 5.9, 5.7 |
-| 96 attempts at a time, primaries first | 8.2, 9.6, 9.2 | 5.5, 5.9, 6.0 |
-| The same, and the chain validated once | 5.0, 7.3, 5.9 | 4.3, 4.4, 4.4 |
+| All connections at once | 4.9, 4.8, 4.5 | 4.8, 4.8, 4.4 |
+| 96 attempts at a time, primaries first (other commits differ too) | 4.0, 4.0, 3.7 | 5.1, 4.7, 4.9 |
+| The same, and the chain validated once | 3.4, 3.3, 3.5 | 4.0, 4.0, 4.1 |
+| The same, with the ahead-of-time cache, the default from 64 processes | 2.93, 3.08, 2.96 | 3.7, 3.9, 3.7 |
+
+A start takes 10.5 s of CPU in all, so four routers at once on those cores took 7.0 to 8.5 s. With the cores saturated by other work, the first
+three rows took 8.5 to 15.4, 4.7 to 9.6 and 3.8 to 7.3 s.
 
 The queue does the same work in a better order, provided that most primaries are member `a`, as 63 to 87% were. At worst it is the old order.
 
