@@ -30,3 +30,9 @@ In both parallel runs one test failed at once, for an unrelated reason: its sour
 
 `ImplicitCommitTest` waits 60 s for the router's fixed timeouts on a shard that is down. A setting for them would serve only this test,
 and the wait now overlaps other classes, so it stays.
+
+## Two cores
+
+On two cores that other builds also used, `./mvnw verify` passed in 30 minutes (8093b8f). In a repeat (c3129f4), with a load average
+over 60 on the 32-core machine, `DemoTest` failed: a transaction on an unchanged table exceeded the checker's 2 s, while the p99 of all
+writes was 1.5 s. The limit was not changed.
