@@ -248,6 +248,11 @@ class QueryEngineTest {
     }
   }
 
+  @Test
+  void survivesADamagedParameterWithANegativeYear() {
+    survivesDamagedPlansAndParameters(97_174);
+  }
+
   private Query parseQuery(String sql) {
     byte[] text = sql.getBytes(UTF_8);
     return new QueryParser(single.getCache(), InstantSource.system()).parse(text, 0, text.length);
