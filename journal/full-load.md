@@ -58,7 +58,7 @@ not agree as they stand. The first guess was a leak in one router, since the plo
 collector showed no such thing; its machine showed 29 to 38% stolen CPU time, and six times another machine's retransmissions.
 One router is 2.5% of the traffic, so it alone decides a p99. Without it the two runs give 91 and 98 ms.
 
-## What would move each missed target
+## What would move each target that 0.1.0 missed
 
 | Target | Measured limit | What would move it |
 |---|---|---|
@@ -89,3 +89,37 @@ one-way partition, 8 pauses, 4 power losses (2 of all three machines at once), a
 
 One of 136 machines never started its servers. Its ephemeral port range began at 16384, and an outgoing connection took a
 port that the launcher had just chosen for the ahead-of-time training cluster. Temporary clusters now use ports below 13300.
+
+## After 0.1.0
+
+A quarter of the load on the same 34 machines, one run each. Each change's own gain is in the entry named.
+
+| Build | Read p50, ms | Read p99 of a typical second | Server cores |
+|---|---|---|---|
+| 0.1.0, four runs | 8.3 to 10 | 33 to 46 | 31 to 34 |
+| C2 (`jvm-options.md`), hedging (`hedged-reads.md`), one stream replica (`stream-fan-out.md`) | 7.2 | 29 | 24 |
+| Compressed streams, fewer heartbeats (`notification-under-load.md`) | 5.7 | 24 | 22 |
+
+| Tried | Result |
+|---|---|
+| Pinning the nodes to half the cores, away from the tunnel | Worse: p50 12.7, p99 214 ms. |
+| One router thread, to halve the connections | 9% fewer packets, but p50 9.6 and p99 51 ms. |
+| 12 server machines of 8 cores, for fewer tunnel peers | No better: p99 41 ms, with 30% steal time on one. |
+| Everything on 10 machines of 8 cores | Now keeps up once warm, at p99 483 ms; 44,498 requests failed while cold. |
+| Choosing the machines with the least steal time | It moves between machines within minutes: nine had over 10% in the long run. |
+
+At full size, read p99 fell from 98 to 61 ms, and two shorter runs gave 65 and 64. The echo fell too, from 42 to 27 ms, so the ratio
+stayed near 2.2. How much of the gain is our fewer packets, and how much the machines of the day, is not known.
+
+Four machines were lost without warning. One, with eight servers and probably shard 61's primary, went during the long run. That run
+has two stalls outside the planned kills, of 3.4 and 2.4 s, and one unplanned election; the machine's logs went with it, so they are not attributed.
+A mistake: the long run's files were left on the machines during the repeat, and one router's were lost. That cost both runs their
+lost-write audit, which is why there is a third. `bench notification` printed nothing with two hosts missing, and was repeated.
+
+| Missed target | Measured limit | What would move it |
+|---|---|---|
+| 1, 5, 6 | The echo's p99 beside the load, 20 to 39 ms; a primary read or a write is two round trips | A network without a user-space tunnel, and hosts without steal time. |
+| 2 | A migration pauses a server for 30 to 45 ms in every 10 s (`ddl-and-unchanged-tables.md`) | A concurrent collector: Shenandoah took 122 MB and 18% more CPU. |
+| 8, 11, 15 | 10 to 17 s of CPU in a new JVM that opens hundreds of TLS connections | More cores, fewer connections, or compiled code in the ahead-of-time cache. |
+| 12, catch-up | It competes for cores (`stream-catch-up.md`) | A rate limit, or spare cores. |
+| 14 | 126 MB; a compilation briefly adds 12 MB | A 4 MB young generation and the pooled allocator save about 3 MB each, for more CPU. |

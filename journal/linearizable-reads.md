@@ -55,3 +55,15 @@ Times in ms, with TLS and 60 consumers during a rollout; one run each.
 The witness wins where a round trip costs a fixed time. At full size this network's delay grows with packets, and the
 witnesses' 210,000 extra round trips a second nearly doubled it, so the long run used `read_index`. The two full-size runs
 also differ in build and in two killed primaries, so the gain is not the mode's alone. The default stays.
+
+## The default depends on the shard count
+
+The same build and servers, with only the routers restarted; one run each, read p50 / p99 in ms.
+
+| Size | `term_witness` | `read_index` | A router machine's packets/s |
+|---|---|---|---|
+| 64 shards | 7.2 / 31 | 7.7 / 30 | 30,500 against 21,300 |
+| 256 shards | 10.7 / 60 | 8.3 / 43 | 35,700 against 24,400 |
+
+That is the read index's second win at full size, so the default is now `auto`: the read index from 128 shards. The threshold is
+only the geometric mean of the two measured sizes.

@@ -59,3 +59,18 @@ but would hand the router batches that real clients do not, and flatter it. At K
 
 A consumer that caught up on 1.65 million inserts and 80,000 schema events used 6.1 µs of process CPU an event, JVM start included.
 Loading 16 shards of 5,000 tables and 100,000 rows through two routers took 52 s.
+
+## The generator stalled as the measurement began
+
+At a quarter of the load, its own send delay had a p99 of 52 and 169 ms in two 20 s runs, all in the first seconds. So short runs,
+including the first comparison with the baseline, may have measured the generator.
+
+| Change, cumulative | Send delay p99, ms |
+|---|---|
+| No branch on "is measuring"; the compiler's log showed the loop deoptimized there | 77: not the only cause |
+| No uncommon traps (`PerMethodTrapLimit=0`), and two threads | 33: no deoptimization, and still a stall |
+| Instead, no consumers on the machine | 3.3 |
+| Consumers at low priority, 80 s of warm-up | 3.7, and 2.9 with the trap limit |
+
+Six consumers that meet their first schema change probably take all cores for a moment. The stalls returned in later runs with 15 to
+20 s of warm-up (30 to 91 ms), so the warm-up's length matters too.
