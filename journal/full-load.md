@@ -111,8 +111,11 @@ A quarter of the load on the same 34 machines, one run each. Each change's own g
 At full size, read p99 fell from 98 to 61 ms, and two shorter runs gave 65 and 64. The echo fell too, from 42 to 27 ms, so the ratio
 stayed near 2.2. How much of the gain is our fewer packets, and how much the machines of the day, is not known.
 
+In the plot, p99 steps from 40 ms to about 60 at 440 s. One server machine had 36% steal time over the run and 56% in the repeat, which
+fits a start at that moment; this is inferred, not traced. The peak after 1,120 s is probably the one router whose p99 was 569 ms.
+
 Four machines were lost without warning. One, with eight servers and probably shard 61's primary, went during the long run. That run
-has two stalls outside the planned kills, of 3.4 and 2.4 s, and one unplanned election; the machine's logs went with it, so they are not attributed.
+has two stalls over 2 s outside the planned kills, of 3.4 and 2.4 s, and one unplanned election; the machine's logs went with it, so they are not attributed.
 A mistake: the long run's files were left on the machines during the repeat, and one router's were lost. That cost both runs their
 lost-write audit, which is why there is a third. `bench notification` printed nothing with two hosts missing, and was repeated.
 
