@@ -138,8 +138,8 @@ public final class Values {
 
   private static LocalDateTime decodeDateTime(ByteReader reader) {
     LocalDateTime dateTime = fromEpochMicros(reader.readSignedVarLong());
-    if (dateTime.getYear() < 0) {
-      throw new MalformedDataException("year " + dateTime.getYear() + " is negative");
+    if (dateTime.getYear() < 0 || dateTime.getYear() > 9999) {
+      throw new MalformedDataException("year " + dateTime.getYear() + " is out of range");
     }
     return dateTime;
   }

@@ -249,7 +249,7 @@ class QueryEngineTest {
   }
 
   @Test
-  void survivesADamagedParameterWithANegativeYear() {
+  void survivesADamagedParameterWithAYearOutOfRange() {
     survivesDamagedPlansAndParameters(97_174);
   }
 
