@@ -73,4 +73,5 @@ including the first comparison with the baseline, may have measured the generato
 | Consumers at low priority, 80 s of warm-up | 3.7, and 2.9 with the trap limit |
 
 Six consumers that meet their first schema change probably take all cores for a moment. The stalls returned in later runs with 15 to
-20 s of warm-up (30 to 91 ms), so the warm-up's length matters too.
+20 s of warm-up (30 to 91 ms) and with 50 s (12 and 25 ms), but not with 70 s (one run). Their cause is not established. At full size,
+with 1.5 consumers a machine, the send delay's p99 was 4 to 7 ms.
