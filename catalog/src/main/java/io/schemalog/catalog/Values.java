@@ -118,7 +118,7 @@ public final class Values {
       case 6 -> reader.readBytes();
       case 7 -> Decoding.check(() -> LocalDate.ofEpochDay(reader.readSignedVarLong()));
       case 8 -> fromMicros(reader.readSignedVarLong());
-      case 9 -> decodeDateTime(reader);
+      case 9 -> fromEpochMicros(reader.readSignedVarLong());
       default -> throw new MalformedDataException("unknown value tag " + tag);
     };
   }
@@ -134,14 +134,6 @@ public final class Values {
   private static void encodeInteger(int tag, long value, ByteWriter writer) {
     writer.writeByte(tag);
     writer.writeSignedVarLong(value);
-  }
-
-  private static LocalDateTime decodeDateTime(ByteReader reader) {
-    LocalDateTime dateTime = fromEpochMicros(reader.readSignedVarLong());
-    if (dateTime.getYear() < 0 || dateTime.getYear() > 9999) {
-      throw new MalformedDataException("year " + dateTime.getYear() + " is out of range");
-    }
-    return dateTime;
   }
 
   private static BigDecimal decodeDecimal(ByteReader reader) {

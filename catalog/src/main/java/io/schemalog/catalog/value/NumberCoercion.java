@@ -2,6 +2,7 @@ package io.schemalog.catalog.value;
 
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import java.math.BigDecimal;
@@ -142,6 +143,10 @@ final class NumberCoercion {
 
   /** Returns a temporal value's digits as a number, such as 20270107182400.5. */
   private static BigDecimal toTemporalNumber(Object value) {
+    if (value instanceof LocalDateTime time && (time.getYear() < 0 || time.getYear() > 9999)) {
+      throw new SqlException(
+          SqlError.TRUNCATED_WRONG_VALUE, "Incorrect datetime value: year " + time.getYear());
+    }
     String text = ValueText.format(value);
     return new BigDecimal((text.startsWith("-") ? "-" : "") + text.replaceAll("[-: ]", ""));
   }

@@ -12,6 +12,8 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ValueRange;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +121,7 @@ final class ParameterDecoder {
     PacketReader fields = readPaddedFields(packet, 11);
     try {
       return LocalDateTime.of(
-          fields.readInt2(),
+          ValueRange.of(0, 9999).checkValidIntValue(fields.readInt2(), ChronoField.YEAR),
           fields.readInt1(),
           fields.readInt1(),
           fields.readInt1(),
