@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.schemalog</groupId>
     <artifactId>schemalog</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>schemalog-protocol</artifactId>
   <description>Node-to-node messages, the Netty transport and the cluster file.</description>

@@ -34,7 +34,7 @@ import picocli.CommandLine.TypeConversionException;
     name = "schemalog",
     description = "A position-versioned schema tracker for a sharded database.",
     footer = "%nExample:%n  schemalog demo",
-    version = "schemalog 0.1.0",
+    version = "schemalog 0.3.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false)
