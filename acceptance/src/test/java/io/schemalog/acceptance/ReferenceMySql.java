@@ -1,10 +1,7 @@
 package io.schemalog.acceptance;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.rpc.Deadline;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +12,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /** A real MySQL 8.4 server on loopback, which differential tests compare against. */
 public final class ReferenceMySql implements AutoCloseable {
@@ -33,19 +28,18 @@ public final class ReferenceMySql implements AutoCloseable {
   }
 
   /**
-   * Starts {@code mysqld} from {@code PATH} with its files under the empty {@code directory}. Skips
-   * the calling test if there is no MySQL 8.4.
+   * Starts {@code mysqld} from {@code PATH} with its files under the empty {@code directory}. A
+   * class that calls this from {@code @BeforeAll} needs {@code @RequiresTool(MYSQL_SERVER)}.
    */
   public static ReferenceMySql start(Path directory) throws IOException, InterruptedException {
-    Optional<Path> executable = findExecutable();
-    assumeTrue(executable.isPresent(), "mysqld 8.4 is not on PATH");
+    ExternalTool.MYSQL_SERVER.require();
     Path log = directory.resolve("mysqld.log");
-    if (startProcess(executable.get(), directory, log, "--initialize-insecure").waitFor() != 0) {
+    if (startProcess(directory, log, "--initialize-insecure").waitFor() != 0) {
       throw new IOException("mysqld --initialize-insecure failed:\n" + Files.readString(log));
     }
     int port = FreePorts.reservePorts(1);
     ReferenceMySql server =
-        new ReferenceMySql(startProcess(executable.get(), directory, log, "--port=" + port), port);
+        new ReferenceMySql(startProcess(directory, log, "--port=" + port), port);
     server.waitUntilServing(log);
     return server;
   }
@@ -91,9 +85,8 @@ public final class ReferenceMySql implements AutoCloseable {
     }
   }
 
-  private static Process startProcess(Path executable, Path directory, Path log, String option)
-      throws IOException {
-    List<String> command = new ArrayList<>(List.of(executable.toString(), "--no-defaults", option));
+  private static Process startProcess(Path directory, Path log, String option) throws IOException {
+    List<String> command = new ArrayList<>(List.of("mysqld", "--no-defaults", option));
     command.addAll(
         List.of(
             "--user=" + System.getProperty("user.name"),
@@ -111,20 +104,5 @@ public final class ReferenceMySql implements AutoCloseable {
         .redirectErrorStream(true)
         .redirectOutput(log.toFile())
         .start();
-  }
-
-  private static Optional<Path> findExecutable() throws IOException {
-    List<Path> candidates =
-        Stream.of(System.getenv("PATH").split(File.pathSeparator))
-            .map(entry -> Path.of(entry, "mysqld"))
-            .filter(Files::isExecutable)
-            .toList();
-    for (Path candidate : candidates) {
-      Process version = new ProcessBuilder(candidate.toString(), "--version").start();
-      if (version.inputReader().lines().anyMatch(line -> line.contains("Ver 8.4."))) {
-        return Optional.of(candidate);
-      }
-    }
-    return Optional.empty();
   }
 }

@@ -1,7 +1,6 @@
 package io.schemalog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.schemalog.protocol.cluster.NodeName;
 import java.nio.file.Path;
@@ -11,13 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Loads the status page in a real browser. */
+@RequiresTool(ExternalTool.CHROMIUM)
 final class StatusPageTest {
   @Test
   void showsVersionsRolloutsAndHistoryAndKeepsUsersTextAsText(@TempDir Path profile)
       throws Exception {
-    assumeTrue(
-        CommandResult.run(List.of("sh", "-c", "command -v chromium")).exitStatus() == 0,
-        "chromium is not on PATH");
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       cluster.execute("orders", "CREATE TABLE invoice (id INT PRIMARY KEY)");
       cluster

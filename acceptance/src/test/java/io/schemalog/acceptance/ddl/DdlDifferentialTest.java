@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.ReferenceMySql;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.acceptance.ddl.DdlDifferentialRun.Outcome;
 import io.schemalog.sql.script.MigrationScript;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Compares DDL with a real MySQL 8.4: replayed files, the resolver alone, and a cluster with rows.
  */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
 class DdlDifferentialTest {
   private static final String COLUMNS_QUERY =
       """

@@ -2,7 +2,9 @@ package io.schemalog.acceptance.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.ReferenceMySql;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Random queries have the same results, counts and errors as on MySQL 8.4. The system properties
  * {@code dml.firstSeed} and {@code dml.seedCount} select a longer run.
  */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
 class DmlDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("dml.firstSeed", 0);
   private static final int SEED_COUNT = Integer.getInteger("dml.seedCount", 2);

@@ -1,7 +1,6 @@
 package io.schemalog.acceptance.router;
 
 import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
-import static io.schemalog.acceptance.router.RouterFixtures.assumeInstalled;
 import static io.schemalog.acceptance.router.RouterFixtures.connectWithMariaDb;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
 import static io.schemalog.acceptance.router.RouterFixtures.findKey;
@@ -11,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.ReferenceMySql;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.cluster.Address;
@@ -185,8 +186,8 @@ class ClientCompatibilityTest {
   }
 
   @Test
+  @RequiresTool(ExternalTool.SYSBENCH)
   void sysbenchLoadsAndRuns() throws SQLException {
-    assumeInstalled("sysbench", "--version");
     runSysbench("prepare");
     assertThat(cluster.queryRows("orders", "SELECT COUNT(*) FROM sbtest1")).containsExactly("1000");
     assertThat(runSysbench("run"))

@@ -1,18 +1,17 @@
 package io.schemalog.acceptance.router;
 
 import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
-import static io.schemalog.acceptance.router.RouterFixtures.assumeInstalled;
 import static io.schemalog.acceptance.router.RouterFixtures.connectWithMariaDb;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
 import static io.schemalog.acceptance.router.RouterFixtures.findKey;
 import static io.schemalog.acceptance.router.RouterFixtures.formatRows;
 import static io.schemalog.acceptance.router.RouterFixtures.getOptionFile;
-import static io.schemalog.acceptance.router.RouterFixtures.isInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.ReferenceMySql;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SqlError;
 import java.io.IOException;
@@ -27,8 +26,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -122,27 +119,23 @@ class PreparedStatementTest {
   }
 
   @Test
+  @RequiresTool(ExternalTool.NODE_MYSQL2)
   void nodeMysql2() throws URISyntaxException {
-    assumeInstalled("node", "--eval", "require('mysql2')");
     assertThat(runScript("node", "run_statements.js", "node"))
         .containsExactlyElementsOf(listExpectedRows());
   }
 
   @Test
+  @RequiresTool(ExternalTool.PYMYSQL)
   void pyMySql() throws URISyntaxException {
-    Optional<String> python =
-        Stream.of("python3", "/usr/bin/python3")
-            .filter(path -> isInstalled(path, "-c", "import pymysql"))
-            .findFirst();
-    assumeTrue(python.isPresent(), "PyMySQL is not installed");
-    assertThat(runScript(python.get(), "run_statements.py", "python"))
+    assertThat(runScript("python3", "run_statements.py", "python"))
         .containsExactlyElementsOf(listExpectedRows());
   }
 
   /** The library keeps a statement's first column names, so a reordered result must be refused. */
   @Test
+  @RequiresTool(ExternalTool.MARIADB_CONNECTOR_C)
   void mariaDbConnectorC() throws URISyntaxException {
-    assumeInstalled("python3", "-c", "import ctypes; ctypes.CDLL('libmariadb.so.3')");
     assertThat(
             CommandResult.run(
                     List.of(

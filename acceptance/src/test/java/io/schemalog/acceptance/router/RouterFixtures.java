@@ -2,9 +2,9 @@ package io.schemalog.acceptance.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SqlError;
@@ -62,19 +62,8 @@ final class RouterFixtures {
     return cluster.getDirectory().path().resolve("client.cnf").toString();
   }
 
-  /** Skips the test unless {@code command} exists and succeeds. */
-  static void assumeInstalled(String... command) {
-    assumeTrue(isInstalled(command), () -> String.join(" ", command) + " does not run here");
-  }
-
-  static boolean isInstalled(String... command) {
-    List<String> wrapped = new ArrayList<>(List.of("env"));
-    wrapped.addAll(List.of(command));
-    return CommandResult.run(wrapped).exitStatus() == 0;
-  }
-
   static CommandResult runMysqlClient(TestCluster cluster, String... arguments) {
-    assumeInstalled("mysql", "--version");
+    ExternalTool.MYSQL_CLIENT.require();
     List<String> command =
         new ArrayList<>(
             List.of(

@@ -1,0 +1,80 @@
+package io.schemalog.acceptance;
+
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A program or library outside the Maven build that a test needs. Without it the test is reported
+ * as skipped, or fails if the system property {@value #REQUIRED_PROPERTY} is true, as under {@code
+ * .ci/run}, which installs every one of them.
+ *
+ * <p>Annotate the test class or method with {@link RequiresTool}. Call {@link #require} only from
+ * code that tests share, and never first in a {@code @BeforeAll} method, where an abort makes the
+ * class report no tests instead of skipped ones.
+ */
+public enum ExternalTool {
+  CHROMIUM("", "chromium", "--version"),
+  DBD_MARIADB("", "perl", "-MDBD::MariaDB", "-e", "1"),
+  DJANGO("", "python3", "-c", "import django, MySQLdb"),
+  MARIADB_CONNECTOR_C("", "python3", "-c", "import ctypes; ctypes.CDLL('libmariadb.so.3')"),
+  /** MySQL's own client. Debian installs MariaDB's, which has other options, under this name. */
+  MYSQL_CLIENT("Ver 8.", "mysql", "--version"),
+  MYSQL_SERVER("Ver 8.4.", "mysqld", "--version"),
+  NODE_MYSQL2("", "node", "--eval", "require('mysql2')"),
+  OPENSSL("OpenSSL", "openssl", "version"),
+  PHP("", "php", "--ri", "pdo_mysql"),
+  PYMYSQL("", "python3", "-c", "import pymysql"),
+  RAILS("", "ruby", "-ractive_record", "-rmysql2", "-e", "1"),
+  SEQUELIZE("", "node", "--eval", "require('sequelize'); require('mysql2')"),
+  SYSBENCH("", "sysbench", "--version");
+
+  static final String REQUIRED_PROPERTY = "schemalog.requireTools";
+
+  private static final Map<ExternalTool, Boolean> PROBE_RESULTS = new ConcurrentHashMap<>();
+
+  private final String expectedOutput;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
+  private final List<String> probeCommand;
+
+  ExternalTool(String expectedOutput, String... probeCommand) {
+    this.expectedOutput = expectedOutput;
+    this.probeCommand = List.of(probeCommand);
+  }
+
+  /** Skips or fails the calling test unless this tool is installed. */
+  public void require() {
+    if (!checkInstalled()) {
+      abort(describeAbsence());
+    }
+  }
+
+  /** Returns whether this tool is installed, and throws instead of false if tools are required. */
+  boolean checkInstalled() {
+    boolean isInstalled = PROBE_RESULTS.computeIfAbsent(this, ExternalTool::runProbe);
+    if (!isInstalled && Boolean.getBoolean(REQUIRED_PROPERTY)) {
+      throw new AssertionError(describeAbsence() + ", and " + REQUIRED_PROPERTY + " is true");
+    }
+    return isInstalled;
+  }
+
+  String describeAbsence() {
+    return "%s is not installed: `%s` must succeed%s"
+        .formatted(
+            this,
+            String.join(" ", probeCommand),
+            expectedOutput.isEmpty() ? "" : " and print '" + expectedOutput + "'");
+  }
+
+  private boolean runProbe() {
+    // env turns a missing executable into an exit status.
+    List<String> command = new ArrayList<>(List.of("env"));
+    command.addAll(probeCommand);
+    CommandResult result = CommandResult.run(command);
+    return result.exitStatus() == 0 && result.output().contains(expectedOutput);
+  }
+}
