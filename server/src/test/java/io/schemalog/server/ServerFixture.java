@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.plan.HeapLimits;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.transport.SteppedLoop;
+import io.schemalog.server.memory.MemoryLimits;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
 import io.schemalog.server.state.ShardState;
@@ -39,7 +41,8 @@ final class ServerFixture {
           new ServerOptions(
               1,
               MAX_TABLES,
-              MAX_STORED_BYTES,
+              new MemoryLimits(
+                  MAX_STORED_BYTES, 16 << 20, 512 << 20, HeapLimits.MAX_STATEMENT_BYTES),
               Duration.ofHours(24),
               Long.MAX_VALUE,
               Duration.ZERO,

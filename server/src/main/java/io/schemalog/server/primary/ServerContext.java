@@ -2,6 +2,7 @@ package io.schemalog.server.primary;
 
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.server.memory.MemoryBudget;
 import io.schemalog.server.state.ShardState;
 import io.schemalog.server.storage.SliceScheduler;
 import java.util.concurrent.Executor;
@@ -18,6 +19,7 @@ public record ServerContext(
     SliceScheduler slices,
     ReplicatedLog log,
     ShardState state,
+    MemoryBudget memory,
     ServerOptions options) {
   /** Returns the context of a server whose state is empty. */
   public static ServerContext create(
@@ -29,6 +31,12 @@ public record ServerContext(
       LongSupplier usedHeapBytes) {
     SliceScheduler slices = new SliceScheduler(loop, usedHeapBytes, options.ddlSpeed());
     return new ServerContext(
-        loop, background, slices, log, new ShardState(shard, loop, background, slices), options);
+        loop,
+        background,
+        slices,
+        log,
+        new ShardState(shard, loop, background, slices),
+        new MemoryBudget(options.memoryLimits()),
+        options);
   }
 }

@@ -221,12 +221,12 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
     List<RowChange> changes = result.changes();
     ServerContext context = path.context();
     if (kind == PlanKind.INSERT
-        && context.state().rows().sizeBytes() > context.options().maxStoredBytes()) {
+        && context.state().rows().sizeBytes() > context.options().memoryLimits().storageBytes()) {
       onError(
           new SqlException(
               SqlError.TABLE_FULL,
               "The table '%s' is full: the shard's rows exceed %d bytes; raise server_heap"
-                  .formatted(request.table(), context.options().maxStoredBytes())));
+                  .formatted(request.table(), context.options().memoryLimits().storageBytes())));
       return;
     }
     if (transaction != null
