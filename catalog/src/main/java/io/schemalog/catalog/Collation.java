@@ -5,7 +5,11 @@ import io.schemalog.codec.ByteWriter;
 
 /** A MySQL collation by its lower-case name, whose prefix is its character set. */
 public record Collation(String name) {
+  /** The collation of a type that names none, which is encoded as an empty name. */
   public static final Collation DEFAULT = new Collation("utf8mb4_0900_bin");
+
+  /** The collation of a new table that declares none, as in MySQL 8.4. */
+  public static final Collation SERVER_DEFAULT = new Collation("utf8mb4_0900_ai_ci");
 
   /** Returns the character set, such as {@code utf8mb4}. */
   public String charset() {

@@ -9,18 +9,22 @@ import io.schemalog.catalog.SqlError;
  * @param databaseCollation the collation of a table that declares none
  */
 public record DdlRules(boolean isOffline, int shardCount, Collation databaseCollation) {
-  private static final Collation MYSQL_DEFAULT_COLLATION = new Collation("utf8mb4_0900_ai_ci");
 
   /** Accepts all table DDL, with the defaults of a MySQL 8.4 server. */
-  public static final DdlRules OFFLINE = new DdlRules(true, 1, MYSQL_DEFAULT_COLLATION);
+  public static final DdlRules OFFLINE = new DdlRules(true, 1, Collation.SERVER_DEFAULT);
 
   public static DdlRules forCluster(int shardCount) {
-    return new DdlRules(false, shardCount, Collation.DEFAULT);
+    return forCluster(shardCount, Collation.DEFAULT);
+  }
+
+  /** {@code defaultCollation} also is the one that {@code CHARACTER SET utf8mb4} selects. */
+  public static DdlRules forCluster(int shardCount, Collation defaultCollation) {
+    return new DdlRules(false, shardCount, defaultCollation);
   }
 
   /** The collation that {@code CHARACTER SET utf8mb4} selects. */
   Collation getUtf8mb4Collation() {
-    return isOffline ? MYSQL_DEFAULT_COLLATION : Collation.DEFAULT;
+    return isOffline ? Collation.SERVER_DEFAULT : databaseCollation;
   }
 
   /** Refuses {@code feature}, a noun phrase, unless the rules are offline. */
