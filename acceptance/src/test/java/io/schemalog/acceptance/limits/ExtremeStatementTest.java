@@ -1,0 +1,109 @@
+package io.schemalog.acceptance.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Deadline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Sends random valid statements of extreme sizes to small heaps, and restarts servers meanwhile. No
+ * process may exit, no election may happen without a restart of the primary, every error must be
+ * documented, and every acknowledged write must remain.
+ *
+ * <p>The properties {@code extreme.seed}, {@code extreme.seconds} and {@code extreme.heap} select
+ * the run. A seed fixes each client's random choices, but not how the clients interleave.
+ */
+class ExtremeStatementTest {
+  private static final long SEED = Long.getLong("extreme.seed", 1);
+  private static final Duration DURATION = Duration.ofSeconds(Long.getLong("extreme.seconds", 60));
+  private static final String HEAP = System.getProperty("extreme.heap", "128MB");
+  private static final int CLIENT_COUNT = 4;
+  private static final int MAX_SECONDS_BETWEEN_RESTARTS = 30;
+
+  private final Random random = new Random(SEED);
+  private final Map<String, Integer> outcomeCounts = new ConcurrentSkipListMap<>();
+  private final List<ExtremeClient> clients = new ArrayList<>();
+  private final List<Future<?>> clientRuns = new ArrayList<>();
+
+  @Test
+  void noStatementStopsTheShard() throws Exception {
+    ExecutorService executor =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    try (TestCluster cluster =
+        TestCluster.start(
+            1, 1, "server_heap=" + HEAP, "router_heap=" + HEAP, "log_size_limit=512MB")) {
+      ShardMonitor monitor = new ShardMonitor(cluster);
+      for (int index = 0; index < CLIENT_COUNT; index++) {
+        clients.add(new ExtremeClient(cluster, "table" + index, random.nextLong(), outcomeCounts));
+      }
+      Deadline end = Deadline.after(DURATION);
+      for (ExtremeClient client : clients) {
+        clientRuns.add(executor.submit(() -> runClient(client, end)));
+      }
+      while (monitorUntilNextRestart(monitor)) {
+        List<NodeName> servers = ShardMonitor.SERVERS;
+        int member = random.nextInt(servers.size() + 1);
+        monitor.restartServers(
+            member < servers.size() ? List.of(servers.get(member)) : servers, random.nextBoolean());
+        outcomeCounts.merge("restarts", 1, Integer::sum);
+      }
+
+      monitor.restartServers(ShardMonitor.SERVERS, /* graceful= */ false);
+      checkShard(monitor);
+      for (ExtremeClient client : clients) {
+        client.checkRows();
+      }
+      checkShard(monitor);
+      assertThat(outcomeCounts).containsKeys("INSERT", "SELECT");
+    } finally {
+      executor.shutdownNow();
+      for (ExtremeClient client : clients) {
+        client.closeIdleReaders();
+      }
+      System.out.println("seed " + SEED + ", heap " + HEAP + ": " + outcomeCounts);
+    }
+  }
+
+  private static ExtremeClient runClient(ExtremeClient client, Deadline end) throws Exception {
+    while (!end.hasPassed() && !Thread.currentThread().isInterrupted()) {
+      client.runOperation();
+    }
+    return client;
+  }
+
+  /** Returns false as soon as all clients have finished. */
+  private boolean monitorUntilNextRestart(ShardMonitor monitor) throws Exception {
+    Deadline restart =
+        Deadline.after(Duration.ofSeconds(random.nextInt(5, MAX_SECONDS_BETWEEN_RESTARTS)));
+    boolean running = true;
+    while (running && !restart.hasPassed()) {
+      Thread.sleep(200);
+      running = !clientRuns.stream().allMatch(Future::isDone);
+      checkShard(monitor);
+      for (Future<?> run : clientRuns) {
+        if (run.isDone()) {
+          run.get();
+        }
+      }
+    }
+    return running;
+  }
+
+  private void checkShard(ShardMonitor monitor) {
+    List<String> statements = clients.stream().map(ExtremeClient::getLastSql).toList();
+    String context = "with seed " + SEED + " during:\n" + String.join("\n", statements) + "\n";
+    assertThat(monitor.describeExits()).as("nodes that exited %s", context).isEmpty();
+    assertThat(monitor.countElections()).as("elections %s", context).isZero();
+  }
+}
