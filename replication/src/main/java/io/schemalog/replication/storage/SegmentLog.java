@@ -32,6 +32,7 @@ public final class SegmentLog implements RaftLog {
   private final Executor syncExecutor;
   private final LongConsumer damageListener;
   private final SegmentReader reader;
+  private final SyncSequence syncs = new SyncSequence();
   private final EntryCache cache = new EntryCache();
   private SegmentWriter writer;
   private long durableIndex;
@@ -51,9 +52,7 @@ public final class SegmentLog implements RaftLog {
     this.damageListener = damageListener;
     SegmentList segments = SegmentList.load(disk);
     reader = new SegmentReader(disk, segments, settings.indexIntervalBytes(), damageListener);
-    writer =
-        new SegmentWriter(
-            disk, segments.segments().getLast(), Long.MAX_VALUE, settings.indexIntervalBytes());
+    writer = openWriter(segments.segments().getLast(), Long.MAX_VALUE);
     if (writer.hasInvalidTail()) {
       LOGGER.warn(
           "Discarding a torn or damaged tail after entry {} in {}; the peers will supply it",
@@ -271,12 +270,12 @@ public final class SegmentLog implements RaftLog {
    * Restores the damaged bytes if the sync fails. Linux would keep the new bytes cached in clean
    * pages, and the next process would not detect the damage that is still on the disk.
    */
-  private static void overwriteAndSync(DiskFile file, long position, ByteWriter records) {
+  private void overwriteAndSync(DiskFile file, long position, ByteWriter records) {
     byte[] damagedBytes = new byte[records.size()];
     file.read(position, damagedBytes, 0, damagedBytes.length);
     file.write(position, records.array(), 0, records.size());
     try {
-      file.sync();
+      syncs.sync(file);
     } catch (UncheckedIOException e) {
       file.write(position, damagedBytes, 0, damagedBytes.length);
       throw e;
@@ -337,7 +336,7 @@ public final class SegmentLog implements RaftLog {
   }
 
   private SegmentWriter openWriter(Segment segment, long maxIndex) {
-    return new SegmentWriter(disk, segment, maxIndex, settings.indexIntervalBytes());
+    return new SegmentWriter(disk, syncs, segment, maxIndex, settings.indexIntervalBytes());
   }
 
   private void replaceWriter(SegmentWriter replacement) {
@@ -346,7 +345,7 @@ public final class SegmentLog implements RaftLog {
   }
 
   /** One {@code fdatasync}, shared by all entries written before it began. */
-  public static final class Sync {
+  public final class Sync {
     private final AtomicReference<SyncState> state = new AtomicReference<>(SyncState.RUNNING);
     private final DiskFile file;
     private long lastIndex;
@@ -358,7 +357,7 @@ public final class SegmentLog implements RaftLog {
 
     /** Syncs, on the sync thread, and returns whether the event loop has asked to be woken. */
     public boolean perform() {
-      file.sync();
+      syncs.sync(file);
       return state.getAndSet(SyncState.PERFORMED) == SyncState.AWAITED;
     }
   }

@@ -15,6 +15,7 @@ final class SegmentWriter {
   final Segment segment;
   final DiskFile file;
 
+  private final SyncSequence syncs;
   private final int indexIntervalBytes;
   private SparseIndex index = SparseIndex.EMPTY;
   private ByteWriter buffer = new ByteWriter();
@@ -24,7 +25,8 @@ final class SegmentWriter {
   private long lastTimestampMillis;
 
   /** Opens or creates the segment's file and scans its valid records, up to {@code maxIndex}. */
-  SegmentWriter(Disk disk, Segment segment, long maxIndex, int indexIntervalBytes) {
+  SegmentWriter(Disk disk, SyncSequence syncs, Segment segment, long maxIndex, int indexIntervalBytes) {
+    this.syncs = syncs;
     this.segment = segment;
     this.file = disk.openForWriting(segment.fileName);
     this.indexIntervalBytes = indexIntervalBytes;
@@ -74,7 +76,7 @@ final class SegmentWriter {
     write();
     file.truncate(writtenBytes);
     allocatedBytes = writtenBytes;
-    file.sync();
+    syncs.sync(file);
   }
 
   void append(LogEntry entry) {

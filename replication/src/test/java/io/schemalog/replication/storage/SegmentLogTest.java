@@ -43,6 +43,26 @@ final class SegmentLogTest {
     }
   }
 
+  /** The sync thread has consumed the error, and the event loop has not heard of it yet. */
+  @Test
+  void neitherSealsNorTruncatesAfterAFailedSync() {
+    SimulatedDisk disk = new SimulatedDisk();
+    SegmentLog log = openLog(disk);
+    appendEntries(log, 3);
+    log.append(createEntry(4));
+    log.append(createEntry(5));
+    log.write();
+    disk.failNextSync();
+    assertThatThrownBy(log.beginSync()::perform).hasMessage(SimulatedDisk.INJECTED_FAILURE);
+
+    log.append(new LogEntry(2, 6, 100, new byte[1]));
+    assertThatThrownBy(log::write).hasMessage(SimulatedDisk.INJECTED_FAILURE);
+    assertThatThrownBy(() -> log.truncateAfter(4)).hasMessage(SimulatedDisk.INJECTED_FAILURE);
+
+    assertThat(openLog(disk).durableIndex()).isEqualTo(5);
+    assertHoldsEntries(openLog(disk.losePower(new SplittableRandom(1))), 1, 5);
+  }
+
   @Test
   void findsEveryTimestamp() {
     LogReader reader = fillLog(new SimulatedDisk()).reader();

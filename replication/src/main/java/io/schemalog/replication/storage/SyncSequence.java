@@ -1,0 +1,26 @@
+package io.schemalog.replication.storage;
+
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the syncs of one log one at a time, and fails every sync after one has failed. Thread-safe.
+ *
+ * <p>Linux reports a write-back error once and marks the pages clean. A concurrent or later sync of
+ * the same file, through any descriptor, could therefore succeed without having saved them.
+ */
+final class SyncSequence {
+  private @Nullable UncheckedIOException failure;
+
+  synchronized void sync(DiskFile file) {
+    if (failure != null) {
+      throw new UncheckedIOException(failure.getMessage(), failure.getCause());
+    }
+    try {
+      file.sync();
+    } catch (UncheckedIOException e) {
+      failure = e;
+      throw e;
+    }
+  }
+}
