@@ -1,5 +1,9 @@
 package io.schemalog.tracker;
 
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import java.util.List;
@@ -15,13 +19,22 @@ import org.jspecify.annotations.Nullable;
  * locks.
  */
 public final class ClusterView {
+  /** A connected shard's view has every change that was saved longer ago than this. */
+  public static final Duration MAX_STALENESS = Duration.ofSeconds(10);
+
+  private final LongSupplier nanoClock;
+  private final AtomicLongArray connectedUntilNanos;
   private final AtomicReferenceArray<@Nullable ShardView> views;
   private final AtomicReferenceArray<ShardStatus> statuses;
   private final Map<Fingerprint, TableDefinition> definitions;
   private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger loadedShardCount = new AtomicInteger();
 
-  ClusterView(int shardCount, Map<Fingerprint, TableDefinition> definitions) {
+  ClusterView(int shardCount, Map<Fingerprint, TableDefinition> definitions, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    long[] deadlines = new long[shardCount];
+    Arrays.fill(deadlines, nanoClock.getAsLong());
+    this.connectedUntilNanos = new AtomicLongArray(deadlines);
     this.views = new AtomicReferenceArray<>(shardCount);
     this.statuses = new AtomicReferenceArray<>(shardCount);
     this.definitions = definitions;
@@ -46,6 +59,15 @@ public final class ClusterView {
     return statuses.get(shard);
   }
 
+  /**
+   * Returns whether the shard's primary is reachable, and a view that is read after this call has
+   * every change that was saved more than {@link #MAX_STALENESS} before it.
+   */
+  public boolean isConnected(int shard) {
+    return getShardStatus(shard).primary() != null
+        && connectedUntilNanos.get(shard) - nanoClock.getAsLong() > 0;
+  }
+
   /** Returns a definition that a view has, recently had, or that was fetched by itself. */
   public @Nullable TableDefinition findDefinition(Fingerprint fingerprint) {
     return definitions.get(fingerprint);
@@ -64,6 +86,11 @@ public final class ClusterView {
       loadedShardCount.incrementAndGet();
     }
     notifyListeners(shard);
+  }
+
+  /** Records that the shard's view has every change that was saved before {@code nanos}. */
+  void setCompleteAt(int shard, long nanos) {
+    connectedUntilNanos.set(shard, nanos + MAX_STALENESS.toNanos());
   }
 
   void setShardStatus(int shard, ShardStatus status) {

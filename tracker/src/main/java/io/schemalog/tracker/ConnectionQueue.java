@@ -46,7 +46,7 @@ final class ConnectionQueue {
       Entry entry = entries.remove();
       HeartbeatLink link = entry.link();
       if (!entry.requeued()
-          && cluster.getShardStatus(link.getStatus().node().shard()).isConnected()) {
+          && cluster.getShardStatus(link.getStatus().node().shard()).primary() != null) {
         entries.add(new Entry(link, true));
       } else {
         connectingLinks.add(link);

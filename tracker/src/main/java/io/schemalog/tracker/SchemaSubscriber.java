@@ -36,7 +36,7 @@ public final class SchemaSubscriber {
 
   public SchemaSubscriber(EventLoop loop, int shardCount, SubscriptionMode mode) {
     this.loop = loop;
-    this.view = new ClusterView(shardCount, store.getDefinitions());
+    this.view = new ClusterView(shardCount, store.getDefinitions(), loop::nanoTime);
     this.connectionQueue = new ConnectionQueue(loop, view);
     this.shards =
         IntStream.range(0, shardCount)
@@ -51,7 +51,7 @@ public final class SchemaSubscriber {
 
   public void start() {
     loop.execute(() -> {
-      shards.forEach(ShardSubscription::confirmFirstIndex);
+      shards.forEach(ShardSubscription::start);
       for (int member = 0; member < NodeName.MEMBER_COUNT; member++) {
         for (ShardSubscription shard : shards) {
           connectionQueue.addLink(shard.getLink(member));

@@ -27,11 +27,4 @@ public record ShardStatus(List<ServerStatus> servers, @Nullable ServerStatus pri
     return new ShardStatus(List.copyOf(servers), primary);
   }
 
-  /**
-   * Returns whether a saved change is sure to be announced. A reachable replica is not enough,
-   * since it may be cut off from the majority too; a primary that is cut off steps down.
-   */
-  public boolean isConnected() {
-    return primary != null;
-  }
 }

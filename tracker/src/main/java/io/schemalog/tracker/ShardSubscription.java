@@ -42,6 +42,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   private final ObjectFetcher fetcher;
   private final List<HeartbeatLink> links;
   private final PendingRequests pending;
+  private final ViewConfirmation confirmation;
   private final Comparator<HeartbeatLink> sourceOrder =
       Comparator.<HeartbeatLink, Boolean>comparing(link -> !isAhead(link))
           .thenComparing(ShardSubscription::isLagging)
@@ -75,11 +76,17 @@ final class ShardSubscription implements HeartbeatLink.Listener {
     this.store = store;
     this.fetcher = fetcher;
     this.pending = new PendingRequests(shard);
+    this.confirmation =
+        new ViewConfirmation(shard, loop, cluster, () -> confirm(""), this::onIndexConfirmed);
     this.links =
         NodeName.serversOf(shard).stream()
             .map(node -> new HeartbeatLink(loop, node, this, connectionQueue))
             .toList();
     publishStatus();
+  }
+
+  void start() {
+    confirmation.request();
   }
 
   void close() {
@@ -110,6 +117,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   void onTick() {
     links.forEach(HeartbeatLink::onTick);
     pending.onTick(findPrimary());
+    confirmation.onTick();
     boolean behind = !loading && (pending.hasWaiters() || links.stream().anyMatch(this::isAhead));
     if (behind && behindAtLastTick && source != null) {
       source.suspect();
@@ -155,16 +163,11 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   }
 
   /** A server's own position could predate a change that was saved before this router started. */
-  void confirmFirstIndex() {
-    confirm("")
-        .whenComplete((reply, failure) -> {
-          if (failure != null) {
-            confirmFirstIndex();
-          } else {
-            minimumIndex = reply.schemaIndex();
-            subscribe(true);
-          }
-        });
+  private void onIndexConfirmed(long schemaIndex) {
+    if (minimumIndex == UNCONFIRMED) {
+      minimumIndex = schemaIndex;
+      subscribe(true);
+    }
   }
 
   /**
@@ -252,6 +255,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
     behindAtLastTick = false;
     subscribe(true);
     cluster.setShardView(shard, next);
+    confirmation.onView();
     pending.onView(next);
     Delta delta = queuedDelta;
     if (delta != null) {

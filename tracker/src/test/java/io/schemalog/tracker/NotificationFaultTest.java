@@ -118,10 +118,47 @@ class NotificationFaultTest {
     assertThat(router.view().getShardStatus(0).servers())
         .extracting(ServerStatus::isServing)
         .containsExactly(false, true, true);
-    assertThat(router.view().getShardStatus(0).isConnected()).isFalse();
+    assertThat(router.view().isConnected(0)).isFalse();
     cluster.setInterceptor(SimulatedTransport.RELIABLE);
-    cluster.runUntil(() -> router.view().getShardStatus(0).primary() != null);
-    assertThat(router.view().getShardStatus(0).isConnected()).isTrue();
+    cluster.runUntil(() -> router.view().isConnected(0));
+  }
+
+  @Test
+  void staysConnectedWithoutFaults() {
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    for (int step = 0; step < 600; step++) {
+      cluster.runFor(100);
+      assertThat(router.view().isConnected(0)).isTrue();
+    }
+  }
+
+  @Test
+  void disconnectsWhenOnlyItsOwnMessagesAreLost() {
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.setInterceptor(
+        (sender, _, message) -> sender.equals("router") ? List.of() : List.of(message));
+    cluster.alter(0, "table1", 500);
+
+    cluster.runFor(10_000);
+    assertThat(cluster.isCurrent(router, 0)).isFalse();
+    assertThat(router.view().isConnected(0)).isFalse();
+
+    cluster.setInterceptor(SimulatedTransport.RELIABLE);
+    cluster.runUntil(() -> router.view().isConnected(0));
+    assertThat(cluster.isCurrent(router, 0)).isTrue();
+  }
+
+  @Test
+  void disconnectsWhenItHearsOnlyADeposedPrimary() {
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.setInterceptor((sender, _, message) ->
+        sender.matches("shard0-[bc]") ? List.of() : List.of(message));
+    cluster.getServer(0, 0).heldBack = true;
+    cluster.alter(0, "table1", 500);
+
+    cluster.runFor(10_000);
+    assertThat(router.view().getShardStatus(0).primary()).isNotNull();
+    assertThat(router.view().isConnected(0)).isFalse();
   }
 
   @Test

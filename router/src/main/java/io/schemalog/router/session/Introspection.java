@@ -36,6 +36,7 @@ final class Introspection {
     LocalResult result =
         new LocalResult("shard", "schema_position", "catalog_hash", "primary", "connected");
     for (int shard = 0; shard < view.getShardCount(); shard++) {
+      boolean connected = view.isConnected(shard);
       ShardView shardView = view.getShardView(shard);
       ShardStatus status = view.getShardStatus(shard);
       ServerStatus primary = status.primary();
@@ -44,7 +45,7 @@ final class Introspection {
           shardView == null ? null : shardView.position().toString(),
           shardView == null ? null : shardView.catalog().hash().toString(),
           primary == null ? null : primary.node().toString(),
-          shardView != null && status.isConnected() ? 1L : 0L);
+          connected ? 1L : 0L);
     }
     return result;
   }
