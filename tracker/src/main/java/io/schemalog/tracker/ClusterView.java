@@ -1,17 +1,17 @@
 package io.schemalog.tracker;
 
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.LongSupplier;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ public final class ClusterView {
   private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger loadedShardCount = new AtomicInteger();
 
-  ClusterView(int shardCount, Map<Fingerprint, TableDefinition> definitions, LongSupplier nanoClock) {
+  ClusterView(
+      int shardCount, Map<Fingerprint, TableDefinition> definitions, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     long[] deadlines = new long[shardCount];
     Arrays.fill(deadlines, nanoClock.getAsLong());

@@ -26,5 +26,4 @@ public record ShardStatus(List<ServerStatus> servers, @Nullable ServerStatus pri
     }
     return new ShardStatus(List.copyOf(servers), primary);
   }
-
 }

@@ -65,7 +65,8 @@ class NotificationCostTest {
     cluster.getServer(shardCount - 1, 2).setRole(ServerRole.PRIMARY, 2);
     ClusterView view = cluster.startRouter().view();
     cluster.runUntil(() ->
-        IntStream.range(0, shardCount).allMatch(shard -> view.getShardStatus(shard).primary() != null));
+        IntStream.range(0, shardCount)
+            .allMatch(shard -> view.getShardStatus(shard).primary() != null));
     assertThat(cluster.getSent(Heartbeat.class)).hasSizeLessThan(2 * shardCount);
     cluster.runFor(100);
     assertThat(cluster.getSent(Heartbeat.class)).hasSize(3 * shardCount);

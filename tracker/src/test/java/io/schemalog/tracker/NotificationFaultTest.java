@@ -151,8 +151,8 @@ class NotificationFaultTest {
   @Test
   void disconnectsWhenItHearsOnlyADeposedPrimary() {
     SchemaSubscriber router = cluster.startLoadedRouter();
-    cluster.setInterceptor((sender, _, message) ->
-        sender.matches("shard0-[bc]") ? List.of() : List.of(message));
+    cluster.setInterceptor(
+        (sender, _, message) -> sender.matches("shard0-[bc]") ? List.of() : List.of(message));
     cluster.getServer(0, 0).heldBack = true;
     cluster.alter(0, "table1", 500);
 

@@ -6,14 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.launcher.ClusterInitializer;
-import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.admin.ControlClient;
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ChangeOutcome;
@@ -22,10 +19,10 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.workload.faults.PartitionableNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -34,48 +31,31 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each server has its own cluster file, which routes its peers through relays. */
+/** A primary that commands still reach, but its peers do not. */
 class IsolatedPrimaryTest {
   private static final List<NodeName> SERVERS = NodeName.serversOf(0);
 
-  private record Link(NodeName from, NodeName to, TcpRelay relay) {}
-
-  private final List<Link> links = new ArrayList<>();
-  private final List<LocalCluster> launchers = new ArrayList<>();
+  private PartitionableNetwork network;
+  private LocalCluster launcher;
   private NettyEventLoop loop;
   private ControlClient control;
 
   @BeforeEach
   void startServers(@TempDir Path root) throws IOException {
-    ClusterDirectory shared =
-        ClusterInitializer.create(
-            root.resolve("shared"), FreePorts.createLayout(1, 1, Settings.DEFAULTS));
-    for (NodeName server : SERVERS) {
-      ClusterConfig config = shared.config();
-      for (NodeName peer : SERVERS) {
-        if (!peer.equals(server)) {
-          TcpRelay relay = new TcpRelay(config.getNode(peer).address());
-          links.add(new Link(server, peer, relay));
-          config = config.withNode(new NodeConfig(peer, relay.getAddress(), 0));
-        }
-      }
-      Path own = root.resolve(server.toString());
-      FileTrees.copy(shared.path(), own);
-      launchers.add(
-          new LocalCluster(ClusterInitializer.update(ClusterDirectory.open(own), config)));
-      launchers.getLast().start(server);
-    }
-    loop = NettyEventLoop.start(shared, Credential.ADMIN, "test");
+    ClusterDirectory directory =
+        ClusterInitializer.create(root, FreePorts.createLayout(1, 1, Settings.DEFAULTS));
+    network = new PartitionableNetwork(directory);
+    launcher = new LocalCluster(directory);
+    SERVERS.forEach(launcher::start);
+    loop = NettyEventLoop.start(directory, Credential.ADMIN, "test");
     control = new ControlClient(loop);
   }
 
   @AfterEach
   void stopServers() throws IOException {
-    launchers.forEach(LocalCluster::killAll);
+    launcher.killAll();
     loop.close();
-    for (Link link : links) {
-      link.relay().close();
-    }
+    network.close();
   }
 
   @Test
@@ -90,7 +70,7 @@ class IsolatedPrimaryTest {
     SchemaChange lost = ddl.resolve("lost", "ALTER TABLE parcel ADD lost INT");
     NodeName isolated = findServers(ServerRole.PRIMARY).getFirst();
 
-    setConnected(isolated, false);
+    SERVERS.forEach(peer -> network.separate(isolated.toString(), peer.toString()));
     assertThat(control.call(isolated, ControlRequest.ApplySchemaChanges.of(0, List.of(lost))))
         .isInstanceOf(ControlResponse.NotPrimary.class);
     assertThat(containsText(isolated, lost.ddl()))
@@ -101,7 +81,7 @@ class IsolatedPrimaryTest {
         .singleElement()
         .isInstanceOf(ChangeOutcome.Saved.class);
 
-    setConnected(isolated, true);
+    network.heal(0, false);
     TestCluster.waitUntil(
         "all servers have a second change",
         () -> SERVERS.stream().allMatch(server -> ddl.getHistory(server, "parcel").size() >= 2));
@@ -121,17 +101,8 @@ class IsolatedPrimaryTest {
         .toList();
   }
 
-  private void setConnected(NodeName server, boolean connected) throws IOException {
-    for (Link link : links) {
-      if (link.from().equals(server) || link.to().equals(server)) {
-        link.relay().setConnected(connected);
-      }
-    }
-  }
-
   private boolean containsText(NodeName server, String text) throws IOException {
-    try (Stream<Path> files =
-        Files.walk(launchers.get(server.member()).getDirectory().getDataDirectory(server))) {
+    try (Stream<Path> files = Files.walk(launcher.getDirectory().getDataDirectory(server))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         if (new String(Files.readAllBytes(file), ISO_8859_1).contains(text)) {
           return true;

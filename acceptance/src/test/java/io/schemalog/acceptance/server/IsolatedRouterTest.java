@@ -4,73 +4,78 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.launcher.ClusterInitializer;
-import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
-import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.tracker.ClusterView;
+import io.schemalog.workload.faults.PartitionableNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Rollout commands while router0, which reaches the servers through relays, is cut off. */
+/** Views and rollout commands while router0 is cut off from the servers. */
 class IsolatedRouterTest {
   private static final NodeName ROUTER = NodeName.router(0);
 
-  private final List<TcpRelay> relays = new ArrayList<>();
+  private PartitionableNetwork network;
   private TestCluster cluster;
-  private LocalCluster launcher;
 
   @BeforeEach
   void startCluster(@TempDir Path root) throws IOException {
-    ClusterDirectory shared =
+    ClusterDirectory directory =
         ClusterInitializer.create(
-            root.resolve("shared"), FreePorts.createLayout(1, 2, Settings.DEFAULTS));
-    ClusterConfig config = shared.config();
-    for (NodeName server : NodeName.serversOf(0)) {
-      relays.add(new TcpRelay(config.getNode(server).address()));
-      config = config.withNode(new NodeConfig(server, relays.getLast().getAddress(), 0));
-    }
-    Path routerDirectory = root.resolve(ROUTER.toString());
-    FileTrees.copy(shared.path(), routerDirectory);
-    launcher =
-        new LocalCluster(ClusterInitializer.update(ClusterDirectory.open(routerDirectory), config));
-    cluster = TestCluster.start(shared, System.getProperty("java.class.path"));
-    cluster.getNodes().kill(ROUTER);
-    launcher.start(ROUTER);
-    waitUntilRouterServes();
+            root.resolve("cluster"), FreePorts.createLayout(1, 2, Settings.DEFAULTS));
+    network = new PartitionableNetwork(directory);
+    cluster = TestCluster.start(directory, System.getProperty("java.class.path"));
   }
 
   @AfterEach
   void stopCluster() throws IOException {
-    launcher.killAll();
     cluster.close();
-    for (TcpRelay relay : relays) {
-      relay.close();
+    network.close();
+  }
+
+  @Test
+  void routerThatOnlyReceivesReportsItselfDisconnected() throws Exception {
+    cluster.execute("orders", "CREATE TABLE parcel (id INT PRIMARY KEY)");
+    NodeName.serversOf(0).forEach(server -> network.block(ROUTER.toString(), server.toString()));
+    try (Connection connection = cluster.connect(1, "orders");
+        Statement statement = connection.createStatement()) {
+      statement.execute("ALTER TABLE parcel ADD weight INT");
+      String currentVersion = TestCluster.queryRows(connection, "SHOW SHARD VERSIONS").getFirst();
+      Futures.sleep(ClusterView.MAX_STALENESS);
+      assertThat(cluster.queryRows("orders", "SHOW SHARD VERSIONS").getFirst()).endsWith("|0");
+
+      network.heal(0, true);
+      TestCluster.waitUntil(
+          ROUTER + " is connected",
+          () -> cluster.queryRows("orders", "SHOW SHARD VERSIONS").getFirst().endsWith("|1"));
+      assertThat(cluster.queryRows("orders", "SHOW SHARD VERSIONS").getFirst())
+          .startsWith(currentVersion.substring(0, currentVersion.indexOf("|shard")));
     }
   }
 
   @Test
   void rolloutStartsOnceThroughAnotherRouter() throws Exception {
     RolloutClient rollouts = cluster.getRollouts();
-    setConnected(false);
+    NodeName.serversOf(0).forEach(server -> network.separate(ROUTER.toString(), server.toString()));
 
     Rollout started =
         rollouts.startRollout("CREATE TABLE parcel (id INT PRIMARY KEY)", Duration.ZERO, false);
@@ -78,7 +83,7 @@ class IsolatedRouterTest {
     assertThat(started.driver()).isEqualTo("router1");
     assertThat(rollouts.waitForRollout(started.id(), _ -> {}).status())
         .isEqualTo(RolloutStatus.DONE);
-    setConnected(true);
+    network.heal(0, false);
     waitUntilRouterServes();
     assertThat(rollouts.listRollouts()).extracting(Rollout::id).containsExactly(started.id());
   }
@@ -113,11 +118,5 @@ class IsolatedRouterTest {
         () ->
             cluster.getRollouts().getRouterStatuses(List.of(ROUTER)).values().stream()
                 .anyMatch(status -> status.problem() == null));
-  }
-
-  private void setConnected(boolean connected) throws IOException {
-    for (TcpRelay relay : relays) {
-      relay.setConnected(connected);
-    }
   }
 }

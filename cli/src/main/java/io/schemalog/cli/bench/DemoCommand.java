@@ -1,7 +1,6 @@
 package io.schemalog.cli.bench;
 
 import io.schemalog.cli.ExitStatus;
-import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.Demo;
 import io.schemalog.workload.faults.TemporaryCluster;
@@ -31,7 +30,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   /** A run that prints its report and returns the exit status. */
   interface Scenario {
-    int run(LocalCluster cluster) throws InterruptedException;
+    int run(TemporaryCluster cluster) throws InterruptedException;
   }
 
   @Override
@@ -44,22 +43,28 @@ public final class DemoCommand implements Callable<Integer> {
     return runOnTemporaryCluster(
         Demo.SHARD_COUNT,
         Settings.DEFAULTS,
+        /* partitionable= */ false,
         progress,
         cluster ->
             ReportCommand.printReport(
-                new Demo(cluster, duration, progress).run(), Report::printSummary));
+                new Demo(cluster.getProcesses(), duration, progress).run(), Report::printSummary));
   }
 
   /** Returns the scenario's exit status. A failure keeps the nodes' logs. */
   static int runOnTemporaryCluster(
-      int shardCount, Settings settings, Consumer<String> progress, Scenario scenario)
+      int shardCount,
+      Settings settings,
+      boolean partitionable,
+      Consumer<String> progress,
+      Scenario scenario)
       throws IOException, InterruptedException {
     progress.accept(
         "starting " + shardCount + " shards of 3 servers, and " + ROUTER_COUNT + " routers");
-    try (TemporaryCluster cluster = TemporaryCluster.start(shardCount, ROUTER_COUNT, settings)) {
+    try (TemporaryCluster cluster =
+        TemporaryCluster.start(shardCount, ROUTER_COUNT, settings, partitionable)) {
       int status = ExitStatus.FAILURE;
       try {
-        status = scenario.run(cluster.getProcesses());
+        status = scenario.run(cluster);
         return status;
       } finally {
         if (status != ExitStatus.SUCCESS) {

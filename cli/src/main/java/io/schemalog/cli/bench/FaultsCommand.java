@@ -76,7 +76,7 @@ final class FaultsCommand implements Callable<Integer> {
     if (externalCluster != null) {
       FaultHarness.Options options = new FaultHarness.Options(duration, rate, 0, List.of(), seed);
       return ReportCommand.printReport(
-          new FaultHarness(ClusterDirectory.open(externalCluster), options, progress).run());
+          new FaultHarness(ClusterDirectory.open(externalCluster), null, options, progress).run());
     }
     Settings settings = Settings.DEFAULTS;
     for (Map.Entry<String, String> override : settingOverrides.entrySet()) {
@@ -87,9 +87,15 @@ final class FaultsCommand implements Callable<Integer> {
     return DemoCommand.runOnTemporaryCluster(
         shardCount,
         settings,
+        faultKinds.stream().anyMatch(FaultKind::isPartition),
         progress,
         cluster ->
             ReportCommand.printReport(
-                new FaultHarness(cluster.getDirectory(), options, progress).run()));
+                new FaultHarness(
+                        cluster.getProcesses().getDirectory(),
+                        cluster.getNetwork(),
+                        options,
+                        progress)
+                    .run()));
   }
 }

@@ -29,6 +29,7 @@ public final class ClusterDirectory {
   private final Path path;
   private final Map<Credential, String> secrets = new EnumMap<>(Credential.class);
   private final boolean usesTls;
+  private final Routes routes;
   private volatile ClusterConfig config;
   private FileTime configModifiedTime;
   private @Nullable SslContext serverSslContext;
@@ -39,6 +40,7 @@ public final class ClusterDirectory {
     this.configModifiedTime = Files.getLastModifiedTime(getClusterFile(path));
     this.config = readConfig(path);
     this.usesTls = config.usesTls();
+    this.routes = Routes.read(path);
   }
 
   /**
@@ -92,6 +94,10 @@ public final class ClusterDirectory {
   /** Returns the configuration as last read. */
   public ClusterConfig config() {
     return config;
+  }
+
+  public Routes getRoutes() {
+    return routes;
   }
 
   /** Rereads the cluster file if it has changed, as it does when a server gets a new address. */

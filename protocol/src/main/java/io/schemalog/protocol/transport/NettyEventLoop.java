@@ -113,7 +113,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                           new ClientHandshake(
                               channel, hello, directory.getSecret(credential), connection)));
             }))
-        .connect(target.transportAddress().resolve())
+        .connect(directory.getRoutes().getAddress(localName, target).resolve())
         .addListener(connected -> {
           if (!connected.isSuccess()) {
             connection.onClosed(connected.cause());

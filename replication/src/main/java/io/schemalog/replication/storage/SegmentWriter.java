@@ -25,7 +25,8 @@ final class SegmentWriter {
   private long lastTimestampMillis;
 
   /** Opens or creates the segment's file and scans its valid records, up to {@code maxIndex}. */
-  SegmentWriter(Disk disk, SyncSequence syncs, Segment segment, long maxIndex, int indexIntervalBytes) {
+  SegmentWriter(
+      Disk disk, SyncSequence syncs, Segment segment, long maxIndex, int indexIntervalBytes) {
     this.syncs = syncs;
     this.segment = segment;
     this.file = disk.openForWriting(segment.fileName);

@@ -1,5 +1,7 @@
 package io.schemalog.workload.faults;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -25,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs random schema changes, reader restarts and faults side by side under a {@link CheckedRun}.
@@ -34,6 +37,10 @@ public final class FaultHarness {
   private static final int DELAYED_SHARD = 0;
   private static final Duration APPLY_DELAY = Duration.ofSeconds(4);
   private static final int REMEMBERED_CHECKPOINT_COUNT = 8;
+
+  /** Longer than the 10 s for which a connected router's view may be stale. */
+  private static final int MAX_PARTITION_SECONDS = 16;
+
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
   /** Primary losses are listed several times, since they are the likeliest to break a guarantee. */
@@ -44,6 +51,7 @@ public final class FaultHarness {
           .toList();
 
   private final ClusterDirectory cluster;
+  private final @Nullable PartitionableNetwork network;
   private final Options options;
   private final Consumer<String> progress;
 
@@ -65,8 +73,18 @@ public final class FaultHarness {
       List<FaultKind> faultKinds,
       long seed) {}
 
-  /** {@code progress} is called from several threads. */
-  public FaultHarness(ClusterDirectory cluster, Options options, Consumer<String> progress) {
+  /**
+   * Creates a harness.
+   *
+   * @param network null unless the fault kinds include a partition
+   * @param progress is called from several threads
+   */
+  public FaultHarness(
+      ClusterDirectory cluster,
+      @Nullable PartitionableNetwork network,
+      Options options,
+      Consumer<String> progress) {
+    this.network = network;
     this.cluster = cluster;
     this.options = options;
     this.progress = progress;
@@ -176,7 +194,7 @@ public final class FaultHarness {
           random.nextInt(onRouter ? cluster.config().routerCount() : cluster.config().shardCount());
       NodeName target = onRouter ? NodeName.router(0) : NodeName.server(number, 0);
       if (busyTargets.add(target)) {
-        Duration duration = drawDuration(random, 0, 6);
+        Duration duration = drawDuration(random, 0, kind.isPartition() ? MAX_PARTITION_SECONDS : 6);
         progress.accept(
             kind
                 + (onRouter ? " of router " : " on shard ")
@@ -184,7 +202,11 @@ public final class FaultHarness {
                 + " for "
                 + duration.toMillis()
                 + " ms");
-        injector.inject(kind, number, duration, random);
+        if (kind.isPartition()) {
+          injector.injectPartition(requireNonNull(network), kind, number, duration, random);
+        } else {
+          injector.inject(kind, number, duration, random);
+        }
         busyTargets.remove(target);
       }
       Futures.sleep(drawDuration(random, 1, 5));

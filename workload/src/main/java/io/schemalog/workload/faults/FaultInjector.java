@@ -49,16 +49,42 @@ public final class FaultInjector {
    */
   public void inject(FaultKind kind, int number, Duration duration, SplittableRandom random) {
     List<NodeName> nodes = chooseNodes(kind, number, random);
+    runFault(
+        kind,
+        nodes.getFirst(),
+        duration,
+        () -> nodes.forEach(node -> applyFault(kind, node, duration, random)),
+        () -> nodes.forEach(node -> repairFault(kind, node)));
+  }
+
+  /** Does the same for a partition of {@code shard}. */
+  void injectPartition(
+      PartitionableNetwork network,
+      FaultKind kind,
+      int shard,
+      Duration duration,
+      SplittableRandom random) {
+    List<NodeName> servers = listServers(shard);
+    int routerCount = cluster.getDirectory().config().routerCount();
+    runFault(
+        kind,
+        servers.getFirst(),
+        duration,
+        () -> PartitionInjector.partition(network, kind, servers, routerCount, random),
+        () -> network.heal(shard, random.nextBoolean()));
+  }
+
+  private void runFault(
+      FaultKind kind, NodeName node, Duration duration, Runnable fault, Runnable repair) {
     long startNanos = System.nanoTime();
-    nodes.forEach(node -> applyFault(kind, node, duration, random));
+    fault.run();
     Futures.sleep(duration);
     long repairNanos = System.nanoTime();
     try {
-      nodes.forEach(node -> repairFault(kind, node));
-      waitUntilServing(nodes.getFirst());
+      repair.run();
+      waitUntilServing(node);
     } finally {
-      run.getHistory()
-          .addFault(new Fault(kind, nodes.getFirst(), startNanos, repairNanos, System.nanoTime()));
+      run.getHistory().addFault(new Fault(kind, node, startNanos, repairNanos, System.nanoTime()));
     }
   }
 
@@ -107,6 +133,8 @@ public final class FaultInjector {
       case KILL_ALL_SERVERS -> pickServers(number, 0, 1, 2);
       case DELAY_REPLICAS ->
           random.nextBoolean() ? pickServers(number, replica) : pickServers(number, 1, 2);
+      case PARTITION_PRIMARY, PARTITION_ROUTER, PARTITION_READERS, PARTITION_RANDOM_LINKS ->
+          throw new IllegalArgumentException(kind + " needs a partitionable network");
     };
   }
 
@@ -122,6 +150,7 @@ public final class FaultInjector {
           cluster.kill(node);
       case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.pause(node);
       case STOP_PRIMARY -> cluster.stop(node);
+      case PARTITION_PRIMARY, PARTITION_ROUTER, PARTITION_READERS, PARTITION_RANDOM_LINKS -> {}
       case DELAY_REPLICAS -> setApplyDelay(node, REPLICA_DELAY);
       case EMPTY_DISK -> {
         cluster.kill(node);
@@ -192,7 +221,12 @@ public final class FaultInjector {
   private void repairFault(FaultKind kind, NodeName node) {
     switch (kind) {
       case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.resume(node);
-      case PROMOTE_REPLICA, KILL_DURING_REBUILD -> {}
+      case PROMOTE_REPLICA,
+          KILL_DURING_REBUILD,
+          PARTITION_PRIMARY,
+          PARTITION_ROUTER,
+          PARTITION_READERS,
+          PARTITION_RANDOM_LINKS -> {}
       case DELAY_REPLICAS -> setApplyDelay(node, Duration.ZERO);
       case KILL_PRIMARY,
           STOP_PRIMARY,

@@ -27,5 +27,17 @@ public enum FaultKind {
   DAMAGED_FILE,
   DELAY_REPLICAS,
   KILL_ROUTER,
-  PAUSE_ROUTER
+  PAUSE_ROUTER,
+  /** The primary is cut off from its peers, in one direction or both. Routers still reach it. */
+  PARTITION_PRIMARY,
+  /** A router is cut off from some or all servers of a shard, in one direction or both. */
+  PARTITION_ROUTER,
+  /** The stream readers are cut off likewise. */
+  PARTITION_READERS,
+  /** A third of the links to a shard's servers are cut, each in one direction or both. */
+  PARTITION_RANDOM_LINKS;
+
+  public boolean isPartition() {
+    return compareTo(PARTITION_PRIMARY) >= 0;
+  }
 }

@@ -15,9 +15,6 @@ import java.util.stream.Collectors;
 final class ViewChecker {
   private static final long MAX_STALENESS_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** After a longer gap between samples, the router may have been paused or down. */
-  private static final long MAX_SAMPLE_GAP_NANOS = Duration.ofSeconds(2).toNanos();
-
   private ViewChecker() {}
 
   static void check(History history, List<IndexFloor> savedFloors, Measurements target) {
@@ -43,7 +40,6 @@ final class ViewChecker {
       }
     }
     ShardViewSample previous = samples.getFirst();
-    long connectedSinceNanos = previous.receivedNanos();
     for (ShardViewSample sample : samples) {
       if (sample.schemaIndex() < previous.schemaIndex()) {
         violations.add(ViolationKind.VIEW_REGRESSION, previous + " was followed by " + sample);
@@ -53,12 +49,8 @@ final class ViewChecker {
             ViolationKind.VIEW_REGRESSION,
             sample + " is older than what was saved before the router started");
       }
-      if (!sample.connected()
-          || sample.receivedNanos() - previous.sentNanos() > MAX_SAMPLE_GAP_NANOS) {
-        connectedSinceNanos = sample.receivedNanos();
-      }
       long dueNanos = sample.sentNanos() - MAX_STALENESS_NANOS;
-      if (connectedSinceNanos <= dueNanos && sample.schemaIndex() < saved.getIndexAt(dueNanos)) {
+      if (sample.connected() && sample.schemaIndex() < saved.getIndexAt(dueNanos)) {
         violations.add(
             ViolationKind.STALE_VIEW,
             sample + " lacks index " + saved.getIndexAt(dueNanos) + ", saved over 10 s earlier");

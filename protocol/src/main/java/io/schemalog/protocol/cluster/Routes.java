@@ -1,0 +1,50 @@
+package io.schemalog.protocol.cluster;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+
+/**
+ * The optional file {@code routes.properties}, which sends one source's traffic for a node to
+ * another address. Fault tests use it to put a relay on each link.
+ */
+public final class Routes {
+  private static final String FILE_NAME = "routes.properties";
+
+  private final Properties addresses = new Properties();
+
+  static Routes read(Path directory) throws IOException {
+    Routes routes = new Routes();
+    if (Files.exists(directory.resolve(FILE_NAME))) {
+      try (Reader reader = Files.newBufferedReader(directory.resolve(FILE_NAME))) {
+        routes.addresses.load(reader);
+      }
+    }
+    return routes;
+  }
+
+  /** {@code source} is a node's name, or the label of a reader or command. */
+  public void add(String source, NodeName target, Address address) {
+    addresses.setProperty(createKey(source, target), address.toString());
+  }
+
+  /** Takes effect in the processes that open {@code directory} afterwards. */
+  public void write(Path directory) throws IOException {
+    try (Writer writer = Files.newBufferedWriter(directory.resolve(FILE_NAME))) {
+      addresses.store(writer, null);
+    }
+  }
+
+  /** Returns the address at which {@code source} reaches the node protocol of {@code target}. */
+  public Address getAddress(String source, NodeConfig target) {
+    String address = addresses.getProperty(createKey(source, target.name()));
+    return address == null ? target.transportAddress() : Address.parse(address);
+  }
+
+  private static String createKey(String source, NodeName target) {
+    return source + ">" + target;
+  }
+}

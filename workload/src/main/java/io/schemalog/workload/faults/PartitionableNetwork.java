@@ -1,0 +1,86 @@
+package io.schemalog.workload.faults;
+
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Routes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Puts a relay on every link of a loopback cluster: from routers, stream readers and peers to each
+ * server. Commands and the harness's own control requests are never cut off. Thread-safe.
+ */
+public final class PartitionableNetwork implements AutoCloseable {
+  /** The name under which all stream readers connect. */
+  public static final String READERS = "stream-reader";
+
+  private record Link(String source, NodeName server, LinkRelay relay) {}
+
+  private final List<Link> links = new ArrayList<>();
+
+  /** Must precede the start of the nodes and readers of {@code directory}. */
+  public PartitionableNetwork(ClusterDirectory directory) throws IOException {
+    Routes routes = new Routes();
+    for (NodeConfig server : directory.config().servers()) {
+      for (String source : listSources(directory, server.name())) {
+        LinkRelay relay = new LinkRelay(server.transportAddress());
+        links.add(new Link(source, server.name(), relay));
+        routes.add(source, server.name(), relay.getAddress());
+      }
+    }
+    routes.write(directory.path());
+  }
+
+  /** Returns the names of everything that connects to {@code server}. */
+  public List<String> listSources(NodeName server) {
+    return links.stream().filter(link -> link.server.equals(server)).map(Link::source).toList();
+  }
+
+  /** Holds all that {@code sender} sends to {@code receiver}, on the connections of either. */
+  public void block(String sender, String receiver) {
+    for (Link link : links) {
+      if (link.source.equals(sender) && link.server.toString().equals(receiver)) {
+        link.relay.toTarget.setBlocked(true);
+      } else if (link.source.equals(receiver) && link.server.toString().equals(sender)) {
+        link.relay.toSource.setBlocked(true);
+      }
+    }
+  }
+
+  /** Blocks both directions. */
+  public void separate(String first, String second) {
+    block(first, second);
+    block(second, first);
+  }
+
+  /**
+   * Ends the partitions of the servers of {@code shard}.
+   *
+   * @param deliversHeldBytes whether held bytes arrive late, or are lost with their connections
+   */
+  public void heal(int shard, boolean deliversHeldBytes) {
+    for (Link link : links) {
+      if (link.server.shard() == shard) {
+        link.relay.heal(deliversHeldBytes);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Link link : links) {
+      link.relay.close();
+    }
+  }
+
+  private static List<String> listSources(ClusterDirectory directory, NodeName server) {
+    Stream<NodeName> nodes =
+        Stream.concat(
+            directory.config().routers().stream().map(NodeConfig::name),
+            NodeName.serversOf(server.shard()).stream().filter(peer -> !peer.equals(server)));
+    return Stream.concat(nodes.map(NodeName::toString), Stream.of(READERS)).toList();
+  }
+}
