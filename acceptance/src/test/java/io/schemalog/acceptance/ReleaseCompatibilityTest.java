@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,9 +90,31 @@ class ReleaseCompatibilityTest {
 
   /** Shards interleave in any order, and each object holds its position. */
   private static void assertSameObjects(String actualLines, Path expectedFile) throws IOException {
-    assertThat(parseObjects(actualLines))
-        .isNotEmpty()
-        .containsExactlyInAnyOrderElementsOf(parseObjects(Files.readString(expectedFile)));
+    List<JsonNode> expected = parseObjects(Files.readString(expectedFile));
+    List<JsonNode> actual = parseObjects(actualLines);
+    assertThat(actual).isNotEmpty().hasSameSizeAs(expected);
+    for (JsonNode object : expected) {
+      assertThat(actual).as("extensions of %s", object).anyMatch(each -> isExtension(each, object));
+    }
+  }
+
+  /** Returns whether {@code actual} equals {@code expected}, apart from added fields. */
+  private static boolean isExtension(JsonNode actual, JsonNode expected) {
+    if (expected.isObject()) {
+      return actual.isObject()
+          && expected.properties().stream()
+              .allMatch(field ->
+                  field.getKey().matches("before|after|key")
+                      ? field.getValue().equals(actual.get(field.getKey()))
+                      : isExtension(actual.path(field.getKey()), field.getValue()));
+    }
+    if (expected.isArray()) {
+      return actual.isArray()
+          && actual.size() == expected.size()
+          && IntStream.range(0, expected.size())
+              .allMatch(index -> isExtension(actual.get(index), expected.get(index)));
+    }
+    return expected.equals(actual);
   }
 
   /** Omits {@code ts_ms}, the time at which a reader printed the event. */

@@ -116,12 +116,19 @@ final class StreamCommand implements Callable<Integer> {
       throws IOException, StreamRefusedException, InterruptedException {
     JsonEventWriter writer = new JsonEventWriter(new FileOutputStream(FileDescriptor.out));
     Checkpoint saved = reader.getCheckpoint();
+    String shardsDescription = describeShards(saved);
+    // Without this file a crash would move the start of now, and hide an interrupted snapshot.
+    if ((from.equals("now") || from.equals("snapshot"))
+        && checkpointFile != null
+        && !Files.exists(checkpointFile)) {
+      saveCheckpoint(reader);
+    }
     Deadline nextSave = Deadline.after(Duration.ZERO);
     try {
       while (!reader.isFinished() && !stop.isRequested()) {
         List<ChangeEvent> events = reader.poll(POLL_TIMEOUT);
         writer.write(events);
-        events.forEach(StreamCommand::reportSignal);
+        events.forEach(event -> reportSignal(event, shardsDescription));
         if (nextSave.hasPassed() && !reader.getCheckpoint().equals(saved)) {
           saved = saveCheckpoint(reader);
           nextSave = Deadline.after(CHECKPOINT_INTERVAL);
@@ -149,7 +156,15 @@ final class StreamCommand implements Callable<Integer> {
     return checkpoint;
   }
 
-  private static void reportSignal(ChangeEvent event) {
+  private String describeShards(Checkpoint start) {
+    List<Integer> readShards = List.copyOf(start.shards().keySet());
+    if (readShards.size() == cluster.open().config().shardCount()) {
+      return "all shards";
+    }
+    return (readShards.size() == 1 ? "shard " : "shards ") + ShardRanges.format(readShards);
+  }
+
+  private static void reportSignal(ChangeEvent event, String shardsDescription) {
     switch (event) {
       case ChangeEvent.SnapshotStarted(LogPosition position, boolean restarted) ->
           System.err.printf(
@@ -161,13 +176,14 @@ final class StreamCommand implements Callable<Integer> {
       case ChangeEvent.SnapshotCompleted(LogPosition position) ->
           System.err.printf("shard %d: snapshot completed at %s%n", position.shard(), position);
       case ChangeEvent.ChangePassed passed ->
-          System.err.println("change " + passed.changeId() + " has passed on all shards");
+          System.err.println("change " + passed.changeId() + " has passed on " + shardsDescription);
       case ChangeEvent.RowChanged _, ChangeEvent.SchemaChanged _ -> {}
     }
   }
 
   private ReaderOptions createOptions() throws IOException {
-    ReaderOptions options = new ReaderOptions(name).untilNow(until == End.NOW);
+    ReaderOptions options =
+        new ReaderOptions(name).untilNow(until == End.NOW).snapshotDefinitions(true);
     switch (from) {
       case "earliest" -> options.from(StartPoint.EARLIEST);
       case "now" -> options.from(StartPoint.now());

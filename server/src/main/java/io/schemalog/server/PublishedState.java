@@ -15,6 +15,7 @@ import io.schemalog.server.storage.TableView;
 import io.schemalog.server.stream.StreamSource;
 import io.schemalog.tracker.Heartbeat;
 import io.schemalog.tracker.PublisherHost;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -67,6 +68,11 @@ record PublishedState(ServerContext context, BooleanSupplier applyDelayed)
   @Override
   public boolean hasApplyDelay() {
     return applyDelayed.getAsBoolean();
+  }
+
+  @Override
+  public Instant getTime() {
+    return Instant.now();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.schemalog.stream;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +54,11 @@ public sealed interface ChangeEvent {
   }
 
   /**
-   * One saved DDL statement on one shard.
+   * One saved DDL statement on one shard, or a definition in a snapshot; see {@link #isSnapshot}.
    *
    * @param changeId the same on all shards if the statement is part of a rollout
-   * @param tables the affected tables that the filter selects
+   * @param tables the effect on each table name that the filter selects
+   * @param operations the effect on each table that had or has such a name; a rename is one element
    */
   record SchemaChanged(
       LogPosition position,
@@ -64,8 +66,35 @@ public sealed interface ChangeEvent {
       String changeId,
       String ddl,
       @Nullable String rolloutId,
-      List<ChangedTable> tables)
-      implements ChangeEvent {}
+      List<ChangedTable> tables,
+      List<TableOperation> operations)
+      implements ChangeEvent {
+    /** Creates an event whose added columns are filled with NULL. */
+    public SchemaChanged(
+        LogPosition position,
+        long timestampMillis,
+        String changeId,
+        String ddl,
+        @Nullable String rolloutId,
+        List<ChangedTable> tables) {
+      this(
+          position,
+          timestampMillis,
+          changeId,
+          ddl,
+          rolloutId,
+          tables,
+          TableOperations.derive(tables, Map.of(), _ -> true));
+    }
+
+    /**
+     * Returns whether this announces a table of a snapshot, as {@link
+     * ReaderOptions#snapshotDefinitions} requests. Then {@code changeId} and {@code ddl} are empty.
+     */
+    public boolean isSnapshot() {
+      return changeId.isEmpty();
+    }
+  }
 
   /**
    * The effect of a statement on one table name.
@@ -93,8 +122,8 @@ public sealed interface ChangeEvent {
   /**
    * A consistent copy of one shard's rows at {@code position} follows.
    *
-   * @param restarted whether it replaces an incomplete snapshot of this shard, whose rows the
-   *     consumer must discard
+   * @param restarted whether rows of an incomplete snapshot of this shard may have been delivered,
+   *     which the consumer must discard
    */
   record SnapshotStarted(LogPosition position, boolean restarted) implements ChangeEvent {}
 

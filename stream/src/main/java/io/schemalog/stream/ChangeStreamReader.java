@@ -86,6 +86,7 @@ public final class ChangeStreamReader implements AutoCloseable {
    *
    * @throws StreamRefusedException if a shard cannot continue. Its earlier events have all been
    *     returned, and every later call throws again.
+   * @throws IllegalArgumentException if a start time is over a minute ahead of a primary's clock
    * @throws IllegalStateException if no server of a shard accepts the reader's credentials, or the
    *     event loop has failed
    */
@@ -104,6 +105,7 @@ public final class ChangeStreamReader implements AutoCloseable {
           batch.window().release(batch.cost());
           polledBytes += batch.cost();
         }
+        case Delivery.StartTime start -> consumed.setStartTime(start.serverTime());
         case Delivery.Finished _ -> unfinishedShardCount--;
         case Delivery.Failure shardFailure -> failure = shardFailure;
       }
@@ -114,6 +116,7 @@ public final class ChangeStreamReader implements AutoCloseable {
     }
     switch (failure) {
       case Delivery.Refused refused -> throw refused.exception();
+      case Delivery.InvalidStart invalid -> throw invalid.exception();
       case Delivery.Failed failed ->
           throw new IllegalStateException(failed.cause().getMessage(), failed.cause());
     }

@@ -8,20 +8,27 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.stream.LogMark;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The checkpoint file format, which docs/streams.md specifies. */
 final class CheckpointJson {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final String NOW_PREFIX = "now/";
   private static final int MASK_RADIX = 16;
   private static final int MAX_MASK_DIGITS = 1 << 14;
   private static final JsonFactory FACTORY =
@@ -40,6 +47,15 @@ final class CheckpointJson {
         json.writeStringField(shard.getKey().toString(), formatStart(shard.getValue()));
       }
       json.writeEndObject();
+      writePositionAttribute(
+          json,
+          "checksums",
+          checkpoint,
+          after ->
+              after.checksum() == LogMark.NO_CHECKSUM
+                  ? null
+                  : HexFormat.of().toHexDigits(after.checksum()));
+      writePositionAttribute(json, "not_before", checkpoint, StartPoint.After::notBefore);
       json.writeObjectFieldStart("pending_changes");
       for (Map.Entry<String, PartlyPassedChange> change : checkpoint.pendingChanges().entrySet()) {
         json.writeObjectFieldStart(change.getKey());
@@ -55,6 +71,23 @@ final class CheckpointJson {
       throw new UncheckedIOException(e);
     }
     return output.toString();
+  }
+
+  private static void writePositionAttribute(
+      JsonGenerator json,
+      String name,
+      Checkpoint checkpoint,
+      Function<StartPoint.After, @Nullable Object> attribute)
+      throws IOException {
+    json.writeObjectFieldStart(name);
+    for (Map.Entry<Integer, StartPoint> shard : checkpoint.shards().entrySet()) {
+      Object value =
+          shard.getValue() instanceof StartPoint.After after ? attribute.apply(after) : null;
+      if (value != null) {
+        json.writeStringField(shard.getKey().toString(), value.toString());
+      }
+    }
+    json.writeEndObject();
   }
 
   static Checkpoint parse(String text) {
@@ -78,22 +111,21 @@ final class CheckpointJson {
     String clusterId = null;
     SortedMap<Integer, StartPoint> shards = new TreeMap<>();
     Map<String, PartlyPassedChange> pendingChanges = new LinkedHashMap<>();
+    Map<Integer, Long> checksums = new HashMap<>();
+    Map<Integer, Instant> notBeforeTimes = new HashMap<>();
     expectToken(json, JsonToken.START_OBJECT);
     while (json.nextFieldName() != null) {
       switch (json.currentName()) {
         case "version" -> {
           version = json.nextIntValue(0);
-          if (version != FORMAT_VERSION) {
+          if (version < 1 || version > FORMAT_VERSION) {
             throw new IllegalArgumentException("unsupported version " + json.getText());
           }
         }
         case "cluster_id" -> clusterId = readString(json);
-        case "shards" -> {
-          expectToken(json, JsonToken.START_OBJECT);
-          while (json.nextFieldName() != null) {
-            shards.put(Integer.parseInt(json.currentName()), parseStart(readString(json)));
-          }
-        }
+        case "shards" -> readShardValues(json, CheckpointJson::parseStart, shards);
+        case "checksums" -> readShardValues(json, HexFormat::fromHexDigitsToLong, checksums);
+        case "not_before" -> readShardValues(json, Instant::parse, notBeforeTimes);
         case "pending_changes" -> {
           expectToken(json, JsonToken.START_OBJECT);
           while (json.nextFieldName() != null) {
@@ -106,7 +138,25 @@ final class CheckpointJson {
     if (version == 0 || clusterId == null) {
       throw new IllegalArgumentException("the fields version and cluster_id are required");
     }
+    shards.replaceAll((shard, start) ->
+        start instanceof StartPoint.After after
+            ? new StartPoint.After(
+                after.position(),
+                Objects.requireNonNullElse(checksums.remove(shard), LogMark.NO_CHECKSUM),
+                notBeforeTimes.remove(shard))
+            : start);
+    if (!checksums.isEmpty() || !notBeforeTimes.isEmpty()) {
+      throw new IllegalArgumentException("checksums or not_before has a shard without a position");
+    }
     return new Checkpoint(clusterId, shards, pendingChanges);
+  }
+
+  private static <T> void readShardValues(
+      JsonParser json, Function<String, T> parser, Map<Integer, T> output) throws IOException {
+    expectToken(json, JsonToken.START_OBJECT);
+    while (json.nextFieldName() != null) {
+      output.put(Integer.parseInt(json.currentName()), parser.apply(readString(json)));
+    }
   }
 
   private static PartlyPassedChange readPendingChange(JsonParser json) throws IOException {
@@ -130,6 +180,12 @@ final class CheckpointJson {
     return switch (start) {
       case StartPoint.After after -> after.position().toString();
       case StartPoint.Time time -> time.time().toString();
+      case StartPoint.Now now ->
+          NOW_PREFIX
+              + now.clockId()
+              + "/"
+              + now.nanoTime()
+              + (now.serverTime() == null ? "" : "/" + now.serverTime());
       case StartPoint.Earliest _ -> "earliest";
       case StartPoint.Snapshot snapshot ->
           snapshot.interrupted() ? "interrupted-snapshot" : "snapshot";
@@ -141,11 +197,21 @@ final class CheckpointJson {
       case "earliest" -> StartPoint.EARLIEST;
       case "snapshot" -> StartPoint.SNAPSHOT;
       case "interrupted-snapshot" -> new StartPoint.Snapshot(true);
+      case String _ when text.startsWith(NOW_PREFIX) -> parseNow(text);
       default ->
           text.endsWith("Z")
               ? new StartPoint.Time(Instant.parse(text))
               : new StartPoint.After(LogPosition.parse(text));
     };
+  }
+
+  private static StartPoint parseNow(String text) {
+    String[] parts = text.split("/", -1);
+    if (parts.length != 3 && parts.length != 4) {
+      throw new IllegalArgumentException("expected now/CLOCK/NANOS[/TIME], found " + text);
+    }
+    return new StartPoint.Now(
+        parts[1], Long.parseLong(parts[2]), parts.length == 4 ? Instant.parse(parts[3]) : null);
   }
 
   private static String readString(JsonParser json) throws IOException {

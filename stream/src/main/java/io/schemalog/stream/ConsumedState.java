@@ -2,6 +2,7 @@ package io.schemalog.stream;
 
 import io.schemalog.catalog.LogPosition;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -17,6 +18,7 @@ final class ConsumedState {
   private final String clusterId;
   private final SortedMap<Integer, StartPoint> shards;
   private final SequencedMap<String, PartlyPassedChange> pendingChanges;
+  private boolean hasStartTime;
 
   ConsumedState(Checkpoint start) {
     clusterId = start.clusterId();
@@ -40,6 +42,17 @@ final class ConsumedState {
       }
     }
     shards.put(delivery.window().shard(), delivery.next());
+  }
+
+  /** Records {@code serverTime} for the shards that have not answered yet. */
+  void setStartTime(Instant serverTime) {
+    if (!hasStartTime) {
+      hasStartTime = true;
+      shards.replaceAll((_, start) ->
+          start instanceof StartPoint.Now now
+              ? new StartPoint.Now(now.clockId(), now.nanoTime(), serverTime)
+              : start);
+    }
   }
 
   Checkpoint toCheckpoint() {

@@ -1,5 +1,6 @@
 package io.schemalog.stream;
 
+import java.time.Instant;
 import java.util.List;
 
 /** What the event loop hands to the consumer's thread, in order within a shard. */
@@ -19,6 +20,9 @@ sealed interface Delivery {
       int cost)
       implements Delivery {}
 
+  /** A primary's clock showed {@code serverTime} at the reader's {@link StartPoint.Now}. */
+  record StartTime(Instant serverTime) implements Delivery {}
+
   /** A shard has reached the requested end. */
   record Finished() implements Delivery {}
 
@@ -26,6 +30,8 @@ sealed interface Delivery {
   sealed interface Failure extends Delivery {}
 
   record Refused(StreamRefusedException exception) implements Failure {}
+
+  record InvalidStart(IllegalArgumentException exception) implements Failure {}
 
   record Failed(Throwable cause) implements Failure {}
 }

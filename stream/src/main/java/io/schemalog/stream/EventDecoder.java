@@ -1,9 +1,11 @@
 package io.schemalog.stream;
 
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.stream.StreamRecord;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.stream.ChangeEvent.ChangedTable;
 import io.schemalog.stream.ChangeEvent.Operation;
 import java.util.ArrayList;
@@ -21,6 +23,11 @@ final class EventDecoder {
   static final int MAX_CACHED_DEFINITIONS = 50_000;
 
   private final Map<Fingerprint, TableDefinition> definitions = new HashMap<>();
+  private final TableFilter filter;
+
+  EventDecoder(TableFilter filter) {
+    this.filter = filter;
+  }
 
   /** A definition computes its own fingerprint, so a server cannot mislabel one. */
   void addDefinitions(List<TableDefinition> fetched) {
@@ -83,7 +90,9 @@ final class EventDecoder {
 
   private ChangeEvent decodeDdl(StreamRecord.Ddl ddl, Set<Fingerprint> unknown) {
     List<ChangedTable> tables = new ArrayList<>();
+    Map<String, List<FillValue>> fillValues = new HashMap<>();
     for (StreamRecord.TableEffect table : ddl.tables()) {
+      fillValues.put(table.name(), table.fillValues());
       tables.add(
           new ChangedTable(
               table.name(),
@@ -97,7 +106,8 @@ final class EventDecoder {
         ddl.changeId(),
         ddl.sql(),
         ddl.rolloutId(),
-        List.copyOf(tables));
+        tables.stream().filter(table -> filter.matches(table.name())).toList(),
+        TableOperations.derive(tables, fillValues, filter::matches));
   }
 
   private @Nullable TableDefinition findDefinition(

@@ -4,8 +4,6 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.TableFilter;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReaderOptions {
   public static final int DEFAULT_BUFFER_BYTES = 16 << 20;
 
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
-
   private final String name;
   private @Nullable StartPoint start;
   private @Nullable SortedMap<Integer, StartPoint> positions;
@@ -33,6 +29,7 @@ public final class ReaderOptions {
   private @Nullable SortedSet<Integer> shards;
   private TableFilter filter = TableFilter.ALL;
   private boolean untilNow;
+  private boolean snapshotDefinitions;
   private int bufferBytes = DEFAULT_BUFFER_BYTES;
 
   /** Creates the default options. {@code name} labels the reader in metrics and status. */
@@ -43,15 +40,11 @@ public final class ReaderOptions {
 
   /** Starts every shard at {@code start}. The default is {@link StartPoint#now}. */
   public ReaderOptions from(StartPoint start) {
-    if (start instanceof StartPoint.After after) {
-      return fromPositions(List.of(after.position()));
-    }
-    if (start instanceof StartPoint.Time(Instant time)
-        && time.isAfter(Instant.now().plus(MAX_CLOCK_SKEW))) {
-      throw new IllegalArgumentException("start time " + time + " is in the future");
-    }
     this.start = start;
-    this.positions = null;
+    this.positions =
+        start instanceof StartPoint.After after
+            ? new TreeMap<>(Map.of(after.position().shard(), start))
+            : null;
     return this;
   }
 
@@ -92,6 +85,16 @@ public final class ReaderOptions {
   }
 
   /**
+   * Makes a snapshot deliver each table's definition, also an empty table's, as a {@link
+   * ChangeEvent.SchemaChanged} before its rows. The default is false: every {@link Row} has its
+   * definition, and such an event is no statement.
+   */
+  public ReaderOptions snapshotDefinitions(boolean snapshotDefinitions) {
+    this.snapshotDefinitions = snapshotDefinitions;
+    return this;
+  }
+
+  /**
    * Limits the encoded events that are received but not yet polled. The shards share the limit
    * equally, and each may exceed its share by one batch.
    */
@@ -105,11 +108,21 @@ public final class ReaderOptions {
 
   /** The options of one shard's subscription. */
   record Subscription(
-      String readerName, TableFilter filter, boolean untilNow, int windowBytes, boolean resumed) {}
+      String readerName,
+      TableFilter filter,
+      boolean untilNow,
+      boolean snapshotDefinitions,
+      int windowBytes,
+      boolean resumed) {}
 
   Subscription resolveSubscription(int shardCount) {
     return new Subscription(
-        name, filter, untilNow, Math.max(1, bufferBytes / shardCount), checkpoint != null);
+        name,
+        filter,
+        untilNow,
+        snapshotDefinitions,
+        Math.max(1, bufferBytes / shardCount),
+        checkpoint != null);
   }
 
   /** Returns the checkpoint at which a reader of the given cluster starts. */
@@ -123,7 +136,7 @@ public final class ReaderOptions {
     }
     Checkpoint resolved =
         checkpoint != null
-            ? checkpoint
+            ? prepareResume(checkpoint)
             : new Checkpoint(
                 clusterId, positions != null ? positions : createStarts(shardCount), Map.of());
     Set<Integer> resolvedShards = resolved.shards().keySet();
@@ -138,6 +151,18 @@ public final class ReaderOptions {
           "a position of shard " + highestShard, "the cluster has " + shardCount + " shards");
     }
     return resolved;
+  }
+
+  private static Checkpoint prepareResume(Checkpoint checkpoint) {
+    SortedMap<Integer, StartPoint> starts = new TreeMap<>(checkpoint.shards());
+    starts.replaceAll((_, start) ->
+        switch (start) {
+          case StartPoint.Now now -> MonotonicClock.resumeStart(now);
+          // The consumer may have applied snapshot rows after it stored this checkpoint.
+          case StartPoint.Snapshot _ -> new StartPoint.Snapshot(true);
+          default -> start;
+        });
+    return new Checkpoint(checkpoint.clusterId(), starts, checkpoint.pendingChanges());
   }
 
   private SortedMap<Integer, StartPoint> createStarts(int shardCount) {

@@ -1,6 +1,9 @@
 package io.schemalog.stream;
 
+import io.schemalog.protocol.stream.StreamMessage.Credit;
+import io.schemalog.protocol.stream.StreamRecord;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -36,11 +39,13 @@ final class ReceiveWindow {
     queuedBeforeConnection = queuedTotal;
   }
 
-  /** Accounts for a queued batch whose oldest entry was logged at {@code timestampMillis}. */
-  void acquire(int cost, long timestampMillis) {
+  /** Accounts for a queued batch that yields the events of {@code records}. */
+  void acquire(int cost, List<StreamRecord> records) {
     removeReleasedMarks();
     queuedTotal += cost;
-    marks.add(new Mark(queuedTotal, timestampMillis));
+    if (!records.isEmpty()) {
+      marks.add(new Mark(queuedTotal, records.getFirst().timestampMillis()));
+    }
   }
 
   /** Accounts for a batch that the consumer has taken. Called by the consumer's thread only. */
@@ -57,11 +62,11 @@ final class ReceiveWindow {
     return sizeBytes + releasedTotal - queuedBeforeConnection;
   }
 
-  /** Returns the age of the oldest entry that waits for the consumer, or 0. */
-  long getLagMillis() {
+  /** Returns {@link Credit#oldestUnpolledMillis}. */
+  long getOldestUnpolledMillis() {
     removeReleasedMarks();
     Mark oldest = marks.peek();
-    return oldest == null ? 0 : Math.max(0, System.currentTimeMillis() - oldest.timestampMillis());
+    return oldest == null ? Credit.NONE_UNPOLLED : oldest.timestampMillis();
   }
 
   private void removeReleasedMarks() {

@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.catalog.value.ValueCoercion;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +34,29 @@ public final class Row {
   public Row(TableDefinition definition, byte[] encoded) {
     this.definition = definition;
     this.encoded = encoded;
+  }
+
+  /**
+   * Returns the row whose {@link #toMap} is {@code values}, so that a consumer which stores values
+   * can pass them to {@link TableOperation#createRowConverter}.
+   *
+   * @throws IllegalArgumentException if a column has no entry, or a value that it cannot hold
+   */
+  public static Row of(TableDefinition definition, Map<String, ? extends @Nullable Object> values) {
+    List<Column> columns = definition.columns();
+    @Nullable Object[] fields = new Object[columns.size()];
+    for (int ordinal = 0; ordinal < fields.length; ordinal++) {
+      Column column = columns.get(ordinal);
+      if (!values.containsKey(column.name())) {
+        throw new IllegalArgumentException("values has no entry for column " + column.name());
+      }
+      try {
+        fields[ordinal] = ValueCoercion.coerce(values.get(column.name()), column);
+      } catch (SqlException e) {
+        throw new IllegalArgumentException(e.getMessage(), e);
+      }
+    }
+    return new Row(definition, RowCodec.encode(definition.columnTypes(), fields));
   }
 
   public TableDefinition definition() {
@@ -95,6 +122,10 @@ public final class Row {
   /** Positions {@code cursor} before the first field, to read the row without any allocation. */
   public RowCursor open(RowCursor cursor) {
     return cursor.reset(encoded);
+  }
+
+  Row convert(RowConverter converter) {
+    return new Row(converter.target(), converter.convert(encoded));
   }
 
   private int getOrdinal(String column) {

@@ -6,10 +6,10 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
 import io.schemalog.protocol.stream.StreamMessage.FetchDefinitions;
-import io.schemalog.protocol.stream.StreamMessage.Locate;
 import io.schemalog.protocol.stream.StreamMessage.Located;
 import io.schemalog.protocol.stream.StreamMessage.Origin;
 import io.schemalog.protocol.stream.StreamMessage.Request;
@@ -19,7 +19,9 @@ import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Subscribed;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.transport.Connection;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -42,7 +44,8 @@ final class ShardCursor {
   private final Queue<Response> waiting = new ArrayDeque<>();
 
   private StartPoint next;
-  private @Nullable LogPosition end;
+  private @Nullable LogMark end;
+  private @Nullable StartLocator locator;
   private @Nullable Subscribed subscription;
   private boolean listsPassedChanges;
   private boolean fetching;
@@ -65,7 +68,7 @@ final class ShardCursor {
 
   /** Returns whether the next request is one that only the primary can answer. */
   boolean needsPrimary() {
-    return end == null && (options.untilNow() || next instanceof StartPoint.Time || isInSnapshot());
+    return end == null && (options.untilNow() || StartLocator.isTime(next) || isInSnapshot());
   }
 
   boolean isInSnapshot() {
@@ -75,7 +78,7 @@ final class ShardCursor {
   boolean isAtEnd() {
     return options.untilNow()
         && next instanceof StartPoint.After after
-        && after.position().index() >= requireNonNull(end).index();
+        && after.position().index() >= requireNonNull(end).position().index();
   }
 
   boolean hasAdvancedOnConnection() {
@@ -86,6 +89,7 @@ final class ShardCursor {
     return switch (next) {
       case StartPoint.After after -> "position " + after.position();
       case StartPoint.Time time -> "time " + time.time();
+      case StartPoint.Now _ -> "the time at which the reader first started";
       case StartPoint.Earliest _ -> "the earliest position";
       case StartPoint.Snapshot _ -> "the position of the snapshot";
     };
@@ -97,36 +101,48 @@ final class ShardCursor {
     fetching = false;
     advanced = false;
     subscription = null;
-
-    if (needsPrimary()) {
-      return new Locate(next instanceof StartPoint.Time time ? time.time().toEpochMilli() : null);
+    locator = needsPrimary() ? new StartLocator(next) : null;
+    if (locator != null) {
+      return locator.createFirstRequest();
     }
     Origin origin = isInSnapshot() ? Origin.SNAPSHOT : Origin.EARLIEST;
-    LogPosition position = end != null ? end : LogPosition.startOf(window.shard());
+    LogMark mark =
+        new LogMark(
+            end != null ? end.position() : LogPosition.startOf(window.shard()),
+            LogMark.NO_CHECKSUM);
     if (next instanceof StartPoint.After after) {
       origin = Origin.POSITION;
-      position = after.position();
+      mark = new LogMark(after.position(), after.checksum());
     }
     return new Subscribe(
         options.readerName(),
         origin,
-        position,
+        mark,
         options.filter(),
         creditLimit,
         acceptsFallback,
         listsPassedChanges);
   }
 
+  StartLocator getLocator() {
+    if (locator == null) {
+      throw new MalformedDataException("a server answered a request that was not sent");
+    }
+    return locator;
+  }
+
   void onLocated(Located located) {
+    next = getLocator().resolveStart(located);
     end = located.end();
-    if (next instanceof StartPoint.Time) {
-      next = new StartPoint.After(located.start());
+    Instant serverTime = getLocator().findServerTime();
+    if (serverTime != null) {
+      sink.accept(new Delivery.StartTime(serverTime));
     }
   }
 
   void onSubscribed(Subscribed accepted) {
     subscription = accepted;
-    LogPosition position = accepted.position();
+    LogPosition position = accepted.mark().position();
     if (next instanceof StartPoint.Snapshot snapshot) {
       ChangeEvent started = new ChangeEvent.SnapshotStarted(position, snapshot.interrupted());
       deliver(List.of(started), new StartPoint.Snapshot(true), List.of(), 0);
@@ -135,7 +151,9 @@ final class ShardCursor {
     if (next instanceof StartPoint.After after && !after.position().equals(position)) {
       throw new MalformedDataException("asked for " + describe() + ", received " + position);
     }
-    if (listsPassedChanges) {
+    boolean hasChecksum =
+        next instanceof StartPoint.After after && after.checksum() != LogMark.NO_CHECKSUM;
+    if (listsPassedChanges || !hasChecksum) {
       deliverStart(List.of());
     }
   }
@@ -167,7 +185,8 @@ final class ShardCursor {
           return;
         }
       } else if (isInSnapshot()) {
-        deliverStart(List.of(new ChangeEvent.SnapshotCompleted(getSubscription().position())));
+        deliverStart(
+            List.of(new ChangeEvent.SnapshotCompleted(getSubscription().mark().position())));
       } else {
         throw new MalformedDataException("a snapshot ended, but none was in progress");
       }
@@ -178,37 +197,71 @@ final class ShardCursor {
   /** Delivers {@code batch}, or returns the fingerprints that must be fetched first. */
   private Set<Fingerprint> deliverBatch(Batch batch) {
     long expectedIndex =
-        (next instanceof StartPoint.After after ? after.position() : getSubscription().position())
+        (next instanceof StartPoint.After after
+                ? after.position()
+                : getSubscription().mark().position())
             .index();
     if (batch.previousIndex() != expectedIndex) {
       throw new MalformedDataException(
           "expected a batch after index " + expectedIndex + ", found " + batch.previousIndex());
     }
     List<StreamRecord> records = StreamRecord.decodeAll(batch.records());
-    LogPosition position = batch.position();
-    if (options.untilNow() && !isInSnapshot() && position.index() > requireNonNull(end).index()) {
-      long endIndex = end.index();
+    LogMark mark = batch.mark();
+    if (isInSnapshot()) {
+      if (!options.snapshotDefinitions()) {
+        records.removeIf(StreamRecord.Ddl.class::isInstance);
+      }
+    } else if (options.untilNow()
+        && mark.position().index() > requireNonNull(end).position().index()) {
+      long endIndex = end.position().index();
       records.removeIf(record -> record.position().index() > endIndex);
-      position = end;
+      mark = end;
     }
+    Instant notBefore = findNotBefore();
+    List<String> passedChangeIds = notBefore == null ? List.of() : skipBefore(notBefore, records);
     Set<Fingerprint> unknown = new HashSet<>();
     List<ChangeEvent> events = decoder.decode(records, isInSnapshot(), unknown);
     if (unknown.isEmpty()) {
       advanced = true;
-      window.acquire(
-          batch.cost(),
-          records.isEmpty() ? System.currentTimeMillis() : records.getFirst().timestampMillis());
-      deliver(
-          events, isInSnapshot() ? next : new StartPoint.After(position), List.of(), batch.cost());
+      window.acquire(batch.cost(), records);
+      // Timestamps never decrease along the log, so the first delivered record ends the skipping.
+      StartPoint newNext =
+          isInSnapshot()
+              ? next
+              : new StartPoint.After(
+                  mark.position(), mark.checksum(), records.isEmpty() ? notBefore : null);
+      deliver(events, newNext, passedChangeIds, batch.cost());
     }
     return unknown;
+  }
+
+  /** Removes the records logged before {@code time}, and returns their rollout statements' ids. */
+  private static List<String> skipBefore(Instant time, List<StreamRecord> records) {
+    List<String> changeIds = new ArrayList<>();
+    records.removeIf(record -> {
+      boolean skipped = record.timestampMillis() < time.toEpochMilli();
+      if (skipped && record instanceof StreamRecord.Ddl ddl && ddl.rolloutId() != null) {
+        changeIds.add(ddl.changeId());
+      }
+      return skipped;
+    });
+    return changeIds;
+  }
+
+  private @Nullable Instant findNotBefore() {
+    return next instanceof StartPoint.After after ? after.notBefore() : null;
   }
 
   /** Moves to the subscription's position, which is the first that a checkpoint can hold. */
   private void deliverStart(List<ChangeEvent> events) {
     listsPassedChanges = false;
     Subscribed accepted = getSubscription();
-    deliver(events, new StartPoint.After(accepted.position()), accepted.passedChangeIds(), 0);
+    LogMark mark = accepted.mark();
+    deliver(
+        events,
+        new StartPoint.After(mark.position(), mark.checksum(), findNotBefore()),
+        accepted.passedChangeIds(),
+        0);
   }
 
   private void deliver(

@@ -4,6 +4,7 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.Clock;
 import io.schemalog.protocol.stream.StreamMessage.CompressedBatch;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
 import io.schemalog.protocol.stream.StreamMessage.Definitions;
@@ -35,7 +36,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   // Counted in ticks rather than by a clock, so that a pause of this process is not a timeout.
   private static final int SILENCE_TIMEOUT_TICKS = 3_000 / TICK_MILLIS;
   private static final int SNAPSHOT_SILENCE_TIMEOUT_TICKS = 15_000 / TICK_MILLIS;
-  private static final int CREDIT_INTERVAL_TICKS = 5_000 / TICK_MILLIS;
+  private static final int CREDIT_INTERVAL_TICKS = (int) Credit.INTERVAL.toMillis() / TICK_MILLIS;
   private static final int WARNING_INTERVAL_TICKS = 10_000 / TICK_MILLIS;
 
   private final ShardReaderGroup group;
@@ -74,7 +75,6 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     silentTicks = 0;
     window.startConnection();
     connection = loop.connect(attempt.server(), StreamMessage.PROTOCOL, this);
-    connection.send(Credit.ACCEPT_COMPRESSION);
     connection.send(
         cursor.startConnection(attempt.acceptsFallback(), group.getCreditLimit(window)));
   }
@@ -121,6 +121,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     silentTicks = 0;
     try {
       switch (message) {
+        case Clock clock -> onClock(clock, source);
         case Located located -> onLocated(located);
         case Subscribed accepted -> {
           subscribed = true;
@@ -169,6 +170,14 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     return source == connection;
   }
 
+  private void onClock(Clock clock, Connection<StreamMessage> source) {
+    try {
+      source.send(cursor.getLocator().onClock(clock));
+    } catch (IllegalArgumentException e) {
+      finish(new Delivery.InvalidStart(e));
+    }
+  }
+
   private void onLocated(Located located) {
     cursor.onLocated(located);
     disconnect();
@@ -189,7 +198,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   void sendCredit() {
     ticksSinceCredit = 0;
     if (connection != null && !cursor.needsPrimary()) {
-      connection.send(new Credit(group.getCreditLimit(window), window.getLagMillis()));
+      connection.send(new Credit(group.getCreditLimit(window), window.getOldestUnpolledMillis()));
     }
   }
 

@@ -21,7 +21,7 @@ final class ShardReaderGroup {
   final EventLoop loop;
   final ReaderOptions.Subscription options;
   final Consumer<Delivery> sink;
-  final EventDecoder decoder = new EventDecoder();
+  final EventDecoder decoder;
 
   private final List<ShardReader> readers = new ArrayList<>();
   private final Set<Integer> connectedShards = new HashSet<>();
@@ -37,6 +37,7 @@ final class ShardReaderGroup {
     this.loop = loop;
     this.options = options;
     this.sink = sink;
+    this.decoder = new EventDecoder(options.filter());
     start.shards().forEach((shard, from) -> readers.add(new ShardReader(this, shard, from)));
   }
 

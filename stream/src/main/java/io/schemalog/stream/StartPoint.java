@@ -1,7 +1,9 @@
 package io.schemalog.stream;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.stream.LogMark;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** Where a reader starts, or continues, on one shard. */
 public sealed interface StartPoint {
@@ -12,11 +14,11 @@ public sealed interface StartPoint {
   StartPoint SNAPSHOT = new Snapshot(false);
 
   /**
-   * Returns the start that skips what is already written. It is a time, so that a shard that is
-   * unreachable at first still delivers everything written after this call.
+   * Returns the start that delivers everything written after this call, also on a shard that is
+   * unreachable at first. It blocks for 10 ms, which separates the writes acknowledged before it.
    */
   static StartPoint now() {
-    return new Time(Instant.ofEpochMilli(System.currentTimeMillis() + 1));
+    return MonotonicClock.createStart();
   }
 
   /** See {@link #EARLIEST}. */
@@ -32,6 +34,27 @@ public sealed interface StartPoint {
   /** The changes logged at or after {@code time}, by the clock of the shard's primary. */
   record Time(Instant time) implements StartPoint {}
 
-  /** The changes after {@code position}. */
-  record After(LogPosition position) implements StartPoint {}
+  /**
+   * See {@link #now}. Each shard's primary subtracts the time that has elapsed since this reading
+   * from its own clock, so the reader's wall clock has no influence.
+   *
+   * @param clockId identifies the origin of {@code nanoTime}
+   * @param nanoTime a reading of {@link System#nanoTime}
+   * @param serverTime the same instant by another shard's clock, for a reader that resumes with
+   *     another {@code clockId}; null until a shard has answered
+   */
+  record Now(String clockId, long nanoTime, @Nullable Instant serverTime) implements StartPoint {}
+
+  /**
+   * The changes after {@code position}.
+   *
+   * @param checksum of the entry at {@code position}, which a server verifies; 0 if unknown
+   * @param notBefore if not null, changes logged before this time are skipped
+   */
+  record After(LogPosition position, long checksum, @Nullable Instant notBefore)
+      implements StartPoint {
+    public After(LogPosition position) {
+      this(position, LogMark.NO_CHECKSUM, null);
+    }
+  }
 }

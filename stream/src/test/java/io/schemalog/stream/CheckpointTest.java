@@ -18,12 +18,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckpointTest {
-  /** Written by release 0.1.0; later releases must read it. */
+  /** Written by releases 0.1.0 and 0.2.0; later releases must read it. */
   private static final String VERSION_1 =
       """
       {"version":1,"cluster_id":"c1","shards":{"0":"0:3:902","1":"earliest","2":"snapshot",\
       "3":"interrupted-snapshot","4":"2027-01-07T12:00:00Z"},\
       "pending_changes":{"r42.0":{"rollout":"r42","shard_mask":"11"}}}\
+      """;
+
+  private static final String VERSION_2 =
+      """
+      {"version":2,"cluster_id":"c1","shards":{"0":"0:3:902","1":"now/b7/-5",\
+      "2":"now/b7/5/2027-01-07T12:00:00Z"},"checksums":{"0":"ffffffffffffff85"},\
+      "not_before":{"0":"2027-01-07T12:00:00Z"},"pending_changes":{}}\
       """;
 
   private static final Checkpoint CHECKPOINT =
@@ -44,9 +51,21 @@ class CheckpointTest {
           Map.of("r42.0", new PartlyPassedChange("r42", BigInteger.valueOf(17))));
 
   @Test
-  void readsAndWritesVersion1() {
+  void readsVersion1() {
     assertThat(Checkpoint.parse(VERSION_1)).isEqualTo(CHECKPOINT);
-    assertThat(CHECKPOINT.toJson()).isEqualTo(VERSION_1);
+  }
+
+  @Test
+  void readsAndWritesVersion2() {
+    Instant time = Instant.parse("2027-01-07T12:00:00Z");
+    Checkpoint checkpoint = Checkpoint.parse(VERSION_2);
+
+    assertThat(checkpoint.shards().values())
+        .containsExactly(
+            new StartPoint.After(new LogPosition(0, 3, 902), -123, time),
+            new StartPoint.Now("b7", -5, null),
+            new StartPoint.Now("b7", 5, time));
+    assertThat(checkpoint.toJson()).isEqualTo(VERSION_2);
   }
 
   @Test
@@ -66,8 +85,8 @@ class CheckpointTest {
 
   @Test
   void namesTheCauseOfARefusal() {
-    assertThatThrownBy(() -> Checkpoint.parse(VERSION_1.replace(":1,", ":2,")))
-        .hasMessageContaining("unsupported version 2");
+    assertThatThrownBy(() -> Checkpoint.parse(VERSION_1.replace(":1,", ":3,")))
+        .hasMessageContaining("unsupported version 3");
     assertThatThrownBy(() -> Checkpoint.parse(VERSION_1.replace("0:3:902", "1:3:902")))
         .hasMessageContaining("1:3:902 is not of shard 0");
     assertThatThrownBy(() -> Checkpoint.parse(VERSION_1.replace("\"1\":", "\"0\":")))
@@ -76,8 +95,10 @@ class CheckpointTest {
 
   @Property
   void parsesOrRefusesAnyMutation(
-      @ForAll @IntRange(max = 200) int offset, @ForAll @IntRange(max = 127) int character) {
-    char[] text = VERSION_1.toCharArray();
+      @ForAll boolean isVersion1,
+      @ForAll @IntRange(max = 220) int offset,
+      @ForAll @IntRange(max = 127) int character) {
+    char[] text = (isVersion1 ? VERSION_1 : VERSION_2).toCharArray();
     text[offset % text.length] = (char) character;
     Checkpoint parsed;
     try {

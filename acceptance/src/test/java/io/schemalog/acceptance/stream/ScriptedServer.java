@@ -16,6 +16,8 @@ import io.schemalog.server.stream.StreamSource;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Iterator;
 import java.util.stream.LongStream;
 
@@ -31,6 +33,7 @@ final class ScriptedServer implements StreamSource, LogReader {
   int openSnapshotCount;
   boolean damaged;
   boolean diskHangs;
+  InstantSource clock = InstantSource.system();
 
   private final ScriptedShard shard;
   private long appliedIndex;
@@ -102,6 +105,11 @@ final class ScriptedServer implements StreamSource, LogReader {
   @Override
   public boolean hasApplyDelay() {
     return false;
+  }
+
+  @Override
+  public Instant getTime() {
+    return clock.instant();
   }
 
   @Override

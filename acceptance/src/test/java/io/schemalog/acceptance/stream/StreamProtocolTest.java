@@ -129,18 +129,12 @@ class StreamProtocolTest {
   }
 
   @Test
-  void compressesLiveBatchesOnlyForAReaderThatAcceptsThem() throws Exception {
-    ChangeStreamReader current = openLiveReaders(1).getFirst();
-    cluster.loop.setInterceptor(message -> {
-      messages.add(message);
-      return message.equals(StreamMessage.Credit.ACCEPT_COMPRESSION) ? null : message;
-    });
-    ChangeStreamReader released = openLiveReaders(1).getFirst();
+  void compressesLiveBatches() throws Exception {
+    ChangeStreamReader reader = openLiveReaders(1).getFirst();
     insertRows(100, "sale");
 
-    assertThat(describe(cluster.poll(current, 500))).isEqualTo(shard.getEvents(0));
-    assertThat(describe(cluster.poll(released, 500))).isEqualTo(shard.getEvents(0));
-    assertThat(messages).filteredOn(Batch.class::isInstance).hasSize(1);
+    assertThat(describe(cluster.poll(reader, 500))).isEqualTo(shard.getEvents(0));
+    assertThat(messages).noneMatch(Batch.class::isInstance);
     assertThat(messages).filteredOn(StreamMessage.CompressedBatch.class::isInstance).hasSize(1);
   }
 

@@ -152,7 +152,10 @@ class StreamTypesTest {
   private void checkAfter(String ddl) throws Exception {
     cluster.execute("orders", ddl);
     Function<Case, String> expected = widened ? Case::widerJson : Case::json;
-    List<JsonNode> snapshot = readJson(createOptions(table).from(StartPoint.SNAPSHOT));
+    List<JsonNode> snapshot =
+        readJson(createOptions(table).from(StartPoint.SNAPSHOT)).stream()
+            .filter(event -> event.has("op"))
+            .toList();
     assertThat(snapshot).as(ddl).hasSize(3);
     checkImage(snapshot.get(0).get("after"), prefix, expected);
     checkImage(snapshot.get(2).get("after"), prefix, _ -> "null");

@@ -10,12 +10,14 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stream protocol. A connection carries one {@link Locate} or one {@link Subscribe} for one
- * shard. {@link Pruned}, {@link Foreign} and {@link Unavailable} end it at any time.
+ * The stream protocol. A connection carries one {@link Subscribe} for one shard, or one {@link
+ * Locate}, which {@link ReadClock}s may precede. {@link Pruned}, {@link Foreign} and {@link
+ * Unavailable} end it at any time.
  */
 public sealed interface StreamMessage {
   Codec<StreamMessage> CODEC =
@@ -34,6 +36,8 @@ public sealed interface StreamMessage {
           .add(12, Foreign.class, Foreign::encode, Foreign::decode)
           .add(13, Unavailable.class, Unavailable::encode, Unavailable::decode)
           .add(14, CompressedBatch.class, CompressedBatch::encode, CompressedBatch::decode)
+          .add(15, ReadClock.class, (_, _) -> {}, _ -> new ReadClock())
+          .add(16, Clock.class, Clock::encode, Clock::decode)
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -43,6 +47,20 @@ public sealed interface StreamMessage {
 
   /** A message from a server. */
   sealed interface Response extends StreamMessage {}
+
+  /** Asks the primary for the time by which it stamps entries. Answered by {@link Clock}. */
+  record ReadClock() implements Request {}
+
+  /** Answers {@link ReadClock}. */
+  record Clock(long epochMicros) implements Response {
+    private void encode(ByteWriter writer) {
+      writer.writeLong(epochMicros);
+    }
+
+    private static Clock decode(ByteReader reader) {
+      return new Clock(reader.readLong());
+    }
+  }
 
   /** Asks the primary for the end of the log, and for the last position before a time if given. */
   record Locate(@Nullable Long timeMillis) implements Request {
@@ -75,7 +93,7 @@ public sealed interface StreamMessage {
   record Subscribe(
       String readerName,
       Origin origin,
-      LogPosition position,
+      LogMark mark,
       TableFilter filter,
       long creditLimit,
       boolean acceptsFallback,
@@ -98,7 +116,7 @@ public sealed interface StreamMessage {
     private void encode(ByteWriter writer) {
       writer.writeString(readerName);
       writer.writeByte(origin.ordinal());
-      position.encode(writer);
+      mark.encode(writer);
       filter.encode(writer);
       writer.writeSignedVarLong(creditLimit);
       writer.writeBoolean(acceptsFallback);
@@ -114,7 +132,7 @@ public sealed interface StreamMessage {
       return new Subscribe(
           readerName,
           Origin.values()[origin],
-          LogPosition.decode(reader),
+          LogMark.decode(reader),
           TableFilter.decode(reader),
           reader.readSignedVarLong(),
           reader.readBoolean(),
@@ -123,19 +141,22 @@ public sealed interface StreamMessage {
   }
 
   /**
-   * Flow control, and the reader's sign of life.
+   * Flow control, and the reader's heartbeat.
    *
    * @param limit the server sends a batch only while the total {@link Batch#cost} that it has sent
    *     on this connection is below this
-   * @param lagMillis the age of the oldest received entry that the consumer has not taken, or 0
+   * @param oldestUnpolledMillis the log timestamp of the oldest received record that the consumer
+   *     has not polled, or {@link #NONE_UNPOLLED}
    */
-  record Credit(long limit, long lagMillis) implements Request {
-    /** Permits {@link CompressedBatch}. It raises no limit, so a 0.1.0 server ignores it. */
-    public static final Credit ACCEPT_COMPRESSION = new Credit(Long.MIN_VALUE, 0);
+  record Credit(long limit, long oldestUnpolledMillis) implements Request {
+    public static final long NONE_UNPOLLED = 0;
+
+    /** The longest time between two credits of a reader whose process runs. */
+    public static final Duration INTERVAL = Duration.ofSeconds(5);
 
     private void encode(ByteWriter writer) {
       writer.writeSignedVarLong(limit);
-      writer.writeVarLong(lagMillis);
+      writer.writeVarLong(oldestUnpolledMillis);
     }
 
     private static Credit decode(ByteReader reader) {
@@ -169,32 +190,31 @@ public sealed interface StreamMessage {
    * @param start the last position before the requested time; {@code end} if none was given
    * @param end a position that covers every write acknowledged before the request
    */
-  record Located(LogPosition start, LogPosition end) implements Response {
+  record Located(LogPosition start, LogMark end) implements Response {
     private void encode(ByteWriter writer) {
       start.encode(writer);
       end.encode(writer);
     }
 
     private static Located decode(ByteReader reader) {
-      return new Located(LogPosition.decode(reader), LogPosition.decode(reader));
+      return new Located(LogPosition.decode(reader), LogMark.decode(reader));
     }
   }
 
   /**
    * Accepts a subscription.
    *
-   * @param position the position of the snapshot, or the one after which batches start
-   * @param passedChangeIds the latest rollout changes to selected tables at or before {@code
-   *     position}
+   * @param mark the position of the snapshot, or the one after which batches start
+   * @param passedChangeIds the latest rollout changes to selected tables at or before {@code mark}
    */
-  record Subscribed(LogPosition position, List<String> passedChangeIds) implements Response {
+  record Subscribed(LogMark mark, List<String> passedChangeIds) implements Response {
     private void encode(ByteWriter writer) {
-      position.encode(writer);
+      mark.encode(writer);
       writer.writeStrings(passedChangeIds);
     }
 
     private static Subscribed decode(ByteReader reader) {
-      return new Subscribed(LogPosition.decode(reader), reader.readStrings());
+      return new Subscribed(LogMark.decode(reader), reader.readStrings());
     }
   }
 
@@ -204,10 +224,10 @@ public sealed interface StreamMessage {
    *
    * @param previousIndex the index before the first entry covered, which lets the reader verify
    *     that there is no gap and no repeat
-   * @param position the last entry covered
+   * @param mark the last entry covered
    * @param records concatenated {@link StreamRecord}s, shared by readers and never modified
    */
-  record Batch(long previousIndex, LogPosition position, byte[] records) implements Response {
+  record Batch(long previousIndex, LogMark mark, byte[] records) implements Response {
     private static final int OVERHEAD_BYTES = 128;
 
     /** Returns the credit that this batch uses. A progress mark uses some, since it is queued. */
@@ -217,40 +237,32 @@ public sealed interface StreamMessage {
 
     private void encode(ByteWriter writer) {
       writer.writeVarLong(previousIndex);
-      position.encode(writer);
+      mark.encode(writer);
       writer.writeBytes(records);
     }
 
     private static Batch decode(ByteReader reader) {
-      return new Batch(reader.readVarLong(), LogPosition.decode(reader), reader.readBytes());
+      return new Batch(reader.readVarLong(), LogMark.decode(reader), reader.readBytes());
     }
   }
 
-  /**
-   * A {@link Batch} in {@link BatchCompression}, for a reader that has sent {@link
-   * Credit#ACCEPT_COMPRESSION}. It uses the credit of the uncompressed batch.
-   */
-  record CompressedBatch(
-      long previousIndex, LogPosition position, int recordBytes, byte[] compressed)
+  /** A {@link Batch} in {@link BatchCompression}. It uses the credit of the uncompressed batch. */
+  record CompressedBatch(long previousIndex, LogMark mark, int recordBytes, byte[] compressed)
       implements Response {
     public Batch decompress() {
-      return new Batch(
-          previousIndex, position, BatchCompression.decompress(compressed, recordBytes));
+      return new Batch(previousIndex, mark, BatchCompression.decompress(compressed, recordBytes));
     }
 
     private void encode(ByteWriter writer) {
       writer.writeVarLong(previousIndex);
-      position.encode(writer);
+      mark.encode(writer);
       writer.writeVarInt(recordBytes);
       writer.writeBytes(compressed);
     }
 
     private static CompressedBatch decode(ByteReader reader) {
       return new CompressedBatch(
-          reader.readVarLong(),
-          LogPosition.decode(reader),
-          reader.readVarInt(),
-          reader.readBytes());
+          reader.readVarLong(), LogMark.decode(reader), reader.readVarInt(), reader.readBytes());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.protocol.stream;
 
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.ByteReader;
@@ -8,7 +9,9 @@ import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.change.RowBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,13 @@ public sealed interface StreamRecord {
       records.add(CODEC.decode(reader));
     }
     return records;
+  }
+
+  /** Returns the timestamp of the first of the concatenated records, without decoding its rows. */
+  static long readFirstTimestampMillis(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes, 1, bytes.length - 1);
+    var _ = LogPosition.decode(reader);
+    return reader.readVarLong();
   }
 
   private static <T> List<T> retainMatching(List<T> elements, Predicate<T> predicate) {
@@ -110,7 +120,7 @@ public sealed interface StreamRecord {
     }
   }
 
-  /** One saved schema change. */
+  /** One saved schema change, or the definition of one table of a snapshot. */
   record Ddl(
       LogPosition position,
       long timestampMillis,
@@ -119,9 +129,25 @@ public sealed interface StreamRecord {
       @Nullable String rolloutId,
       List<TableEffect> tables)
       implements StreamRecord {
+    /** Returns the record that precedes the rows of {@code table} in a snapshot. */
+    public static Ddl createSnapshotDefinition(
+        LogPosition position, long timestampMillis, String table, Fingerprint fingerprint) {
+      TableEffect effect = new TableEffect(table, null, fingerprint, null, List.of());
+      return new Ddl(position, timestampMillis, "", "", null, List.of(effect));
+    }
+
+    /** Also keeps the other name of each rename, which has the definition on that side. */
     @Override
     public @Nullable Ddl select(TableFilter filter) {
-      List<TableEffect> selected = retainMatching(tables, table -> filter.matches(table.name));
+      Set<String> names = new HashSet<>();
+      for (TableEffect table : tables) {
+        String source = table.rowSource == null ? table.name : table.rowSource;
+        if (filter.matches(table.name) || filter.matches(source)) {
+          names.add(table.name);
+          names.add(source);
+        }
+      }
+      List<TableEffect> selected = retainMatching(tables, table -> names.contains(table.name));
       return selected.isEmpty()
           ? null
           : new Ddl(position, timestampMillis, changeId, sql, rolloutId, selected);
@@ -152,17 +178,20 @@ public sealed interface StreamRecord {
    *
    * @param rowSource the name under which the table's rows were stored before the change; null if
    *     the table is now empty or dropped
+   * @param fillValues the values that existing rows get in added columns
    */
   record TableEffect(
       String name,
       @Nullable Fingerprint before,
       @Nullable Fingerprint after,
-      @Nullable String rowSource) {
+      @Nullable String rowSource,
+      List<FillValue> fillValues) {
     private void encode(ByteWriter writer) {
       writer.writeString(name);
       writer.writeNullable(before, Fingerprint::encode);
       writer.writeNullable(after, Fingerprint::encode);
       writer.writeNullableString(rowSource);
+      writer.writeList(fillValues, FillValue::encode);
     }
 
     private static TableEffect decode(ByteReader reader) {
@@ -170,7 +199,8 @@ public sealed interface StreamRecord {
           reader.readString(),
           reader.readNullable(Fingerprint::decode),
           reader.readNullable(Fingerprint::decode),
-          reader.readNullableString());
+          reader.readNullableString(),
+          reader.readList(FillValue::decode));
     }
   }
 }

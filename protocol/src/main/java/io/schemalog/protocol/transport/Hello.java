@@ -30,7 +30,7 @@ record Hello(
   static final int NONCE_BYTES = 16;
 
   private static final int MAGIC = 0x534C4F47;
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
   private static final int MAX_NAME_LENGTH = 128;
   private static final SecureRandom RANDOM = new SecureRandom();
 

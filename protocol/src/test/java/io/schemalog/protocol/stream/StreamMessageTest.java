@@ -2,6 +2,7 @@ package io.schemalog.protocol.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.ByteWriter;
@@ -28,6 +29,7 @@ import net.jqwik.api.constraints.StringLength;
 
 class StreamMessageTest {
   private static final LogPosition POSITION = new LogPosition(1, 2, 3);
+  private static final LogMark MARK = new LogMark(POSITION, -7);
   private static final Fingerprint FINGERPRINT = new Fingerprint(4, 5);
 
   @Property(tries = 5000)
@@ -45,17 +47,20 @@ class StreamMessageTest {
             "c",
             "DROP",
             "r",
-            List.of(new StreamRecord.TableEffect("sale", FINGERPRINT, null, null))),
+            List.of(
+                new StreamRecord.TableEffect(
+                    "sale", FINGERPRINT, null, null, List.of(new FillValue(2, "EUR"))))),
         records);
     List<StreamMessage> messages =
         List.of(
             new Locate(7L),
-            new Located(POSITION, POSITION),
-            new Subscribe("billing", Origin.SNAPSHOT, POSITION, TableFilter.ALL, -1, true, false),
-            new Subscribed(POSITION, List.of("c")),
-            new Batch(2, POSITION, records.toByteArray()),
-            new StreamMessage.CompressedBatch(2, POSITION, 7, new byte[3]),
-            Credit.ACCEPT_COMPRESSION,
+            new Located(POSITION, MARK),
+            new Subscribe("billing", Origin.SNAPSHOT, MARK, TableFilter.ALL, -1, true, false),
+            new Subscribed(MARK, List.of("c")),
+            new Batch(2, MARK, records.toByteArray()),
+            new StreamMessage.CompressedBatch(2, MARK, 7, new byte[3]),
+            new StreamMessage.ReadClock(),
+            new StreamMessage.Clock(10),
             new Credit(8, 9),
             new FetchDefinitions(List.of(FINGERPRINT)),
             new Pruned(POSITION),

@@ -63,7 +63,8 @@ final class EntryTranslator {
               table.name(),
               getFingerprint(table.before()),
               getFingerprint(table.after()),
-              table.sourceName()));
+              table.sourceName(),
+              table.fillValues()));
     }
     return new StreamRecord.Ddl(
         change.position(),

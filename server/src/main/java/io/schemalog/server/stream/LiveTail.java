@@ -4,6 +4,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.stream.BatchCompression;
+import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.EventLoop;
@@ -33,7 +34,7 @@ final class LiveTail {
   private static final int MAX_GROUP_COUNT = 32;
 
   /** Readers with equal keys receive the same bytes. */
-  private record SliceKey(long afterIndex, TableFilter filter, boolean acceptsCompression) {}
+  private record SliceKey(long afterIndex, TableFilter filter) {}
 
   private record EncodedSlice(Slice slice, byte @Nullable [] compressed) {}
 
@@ -77,6 +78,7 @@ final class LiveTail {
 
   private LogPosition lastPosition = LogPosition.startOf(0);
   private long lastTimestampMillis;
+  private long lastChecksum;
   private long pendingBytes;
   private long nextFlushNanos;
   private EventLoop.@Nullable Timer timer;
@@ -128,6 +130,7 @@ final class LiveTail {
     }
     lastPosition = position;
     lastTimestampMillis = entry.timestampMillis();
+    lastChecksum = LogMark.computeChecksum(lastTimestampMillis, new ByteReader(entry.payload()));
     pending.add(translated);
     pendingBytes += translated.getSizeBytes();
     while (pendingBytes >= MAX_PENDING_BYTES) {
@@ -167,7 +170,7 @@ final class LiveTail {
       if (reader.staysLive()) {
         readers.add(reader);
         if (reader.index() < lastPosition.index()) {
-          SliceKey key = new SliceKey(reader.index(), reader.filter(), reader.acceptsCompression());
+          SliceKey key = new SliceKey(reader.index(), reader.filter());
           EncodedSlice encoded = slices.computeIfAbsent(key, this::encode);
           reader.sendSlice(encoded.slice(), encoded.compressed());
         }
@@ -187,8 +190,8 @@ final class LiveTail {
     }
     byte[] records = writer.toByteArray();
     return new EncodedSlice(
-        new Slice(lastPosition, lastTimestampMillis, records),
-        key.acceptsCompression() ? BatchCompression.compress(records) : null);
+        new Slice(new LogMark(lastPosition, lastChecksum), lastTimestampMillis, records),
+        BatchCompression.compress(records));
   }
 
   private void removeSentEntries() {

@@ -4,6 +4,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.replication.LogCursor;
@@ -22,6 +23,7 @@ final class LogScan {
   private final TableFilter filter;
   private LogPosition position;
   private long positionTimestampMillis;
+  private long positionChecksum;
 
   LogScan(LogReader log, EntryTranslator translator, LogPosition after, TableFilter filter) {
     this.translator = translator;
@@ -47,6 +49,7 @@ final class LogScan {
         (term, index, timestampMillis, payload) -> {
           position = new LogPosition(position.shard(), term, index);
           positionTimestampMillis = timestampMillis;
+          positionChecksum = LogMark.computeChecksum(timestampMillis, payload);
           int offset = writer.size();
           translator.translate(position, timestampMillis, payload, known, writer);
           filterRecord(writer, offset);
@@ -58,7 +61,8 @@ final class LogScan {
     if (writer.array().length > MAX_RETAINED_BYTES) {
       WRITER.remove();
     }
-    return new Slice(position, positionTimestampMillis, writer.toByteArray());
+    return new Slice(
+        new LogMark(position, positionChecksum), positionTimestampMillis, writer.toByteArray());
   }
 
   /** Replaces the record at {@code offset}, if any, by the part that the filter selects. */

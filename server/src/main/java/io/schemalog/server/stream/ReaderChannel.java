@@ -20,7 +20,6 @@ final class ReaderChannel {
   private long creditLimit;
   private long sentCost;
   private int idleTicks;
-  private boolean acceptsCompression;
   private boolean closed;
 
   ReaderChannel(Connection<StreamMessage> connection) {
@@ -43,14 +42,6 @@ final class ReaderChannel {
     creditLimit = Math.max(creditLimit, limit);
   }
 
-  void enableCompression() {
-    acceptsCompression = true;
-  }
-
-  boolean acceptsCompression() {
-    return acceptsCompression;
-  }
-
   /** Sends {@code batch}, with {@code compressed} in place of its records unless that is null. */
   void sendBatch(Batch batch, byte @Nullable [] compressed) {
     sentCost += batch.cost();
@@ -58,7 +49,7 @@ final class ReaderChannel {
         compressed == null
             ? batch
             : new CompressedBatch(
-                batch.previousIndex(), batch.position(), batch.records().length, compressed));
+                batch.previousIndex(), batch.mark(), batch.records().length, compressed));
   }
 
   void send(Response response) {

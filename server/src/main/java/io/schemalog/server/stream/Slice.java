@@ -1,10 +1,10 @@
 package io.schemalog.server.stream;
 
-import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.stream.LogMark;
 
 /**
- * Encoded records that bring a reader to {@code position}.
+ * Encoded records that bring a reader to {@code mark}.
  *
- * @param timestampMillis when the entry at {@code position} was logged, or the snapshot taken
+ * @param timestampMillis when the entry at {@code mark} was logged, or the snapshot taken
  */
-record Slice(LogPosition position, long timestampMillis, byte[] records) {}
+record Slice(LogMark mark, long timestampMillis, byte[] records) {}

@@ -8,6 +8,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
+import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import java.util.Collections;
@@ -16,13 +17,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a row snapshot for one reader, in table name order, on the background thread. */
+/**
+ * Reads a snapshot for one reader on the background thread: in name order, each table's definition
+ * and then its rows.
+ */
 final class SnapshotScan {
   private final StreamSource.RowSnapshot snapshot;
   private final SchemaHistory history;
   private final LogPosition position;
   private final TableFilter filter;
-  private final long timestampMillis = System.currentTimeMillis();
+  private final long timestampMillis;
   private @Nullable Iterator<Map.Entry<String, TableVersion>> tables;
   private Map.@Nullable Entry<String, TableVersion> table;
   private Iterator<byte[]> rows = Collections.emptyIterator();
@@ -33,11 +37,13 @@ final class SnapshotScan {
       StreamSource.RowSnapshot snapshot,
       SchemaHistory history,
       LogPosition position,
-      TableFilter filter) {
+      TableFilter filter,
+      long timestampMillis) {
     this.snapshot = snapshot;
     this.history = history.advanceTo(position.index());
     this.position = position;
     this.filter = filter;
+    this.timestampMillis = timestampMillis;
   }
 
   boolean isComplete() {
@@ -48,7 +54,11 @@ final class SnapshotScan {
   Slice readSlice(int maxBytes) {
     ByteWriter writer = new ByteWriter(maxBytes + maxBytes / 4);
     ByteWriter images = new ByteWriter();
-    while (writer.size() < maxBytes && findNextRow()) {
+    while (writer.size() < maxBytes && !complete) {
+      if (!rows.hasNext()) {
+        startNextTable(writer);
+        continue;
+      }
       images.clear();
       int rowCount = 0;
       for (; writer.size() + images.size() < maxBytes && rows.hasNext(); rowCount++) {
@@ -67,20 +77,25 @@ final class SnapshotScan {
     if (complete) {
       snapshot.close();
     }
-    return new Slice(position, timestampMillis, writer.toByteArray());
+    return new Slice(
+        new LogMark(position, LogMark.NO_CHECKSUM), timestampMillis, writer.toByteArray());
   }
 
-  private boolean findNextRow() {
+  private void startNextTable(ByteWriter writer) {
     if (tables == null) {
       tables = history.getVersionsAt(position.index()).entrySet().iterator();
     }
-    while (!rows.hasNext() && tables.hasNext()) {
+    while (tables.hasNext()) {
       table = tables.next();
       if (filter.matches(table.getKey())) {
         rows = snapshot.scanRows(table.getValue());
+        StreamRecord.CODEC.encode(
+            StreamRecord.Ddl.createSnapshotDefinition(
+                position, timestampMillis, table.getKey(), table.getValue().fingerprint()),
+            writer);
+        return;
       }
     }
-    complete = !rows.hasNext();
-    return !complete;
+    complete = true;
   }
 }

@@ -1,10 +1,16 @@
 package io.schemalog.server.stream;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.LogReadException;
+import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one server share. Owned by the event loop. */
@@ -42,6 +48,33 @@ record StreamContext(
     }
     long lagMillis = log.lagMillis();
     return lagMillis > MAX_LAG_MILLIS ? "the replica lags by " + lagMillis + " ms" : null;
+  }
+
+  long getTimeMillis() {
+    return source.getTime().toEpochMilli();
+  }
+
+  /**
+   * Reads the checksum of the applied entry at {@code position}. Called on the background thread.
+   *
+   * @param floor the prune floor, whose entry alone may be deleted on every server
+   * @throws LogReadException if this server cannot read the entry, but another may
+   */
+  LogMark readMark(LogPosition position, LogPosition floor) {
+    LogReader reader = log.reader();
+    long index = position.index();
+    if (index == floor.index() && index <= reader.baseIndex()) {
+      return new LogMark(position, LogMark.NO_CHECKSUM);
+    }
+    List<LogEntry> entries = reader.openCursor(index).read(index, 1);
+    if (entries.isEmpty()) {
+      // The member has applied the entry from a checkpoint, and is still copying the log.
+      throw new LogReadException(LogReadException.Reason.PRUNED, index);
+    }
+    LogEntry entry = entries.getFirst();
+    return new LogMark(
+        position,
+        LogMark.computeChecksum(entry.timestampMillis(), new ByteReader(entry.payload())));
   }
 
   /** Returns the position of the applied entry at {@code index}, or null if it is not stored. */

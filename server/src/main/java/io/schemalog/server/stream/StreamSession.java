@@ -5,7 +5,9 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ReaderLag;
+import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.stream.StreamMessage.Clock;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
 import io.schemalog.protocol.stream.StreamMessage.Definitions;
 import io.schemalog.protocol.stream.StreamMessage.FetchDefinitions;
@@ -14,11 +16,14 @@ import io.schemalog.protocol.stream.StreamMessage.Locate;
 import io.schemalog.protocol.stream.StreamMessage.Located;
 import io.schemalog.protocol.stream.StreamMessage.Origin;
 import io.schemalog.protocol.stream.StreamMessage.Pruned;
+import io.schemalog.protocol.stream.StreamMessage.ReadClock;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.replication.LogReader;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,9 +42,11 @@ final class StreamSession {
 
   private static final Duration APPLY_WAIT = Duration.ofMillis(20);
 
-  /** Readers send credit every 5 seconds. */
-  private static final long SILENCE_TIMEOUT_TICKS =
-      Duration.ofMinutes(2).dividedBy(StreamService.TICK_INTERVAL);
+  // How long a reader may be silent. A paused process stays subscribed for long, so that its lag is
+  // reported, unless it pins a snapshot. A request whose disk read hangs ends soon.
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration SNAPSHOT_SILENCE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofHours(1);
 
   /** The reader asks again for the definitions that a response leaves out. */
   private static final int MAX_DEFINITIONS_BYTES = 64 << 10;
@@ -63,6 +70,7 @@ final class StreamSession {
       return;
     }
     switch (message) {
+      case ReadClock _ when !requested -> sendClock();
       case Locate locate when !requested -> {
         requested = true;
         confirmLeadership(() -> locate(locate.timeMillis()));
@@ -72,13 +80,10 @@ final class StreamSession {
         channel.raiseCreditLimit(request.creditLimit());
         admit(request, 0);
       }
-      case Credit credit when credit.equals(Credit.ACCEPT_COMPRESSION) ->
-          channel.enableCompression();
       case Credit credit -> {
         channel.raiseCreditLimit(credit.limit());
         if (subscription != null) {
-          subscription.onReportedLag(credit.lagMillis());
-          subscription.resume();
+          subscription.onCredit(credit);
         }
       }
       case FetchDefinitions fetch -> sendDefinitions(fetch.fingerprints());
@@ -94,8 +99,12 @@ final class StreamSession {
   }
 
   void onTick() {
-    if (++silentTicks > SILENCE_TIMEOUT_TICKS) {
-      decline("the reader is silent");
+    Duration timeout =
+        subscription == null
+            ? REQUEST_TIMEOUT
+            : subscription.holdsSnapshot() ? SNAPSHOT_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
+    if (StreamService.TICK_INTERVAL.multipliedBy(++silentTicks).compareTo(timeout) > 0) {
+      decline("no request for " + timeout.toSeconds() + " s");
     }
     if (subscription != null) {
       subscription.onTick();
@@ -117,24 +126,42 @@ final class StreamSession {
         : Optional.of(subscription.getStatus());
   }
 
+  private void sendClock() {
+    if (context.isPrimary()) {
+      channel.reply(new Clock(ChronoUnit.MICROS.between(Instant.EPOCH, source.getTime())));
+    } else {
+      decline("the server is not the primary");
+    }
+  }
+
   private void locate(@Nullable Long timeMillis) {
+    record Result(long startIndex, LogMark end) {}
     LogPosition end = source.getAppliedPosition();
+    LogPosition floor = source.getPruneFloor();
     LogReader log = context.log().reader();
-    if (timeMillis == null) {
-      channel.finish(new Located(end, end));
-    } else if (log.readableIndex() < end.index()) {
+    if (log.readableIndex() < end.index()) {
       decline("the server is still copying the log");
+    } else if (timeMillis == null) {
+      context
+          .reads()
+          .submit(
+              channel,
+              () -> context.readMark(end, floor),
+              mark -> channel.finish(new Located(end, mark)));
     } else {
       context
           .reads()
           .submit(
               channel,
-              () -> Math.min(end.index(), log.findLastIndexBefore(timeMillis)),
-              index -> finishLocate(index, end));
+              () ->
+                  new Result(
+                      Math.min(end.index(), log.findLastIndexBefore(timeMillis)),
+                      context.readMark(end, floor)),
+              result -> finishLocate(result.startIndex(), result.end()));
     }
   }
 
-  private void finishLocate(long index, LogPosition end) {
+  private void finishLocate(long index, LogMark end) {
     // The base entry is deleted, so nothing shows that it was logged before the requested time.
     boolean atBase = index > 0 && index <= context.log().reader().baseIndex();
     LogPosition start = context.findPosition(index);
@@ -153,7 +180,7 @@ final class StreamSession {
     }
     String staleness = context.findStaleness();
     LogPosition position =
-        request.origin() == Origin.EARLIEST ? source.getPruneFloor() : request.position();
+        request.origin() == Origin.EARLIEST ? source.getPruneFloor() : request.mark().position();
     LogPosition applied = source.getAppliedPosition();
     if (staleness != null) {
       decline(staleness);
@@ -174,7 +201,7 @@ final class StreamSession {
 
   private void admitOnConfirmedPrimary(Subscribe request) {
     LogPosition end = source.getAppliedPosition();
-    if (request.position().index() > end.index()) {
+    if (request.mark().position().index() > end.index()) {
       channel.finish(new Foreign("the log ends at " + end));
     } else {
       admit(request, 0);

@@ -3,6 +3,7 @@ package io.schemalog.server.stream;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
+import java.time.Instant;
 import java.util.Iterator;
 
 /** The state of the hosting server that streams are served from. Called on its event loop. */
@@ -25,6 +26,9 @@ public interface StreamSource {
   LogPosition getPruneFloor();
 
   boolean hasApplyDelay();
+
+  /** Returns the time of the clock by which this server, as the primary, stamps entries. */
+  Instant getTime();
 
   /** Returns the rows at {@link #getAppliedPosition}, without copying them. */
   RowSnapshot takeRowSnapshot();

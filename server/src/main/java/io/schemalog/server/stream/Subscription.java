@@ -6,7 +6,10 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ReaderLag;
+import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.Credit;
+import io.schemalog.protocol.stream.StreamMessage.Foreign;
 import io.schemalog.protocol.stream.StreamMessage.Origin;
 import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
@@ -53,8 +56,9 @@ final class Subscription {
   private final StreamSource source;
   private final ReaderChannel channel;
   private final Subscribe request;
+  private final ConsumerLag consumerLag = new ConsumerLag();
   private LogPosition position;
-  private long positionTimestampMillis = System.currentTimeMillis();
+  private long positionTimestampMillis;
   private @Nullable SnapshotScan snapshot;
   private @Nullable LogScan logScan;
 
@@ -63,7 +67,6 @@ final class Subscription {
 
   private boolean reading;
   private boolean live;
-  private long reportedLagMillis;
   private int ticksSinceProgress;
   private int ticksOnFallback;
 
@@ -74,21 +77,45 @@ final class Subscription {
     this.channel = channel;
     this.request = request;
     this.position = position;
+    this.positionTimestampMillis = context.getTimeMillis();
   }
 
   void start() {
     SchemaHistory history = source.getHistory();
     if (request.origin() == Origin.SNAPSHOT) {
-      snapshot = new SnapshotScan(source.takeRowSnapshot(), history, position, request.filter());
+      snapshot =
+          new SnapshotScan(
+              source.takeRowSnapshot(),
+              history,
+              position,
+              request.filter(),
+              context.getTimeMillis());
     }
     LogPosition start = position;
-    if (request.listsPassedChanges()) {
-      read(
-          () -> listPassedChanges(history, start), ids -> channel.send(new Subscribed(start, ids)));
+    LogPosition floor = source.getPruneFloor();
+    read(
+        () ->
+            new Subscribed(
+                context.readMark(start, floor),
+                request.listsPassedChanges() ? listPassedChanges(history, start) : List.of()),
+        this::acceptOrRefuse);
+  }
+
+  private void acceptOrRefuse(Subscribed response) {
+    long expectedChecksum = request.mark().checksum();
+    long storedChecksum = response.mark().checksum();
+    if (expectedChecksum == LogMark.NO_CHECKSUM
+        || storedChecksum == LogMark.NO_CHECKSUM
+        || expectedChecksum == storedChecksum) {
+      channel.send(response);
     } else {
-      channel.send(new Subscribed(start, List.of()));
-      resume();
+      channel.finish(
+          new Foreign("the log has another entry there, as after a restore from a copy"));
     }
+  }
+
+  boolean holdsSnapshot() {
+    return snapshot != null;
   }
 
   TableFilter filter() {
@@ -130,17 +157,14 @@ final class Subscription {
     return live;
   }
 
-  boolean acceptsCompression() {
-    return channel.acceptsCompression();
-  }
-
   private void sendSlice(Slice slice) {
     sendSlice(slice, null);
   }
 
   void sendSlice(Slice slice, byte @Nullable [] compressed) {
-    channel.sendBatch(new Batch(position.index(), slice.position(), slice.records()), compressed);
-    position = slice.position();
+    channel.sendBatch(new Batch(position.index(), slice.mark(), slice.records()), compressed);
+    consumerLag.onSent(slice.records());
+    position = slice.mark().position();
     positionTimestampMillis = slice.timestampMillis();
     ticksSinceProgress = 0;
   }
@@ -149,12 +173,14 @@ final class Subscription {
     return channel.isClosed();
   }
 
-  void onReportedLag(long lagMillis) {
-    reportedLagMillis = lagMillis;
+  void onCredit(Credit credit) {
+    consumerLag.onReport(credit.oldestUnpolledMillis(), context.getTimeMillis());
+    resume();
   }
 
   void onTick() {
     ticksSinceProgress++;
+    consumerLag.onTick();
     if (live) {
       // A reader that is catching up loses nothing on a stale server, so only a live one moves.
       String staleness = context.findStaleness();
@@ -176,9 +202,12 @@ final class Subscription {
 
   ReaderLag getStatus() {
     boolean current = live || (snapshot == null && position.equals(source.getAppliedPosition()));
-    long unsentLagMillis = current ? 0 : System.currentTimeMillis() - positionTimestampMillis;
+    long nowMillis = context.getTimeMillis();
+    long unsentLagMillis = current ? 0 : nowMillis - positionTimestampMillis;
     return new ReaderLag(
-        request.readerName(), position, Math.max(0, Math.max(reportedLagMillis, unsentLagMillis)));
+        request.readerName(),
+        position,
+        Math.max(consumerLag.getMillis(nowMillis), unsentLagMillis));
   }
 
   private long getFallbackServiceTicks() {

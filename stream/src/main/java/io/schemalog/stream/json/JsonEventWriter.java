@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Writes row and schema events as JSON lines. The other events are signals that have no JSON form,
- * and are skipped. Not thread-safe.
+ * Writes events as JSON lines, except {@link ChangeEvent.ChangePassed}, which has no JSON form. Not
+ * thread-safe.
  */
 public final class JsonEventWriter {
   private static final int FLUSH_BYTES = 60 << 10;
@@ -55,11 +55,14 @@ public final class JsonEventWriter {
   public void write(List<ChangeEvent> events) throws IOException {
     byte[] writeTime = toBytes(Long.toString(System.currentTimeMillis()));
     for (ChangeEvent event : events) {
-      if (event instanceof RowChanged row) {
-        writeRow(row, writeTime);
-      } else if (event instanceof ChangeEvent.SchemaChanged change) {
-        output.writeRaw(SchemaEventJson.format(change).getBytes(UTF_8));
-        output.writeByte('\n');
+      switch (event) {
+        case RowChanged row -> writeRow(row, writeTime);
+        case ChangeEvent.SchemaChanged change -> writeLine(SchemaEventJson.format(change));
+        case ChangeEvent.SnapshotStarted started ->
+            writeSnapshotMarker("\"started\",\"restarted\":" + started.restarted(), started);
+        case ChangeEvent.SnapshotCompleted completed ->
+            writeSnapshotMarker("\"completed\"", completed);
+        case ChangeEvent.ChangePassed _ -> {}
       }
       if (output.size() >= FLUSH_BYTES) {
         drain();
@@ -67,6 +70,24 @@ public final class JsonEventWriter {
     }
     drain();
     destination.flush();
+  }
+
+  private void writeSnapshotMarker(String members, ChangeEvent event) {
+    writeLine(
+        "{\"snapshot\":"
+            + members
+            + ",\"source\":{\"db\":"
+            + JsonText.quote(ClusterDirectory.DATABASE)
+            + ",\"shard\":"
+            + event.position().shard()
+            + ",\"position\":\""
+            + event.position()
+            + "\"}}");
+  }
+
+  private void writeLine(String json) {
+    output.writeRaw(json.getBytes(UTF_8));
+    output.writeByte('\n');
   }
 
   private void drain() throws IOException {

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TextWriter;
 import io.schemalog.codec.ByteWriter;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,14 @@ final class JsonText {
     }
     ByteWriter output = new ByteWriter();
     writeString(text, output);
+    return new String(output.array(), 0, output.size(), UTF_8);
+  }
+
+  /** Returns a value of {@code type}, or SQL NULL, as it appears in a row event. */
+  static String formatValue(@Nullable Object value, ColumnType type) {
+    byte[] row = RowCodec.encode(List.of(type), new Object[] {value});
+    ByteWriter output = new ByteWriter();
+    writeField(new RowCursor().reset(row).next(), type, output);
     return new String(output.array(), 0, output.size(), UTF_8);
   }
 

@@ -3,12 +3,16 @@ package io.schemalog.stream.json;
 import static io.schemalog.stream.json.JsonText.quote;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.stream.ChangeEvent.ChangedTable;
 import io.schemalog.stream.ChangeEvent.SchemaChanged;
+import io.schemalog.stream.TableOperation;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,16 +23,17 @@ final class SchemaEventJson {
   private SchemaEventJson() {}
 
   static String format(SchemaChanged change) {
-    return "{\"ddl\":"
-        + quote(change.ddl())
+    return (change.isSnapshot() ? "{\"snapshot\":\"definition\"," : "{")
+        + "\"ddl\":"
+        + quote(change.isSnapshot() ? null : change.ddl())
         + ",\"databaseName\":"
         + quote(ClusterDirectory.DATABASE)
         + ",\"tableChanges\":"
-        + formatArray(change.tables().stream().map(SchemaEventJson::formatChange))
+        + formatArray(change.operations().stream().map(SchemaEventJson::formatOperation))
         + ",\"rollout\":"
         + quote(change.rolloutId())
         + ",\"changeId\":"
-        + quote(change.changeId())
+        + quote(change.isSnapshot() ? null : change.changeId())
         + ",\"source\":{\"db\":"
         + quote(ClusterDirectory.DATABASE)
         + ",\"table\":"
@@ -42,22 +47,32 @@ final class SchemaEventJson {
         + "}}";
   }
 
-  private static String formatChange(ChangedTable table) {
+  private static String formatOperation(TableOperation table) {
     String type = table.before() == null ? "CREATE" : table.after() == null ? "DROP" : "ALTER";
+    // Debezium identifies a renamed table by both names.
+    String previousId = table.isRename() ? formatId(table.previousName()) + "," : "";
     return "{\"type\":\""
         + type
         + "\",\"id\":"
-        + quote("\"" + ClusterDirectory.DATABASE + "\".\"" + table.name() + "\"")
+        + quote(previousId + formatId(table.name()))
+        + ",\"name\":"
+        + quote(table.name())
         + ",\"table\":"
-        + formatDefinition(table.after())
+        + formatDefinition(table.after(), column -> formatFillValue(column, table))
         + ",\"previousTable\":"
-        + formatDefinition(table.before())
+        + formatDefinition(table.before(), _ -> "")
         + ",\"rowSource\":"
-        + quote(table.rowSource())
+        + quote(table.keepsRows() ? table.previousName() : null)
+        + (table.previouslySelected() ? "" : ",\"previouslySelected\":false")
         + "}";
   }
 
-  private static String formatDefinition(@Nullable TableDefinition definition) {
+  private static String formatId(String table) {
+    return "\"" + ClusterDirectory.DATABASE + "\".\"" + table + "\"";
+  }
+
+  private static String formatDefinition(
+      @Nullable TableDefinition definition, Function<Column, String> extraMembers) {
     if (definition == null) {
       return "null";
     }
@@ -71,11 +86,12 @@ final class SchemaEventJson {
         + ",\"columns\":"
         + formatArray(
             IntStream.range(0, columns.size())
-                .mapToObj(ordinal -> formatColumn(columns.get(ordinal), ordinal)))
+                .mapToObj(ordinal -> formatColumn(columns.get(ordinal), ordinal, extraMembers)))
         + "}";
   }
 
-  private static String formatColumn(Column column, int ordinal) {
+  private static String formatColumn(
+      Column column, int ordinal, Function<Column, String> extraMembers) {
     ColumnType type = column.type();
     return "{\"name\":"
         + quote(column.name())
@@ -88,11 +104,48 @@ final class SchemaEventJson {
         + (type.unsigned() ? " UNSIGNED" : "")
         + "\",\"typeExpression\":"
         + quote(type.toSql())
+        + ",\"charsetName\":"
+        + quote(type.collation() == null ? null : type.collation().charset())
+        + ",\"enumValues\":"
+        + formatArray(type.labels().stream().map(JsonText::quote))
         + ",\"optional\":"
         + column.nullable()
         + ",\"autoIncremented\":"
         + column.autoIncrement()
+        + ",\"defaultValueExpression\":"
+        + formatDefault(column)
+        + extraMembers.apply(column)
         + "}";
+  }
+
+  /** Returns a JSON string, also for a number, or {@code null}. */
+  private static String formatDefault(Column column) {
+    ColumnType type = column.type();
+    return switch (column.defaultValue()) {
+      case ColumnDefault.None _, ColumnDefault.Null _ -> "null";
+      case ColumnDefault.CurrentTimestamp _ ->
+          quote("CURRENT_TIMESTAMP" + (type.scale() == 0 ? "" : "(" + type.scale() + ")"));
+      case ColumnDefault.Expression expression -> quote(expression.sql());
+      case ColumnDefault.Literal literal -> {
+        String json = JsonText.formatValue(literal.value(), type);
+        yield json.startsWith("\"") ? json : quote(json);
+      }
+    };
+  }
+
+  /** Returns the member that a column has if it is added to existing rows, and else nothing. */
+  private static String formatFillValue(Column column, TableOperation table) {
+    TableDefinition before = table.before();
+    if (!table.keepsRows() || before == null || before.findOrdinalById(column.id()) >= 0) {
+      return "";
+    }
+    Object value =
+        table.fillValues().stream()
+            .filter(fill -> fill.columnId() == column.id())
+            .map(FillValue::value)
+            .findFirst()
+            .orElse(null);
+    return ",\"fillValue\":" + JsonText.formatValue(value, column.type());
   }
 
   private static String formatArray(Stream<String> elements) {

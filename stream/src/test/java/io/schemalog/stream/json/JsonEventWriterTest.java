@@ -55,6 +55,7 @@ class JsonEventWriterTest {
     assertThat(output.toString(UTF_8).replaceFirst("\"ts_ms\":\\d+", "\"ts_ms\":0"))
         .isEqualTo(
             """
+            {"snapshot":"completed","source":{"db":"orders","shard":17,"position":"17:3:902"}}
             {"before":{"to\\"tal":null,"id":7},"after":{"to\\"tal":"-0.90","id":7},"op":"u","ts_ms":0,\
             "key":{"id":7},"transaction":{"id":"17:3:902","last":true},"source":{"db":"orders",\
             "table":"façture","shard":17,"position":"17:3:902","row":2,"fingerprint":"%s","ts_ms":1000}}
