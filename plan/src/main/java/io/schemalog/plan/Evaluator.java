@@ -21,13 +21,52 @@ public final class Evaluator {
   private static final Long FALSE = 0L;
   private static final int MAX_TIME_SCALE = 6;
 
+  /** The work of evaluating one node of an expression, in {@link WorkMeter}'s units. */
+  private static final int WORK_PER_NODE = 16;
+
   private final Parameters parameters;
   private final boolean strict;
+  private final WorkMeter meter;
+  private final StatementMemory memory;
+
+  /** The length of the strings that were computed for the current row and may still be in use. */
+  private long computedLength;
 
   /** Division by zero is an error in a write ({@code strict}), and NULL in a read. */
-  public Evaluator(Parameters parameters, boolean strict) {
+  public Evaluator(Parameters parameters, boolean strict, WorkMeter meter, StatementMemory memory) {
     this.parameters = parameters;
     this.strict = strict;
+    this.meter = meter;
+    this.memory = memory;
+  }
+
+  /** Creates an evaluator for a router, whose expressions read no stored row. */
+  public Evaluator(Parameters parameters, boolean strict) {
+    this(parameters, strict, WorkMeter.createNonPreemptible(), StatementMemory.UNACCOUNTED);
+  }
+
+  public WorkMeter getMeter() {
+    return meter;
+  }
+
+  public StatementMemory getMemory() {
+    return memory;
+  }
+
+  /** Starts the limits on one row's work and intermediate values again. */
+  public void startRow() {
+    meter.startRow();
+    computedLength = 0;
+  }
+
+  /** Throws error 9008 unless the current row may compute a further string of this length. */
+  void checkComputedLength(long length) {
+    if (computedLength + length > memory.getMaxStatementBytes()) {
+      throw new SqlException(
+          SqlError.LIMIT_EXCEEDED,
+          "The strings that the statement computes for one row exceed the limit of %d characters"
+              .formatted(memory.getMaxStatementBytes()));
+    }
   }
 
   /** Returns whether all {@code conditions} are true. */
@@ -42,13 +81,22 @@ public final class Evaluator {
 
   /** Returns a value of {@link Values}, or a {@link BinaryLiteral}. */
   public @Nullable Object evaluate(Expression expression, FieldValues row) {
-    return switch (expression) {
-      case Expression.Field field -> row.getValue(field);
-      case Expression.Parameter parameter -> getParameter(parameter.index());
-      case Expression.Constant constant -> constant.value();
-      case Expression.Call call -> evaluateCall(call, row);
-      case Expression.Name name -> throw new IllegalArgumentException("unresolved " + name);
-    };
+    Object value =
+        switch (expression) {
+          case Expression.Field field -> row.getValue(field);
+          case Expression.Parameter parameter -> getParameter(parameter.index());
+          case Expression.Constant constant -> constant.value();
+          case Expression.Call call -> {
+            long outerLength = computedLength;
+            Object result = evaluateCall(call, row);
+            computedLength = outerLength + (result instanceof String text ? text.length() : 0);
+            yield result;
+          }
+          case Expression.Name name -> throw new IllegalArgumentException("unresolved " + name);
+        };
+    // Charged here for the operator that is about to process the value.
+    meter.addWork((long) WORK_PER_NODE + WorkMeter.measureValue(value));
+    return value;
   }
 
   /** Returns the value of a LIMIT or an OFFSET, at most {@link Integer#MAX_VALUE}. */

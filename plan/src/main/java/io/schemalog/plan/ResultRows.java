@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * the row codec, after its length. Confined to one thread.
  */
 public final class ResultRows {
-  /** The largest result of one shard or of one statement, and the most that a sort buffers. */
-  public static final int MAX_BYTES = HeapLimits.MAX_STATEMENT_BYTES;
 
   /** What a buffered row occupies in the heap beside its own bytes, roughly. */
   public static final int BUFFERED_ROW_OVERHEAD = 96;
@@ -26,23 +24,25 @@ public final class ResultRows {
   private final ByteWriter rows = new ByteWriter(0);
   private final @Nullable Set<ByteBuffer> distinctRows;
   private final long limit;
+  private final StatementMemory memory;
   private long remainingOffset;
   private long distinctBytes;
   private int rowCount;
 
-  public ResultRows(boolean distinct, long offset, long limit) {
+  public ResultRows(boolean distinct, long offset, long limit, StatementMemory memory) {
+    this.memory = memory;
     this.distinctRows = distinct ? new HashSet<>() : null;
     this.remainingOffset = offset;
     this.limit = limit;
   }
 
   /** Throws the error for a result that is too large if {@code byteCount} exceeds the limit. */
-  public static void checkSize(long byteCount) {
-    if (byteCount > MAX_BYTES) {
+  public static void checkSize(long byteCount, StatementMemory memory) {
+    if (byteCount > memory.getMaxStatementBytes()) {
       throw new SqlException(
           SqlError.RESULT_TOO_LARGE,
           "The result exceeds the limit of "
-              + MAX_BYTES
+              + memory.getMaxStatementBytes()
               + " bytes; read it in parts, with a key range and LIMIT");
     }
   }
@@ -60,12 +60,15 @@ public final class ResultRows {
         return;
       }
       distinctBytes += length + BUFFERED_ROW_OVERHEAD;
-      checkSize(distinctBytes);
+      checkSize(distinctBytes, memory);
+      memory.reserve((long) length + BUFFERED_ROW_OVERHEAD);
     }
     if (remainingOffset > 0) {
       remainingOffset--;
     } else if (!isFull()) {
-      checkSize((long) rows.size() + length);
+      checkSize((long) rows.size() + length, memory);
+      // The array doubles when it is full.
+      memory.reserve(2L * (length + 1));
       rows.writeVarInt(length);
       rows.writeRaw(array, offset, length);
       rowCount++;

@@ -7,6 +7,7 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.catalog.value.ValueText;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ record ScalarFunctions(Evaluator evaluator) {
   }
 
   @Nullable String evaluateConcat(List<Expression> operands, FieldValues row) {
-    StringBuilder text = new StringBuilder();
+    List<String> parts = new ArrayList<>(operands.size());
+    long length = 0;
     for (Expression operand : operands) {
       Object value = evaluator.evaluate(operand, row);
       if (value == null) {
@@ -37,14 +39,16 @@ record ScalarFunctions(Evaluator evaluator) {
           || (type != null && type.kind() == TypeKind.BIT)) {
         throw Refusals.create("CONCAT of anything but strings and integers");
       }
-      text.append(type == null ? value : ValueText.format(value, type));
-      if (text.length() > MAX_CONCAT_LENGTH) {
+      parts.add(type == null ? value.toString() : ValueText.format(value, type));
+      length += parts.getLast().length();
+      if (length > MAX_CONCAT_LENGTH) {
         throw new SqlException(
             SqlError.LIMIT_EXCEEDED,
             "The result of CONCAT exceeds the limit of " + MAX_CONCAT_LENGTH + " characters");
       }
     }
-    return text.toString();
+    evaluator.checkComputedLength(length);
+    return String.join("", parts);
   }
 
   /** COALESCE has the widest type among its operands, whichever of them supplies the value. */

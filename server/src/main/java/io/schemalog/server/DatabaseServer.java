@@ -46,6 +46,7 @@ final class DatabaseServer {
       NettyEventLoop loop,
       Executor syncExecutor,
       Executor background,
+      Executor worker,
       Consumer<Throwable> failureHandler) {
     ClusterDirectory directory = loop.getDirectory();
     this.name = name;
@@ -63,6 +64,7 @@ final class DatabaseServer {
             name.shard(),
             loop,
             background,
+            worker,
             replica.log(),
             ServerOptions.of(directory.config()),
             HeapLimiter::getUsedBytes);

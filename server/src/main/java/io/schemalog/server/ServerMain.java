@@ -34,13 +34,19 @@ public final class ServerMain {
     IoThread thread = new IoThread("event-loop");
     Executor syncExecutor = createExecutor("log-sync");
     Executor background = createExecutor("background");
+    Executor worker = createExecutor("statement-worker");
     List<DatabaseServer> servers = new ArrayList<>();
     for (int index = 1; index < arguments.length; index++) {
       NettyEventLoop loop =
           new NettyEventLoop(thread, directory, Credential.NODE, arguments[index]);
       DatabaseServer server =
           new DatabaseServer(
-              NodeName.parse(arguments[index]), loop, syncExecutor, background, ServerMain::halt);
+              NodeName.parse(arguments[index]),
+              loop,
+              syncExecutor,
+              background,
+              worker,
+              ServerMain::halt);
       server.start();
       servers.add(server);
     }

@@ -37,12 +37,14 @@ final class ServerFixture {
           0,
           loop,
           loop,
+          loop,
           log,
           new ServerOptions(
               1,
               MAX_TABLES,
               new MemoryLimits(
                   MAX_STORED_BYTES, 16 << 20, 512 << 20, HeapLimits.MAX_STATEMENT_BYTES),
+              Duration.ofSeconds(10),
               Duration.ofHours(24),
               Long.MAX_VALUE,
               Duration.ZERO,

@@ -8,6 +8,8 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.codec.ByteReader;
+import io.schemalog.plan.StatementMemory;
+import io.schemalog.plan.WorkMeter;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.PlanExecutor;
@@ -164,7 +166,12 @@ final class InMemoryCluster implements Database {
         shards
             .get(shard)
             .executor()
-            .start(plan.encoded(), query.encodeParameters(countFoundRows), table);
+            .start(
+                plan.encoded(),
+                query.encodeParameters(countFoundRows),
+                table,
+                WorkMeter.createNonPreemptible(),
+                StatementMemory.UNACCOUNTED);
     do {
       lastResult = execution.resume(ROW_BUDGET);
     } while (lastResult == null);

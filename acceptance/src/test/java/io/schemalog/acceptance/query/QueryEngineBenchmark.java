@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.StatementMemory;
+import io.schemalog.plan.WorkMeter;
 import io.schemalog.server.execution.PlanExecutor;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PreparedQuery;
@@ -108,7 +110,12 @@ final class QueryEngineBenchmark {
         iterationCount,
         index ->
             executor
-                .start(plan, parameters[index % parameters.length], table)
+                .start(
+                    plan,
+                    parameters[index % parameters.length],
+                    table,
+                    WorkMeter.createNonPreemptible(),
+                    StatementMemory.UNACCOUNTED)
                 .resume(Integer.MAX_VALUE)
                 .lockedKeys()
                 .size());

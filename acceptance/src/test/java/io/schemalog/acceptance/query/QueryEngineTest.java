@@ -8,6 +8,8 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.codec.MalformedDataException;
+import io.schemalog.plan.StatementMemory;
+import io.schemalog.plan.WorkMeter;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.PlanExecutor;
@@ -68,7 +70,9 @@ class QueryEngineTest {
             .start(
                 single.getCache().getPlan(query, table.definition()).encoded(),
                 query.encodeParameters(false),
-                table);
+                table,
+                WorkMeter.createNonPreemptible(),
+                StatementMemory.UNACCOUNTED);
 
     assertThat(execution.resume(10)).isNull();
     assertThat(table.takeReadRowCount()).as("with one row of look-ahead").isEqualTo(11);
@@ -241,7 +245,16 @@ class QueryEngineTest {
         byte[] parameters = query.encodeParameters(false);
         byte[] damaged = random.nextBoolean() ? plan : parameters;
         damaged[random.nextInt(damaged.length)] = (byte) random.nextInt(index % 2 == 0 ? 28 : 256);
-        assertThat(new PlanExecutor(0, 1).start(plan, parameters, table).resume(1000)).isNotNull();
+        assertThat(
+                new PlanExecutor(0, 1)
+                    .start(
+                        plan,
+                        parameters,
+                        table,
+                        WorkMeter.createNonPreemptible(),
+                        StatementMemory.UNACCOUNTED)
+                    .resume(1000))
+            .isNotNull();
       } catch (SqlException | MalformedDataException refusal) {
         assertThat(refusal).message().isNotBlank();
       }

@@ -3,6 +3,7 @@ package io.schemalog.router.routing;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.MemoryBudget;
 import io.schemalog.plan.ResultRows;
+import io.schemalog.plan.StatementMemory;
 
 /** The memory that one statement holds for its shards' rows. Owned by the statement's loop. */
 final class ResultReservation {
@@ -21,7 +22,7 @@ final class ResultReservation {
   void addBytes(int addedBytes) {
     long totalBytes = byteCount + addedBytes;
     if (totalBytes > Math.max(EXEMPT_BYTES, reservedBytes)) {
-      ResultRows.checkSize(totalBytes);
+      ResultRows.checkSize(totalBytes, StatementMemory.UNACCOUNTED);
       if (!budget.tryReserve(totalBytes - reservedBytes)) {
         throw budget.createOverloadError(totalBytes + " bytes of rows from shards");
       }

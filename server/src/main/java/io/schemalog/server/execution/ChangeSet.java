@@ -1,10 +1,10 @@
 package io.schemalog.server.execution;
 
 import io.schemalog.catalog.Column;
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.row.RowCursor;
-import io.schemalog.plan.HeapLimits;
+import io.schemalog.plan.Evaluator;
+import io.schemalog.plan.WorkMeter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,24 +12,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the row changes of one statement, checking keys and placement as it goes. */
 final class ChangeSet {
-  /** The most that one statement may write, counting keys, before images and after images. */
-  static final int MAX_BYTES = HeapLimits.MAX_STATEMENT_BYTES;
+  /** The work of finding a row's entry in one index. */
+  private static final int WORK_PER_INDEX = 256;
 
   private final TableReader table;
   private final TableKeys keys;
   private final Placement placement;
   private final UniqueKeys uniqueKeys;
   private final List<RowChange> changes = new ArrayList<>(1);
-  private final List<byte[]> lockedKeys = new ArrayList<>(1);
-  private long byteCount;
+  private final RowLocks locks;
+  private final WorkMeter meter;
   private long highestAutoIncrement;
   private @Nullable SqlException misplacement;
 
-  ChangeSet(TableReader table, TableKeys keys, Placement placement) {
+  ChangeSet(TableReader table, TableKeys keys, Placement placement, Evaluator evaluator) {
+    this.locks = new RowLocks(evaluator.getMemory());
+    this.meter = evaluator.getMeter();
     this.table = table;
     this.keys = keys;
     this.placement = placement;
-    this.uniqueKeys = new UniqueKeys(table, keys);
+    this.uniqueKeys = new UniqueKeys(table, keys, evaluator.getMemory());
     this.highestAutoIncrement = table.highestAutoIncrement();
   }
 
@@ -81,8 +83,7 @@ final class ChangeSet {
   }
 
   void lockRow(byte[] key) {
-    lockedKeys.add(key);
-    countBytes(key.length);
+    locks.addKey(key, 0);
   }
 
   /**
@@ -94,7 +95,7 @@ final class ChangeSet {
       throw misplacement;
     }
     return new ExecutionResult.Changes(
-        changes, affectedRows, lastInsertId, highestAutoIncrement, lockedKeys);
+        changes, affectedRows, lastInsertId, highestAutoIncrement, locks.getKeys());
   }
 
   private StoredRow addKey(byte[] row) {
@@ -102,6 +103,7 @@ final class ChangeSet {
   }
 
   private void admitRow(StoredRow stored) {
+    meter.addWork(WORK_PER_INDEX * (1L + keys.uniqueKeys().size()));
     uniqueKeys.addRow(stored);
     if (misplacement == null) {
       misplacement = placement.findMisplacement(stored.row(), keys.definition());
@@ -116,19 +118,9 @@ final class ChangeSet {
   }
 
   private void addChange(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
+    long imageBytes = (before == null ? 0L : before.length) + (after == null ? 0 : after.length);
+    locks.addKey(key, imageBytes);
+    meter.addWork(imageBytes);
     changes.add(new RowChange(key, before, after));
-    lockRow(key);
-    countBytes((before == null ? 0L : before.length) + (after == null ? 0 : after.length));
-  }
-
-  private void countBytes(long length) {
-    byteCount += length;
-    if (byteCount > MAX_BYTES) {
-      throw new SqlException(
-          SqlError.TRANSACTION_TOO_LARGE,
-          "The statement's row changes exceed the limit of "
-              + MAX_BYTES
-              + " bytes; write them in parts, with a key range or LIMIT");
-    }
   }
 }

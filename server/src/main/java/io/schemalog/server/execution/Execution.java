@@ -1,6 +1,7 @@
 package io.schemalog.server.execution;
 
 import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.WorkMeter;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a plan, which proceeds in slices so that a long scan never stalls the event loop. */
@@ -8,9 +9,11 @@ public interface Execution {
   PlanKind kind();
 
   /**
-   * Processes at most {@code rowBudget} rows, and returns null if more remain.
+   * Processes at most {@code rowBudget} rows, or fewer if they are expensive, and returns null if
+   * more remain.
    *
    * @throws SqlException if the statement fails, which ends the execution
+   * @throws WorkMeter.PreemptedException if one row is too expensive, which ends it too
    */
   @Nullable ExecutionResult resume(int rowBudget);
 }

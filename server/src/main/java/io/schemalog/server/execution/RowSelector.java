@@ -5,14 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.ResultRows;
 import io.schemalog.plan.SortOrder;
+import io.schemalog.plan.WorkMeter;
 import java.util.Comparator;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows that a plan's conditions select, and hands them on in the plan's order. */
 final class RowSelector {
-  /** A row counts once more against the budget for each this many bytes of its plan. */
-  private static final int PLAN_BYTES_PER_ROW_COST = 256;
+  /** Copying is this much faster than processing characters. */
+  private static final int COPIED_BYTES_PER_WORK_UNIT = 2;
+
+  /** An insertion compares a row's sort keys with those of several buffered rows. */
+  private static final int COMPARISONS_PER_INSERTION = 8;
 
   /** Receives the selected rows. */
   interface Sink {
@@ -27,12 +31,7 @@ final class RowSelector {
     long estimateBytes() {
       long byteCount = (long) stored.row().length + ResultRows.BUFFERED_ROW_OVERHEAD;
       for (Object key : sortKeys) {
-        byteCount +=
-            switch (key) {
-              case String text -> text.length();
-              case byte[] bytes -> bytes.length;
-              case null, default -> Long.BYTES;
-            };
+        byteCount += WorkMeter.measureValue(key);
       }
       return byteCount;
     }
@@ -43,8 +42,7 @@ final class RowSelector {
   private final RowScanner scanner;
   private final SortOrder order;
   private final long neededRowCount;
-  private final int rowCost;
-  private final EncodedRow row = new EncodedRow();
+  private final EncodedRow row;
 
   /** Null if the scan is already in order. A tree spreads the cost of sorting over the slices. */
   private final @Nullable TreeSet<SortedRow> sortBuffer;
@@ -56,7 +54,7 @@ final class RowSelector {
   RowSelector(CompiledPlan compiled, Evaluator evaluator, TableReader table, long neededRowCount) {
     this.evaluator = evaluator;
     this.neededRowCount = neededRowCount;
-    this.rowCost = 1 + compiled.bytes().length / PLAN_BYTES_PER_ROW_COST;
+    this.row = new EncodedRow(evaluator.getMeter());
     this.path = new AccessPlanner(compiled, evaluator).choosePath(table);
     this.order = new SortOrder(compiled.selection().order());
     boolean ordered = path.isOrderedBy(order.keys());
@@ -72,16 +70,19 @@ final class RowSelector {
 
   /** Processes at most {@code rowBudget} rows, and returns whether the selection is finished. */
   boolean feedRows(Sink sink, int rowBudget) {
-    for (long cost = 0; !sink.isFull(); cost += rowCost) {
+    for (int count = 0; !sink.isFull(); count++) {
       boolean scanning = scanner.hasNext();
       if (!scanning && (sortBuffer == null || sortBuffer.isEmpty())) {
         break;
-      } else if (cost >= rowBudget) {
+      } else if (count >= rowBudget) {
         return false;
       } else if (scanning) {
         scanRow(sink);
       } else {
-        sink.acceptRow(requireNonNull(sortBuffer).removeFirst().stored());
+        SortedRow first = requireNonNull(sortBuffer).removeFirst();
+        releaseRow(first);
+        addCopyWork(first.stored());
+        sink.acceptRow(first.stored());
       }
     }
     return true;
@@ -89,7 +90,11 @@ final class RowSelector {
 
   private void scanRow(Sink sink) {
     StoredRow stored = scanner.readNext();
-    if (stored == null || !evaluator.matchesAll(path.filter(), row.reset(stored.row()))) {
+    if (stored == null) {
+      return;
+    }
+    addCopyWork(stored);
+    if (!evaluator.matchesAll(path.filter(), row.reset(stored.row()))) {
       return;
     }
     if (sortBuffer == null) {
@@ -97,11 +102,24 @@ final class RowSelector {
       return;
     }
     SortedRow sorted = new SortedRow(order.evaluateKeys(evaluator, row), sortedRowCount++, stored);
+    long byteCount = sorted.estimateBytes();
+    evaluator.getMeter().addWork(COMPARISONS_PER_INSERTION * (byteCount - stored.row().length));
     sortBuffer.add(sorted);
-    sortBufferBytes += sorted.estimateBytes();
+    sortBufferBytes += byteCount;
     if (sortBuffer.size() > neededRowCount) {
-      sortBufferBytes -= sortBuffer.removeLast().estimateBytes();
+      long removedBytes = sortBuffer.removeLast().estimateBytes();
+      sortBufferBytes -= removedBytes;
+      byteCount -= removedBytes;
     }
-    ResultRows.checkSize(sortBufferBytes);
+    ResultRows.checkSize(sortBufferBytes, evaluator.getMemory());
+    evaluator.getMemory().chargeRetainedValues(byteCount);
+  }
+
+  private void releaseRow(SortedRow sorted) {
+    evaluator.getMemory().chargeRetainedValues(-sorted.estimateBytes());
+  }
+
+  private void addCopyWork(StoredRow stored) {
+    evaluator.getMeter().addWork(stored.row().length / COPIED_BYTES_PER_WORK_UNIT);
   }
 }

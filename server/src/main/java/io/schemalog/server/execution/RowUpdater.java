@@ -11,17 +11,21 @@ import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.FieldValues;
 import io.schemalog.plan.Plan;
+import io.schemalog.plan.WorkMeter;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies assignments to rows. Fields that are neither read nor assigned are copied as bytes. */
 final class RowUpdater implements FieldValues {
+  /** Validating a value for its column, above all as JSON, costs more than comparing it. */
+  private static final int WORK_PER_ASSIGNED_CHARACTER = 8;
+
   private final List<Column> columns;
   private final List<Plan.Assignment> assignments;
   private final Evaluator evaluator;
-  private final EncodedRow before = new EncodedRow();
-  private final EncodedRow inserted = new EncodedRow();
+  private final EncodedRow before;
+  private final EncodedRow inserted;
   private final boolean[] assigned;
   private final @Nullable Object[] newValues;
 
@@ -29,6 +33,8 @@ final class RowUpdater implements FieldValues {
     this.columns = definition.columns();
     this.assignments = assignments;
     this.evaluator = evaluator;
+    this.before = new EncodedRow(evaluator.getMeter());
+    this.inserted = new EncodedRow(evaluator.getMeter());
     this.assigned = new boolean[columns.size()];
     this.newValues = new Object[columns.size()];
   }
@@ -42,10 +48,13 @@ final class RowUpdater implements FieldValues {
   byte @Nullable [] updateRow(byte[] row) {
     before.reset(row);
     Arrays.fill(assigned, false);
+    long assignedLength = 0;
     for (Plan.Assignment assignment : assignments) {
       int ordinal = assignment.column().ordinal();
       newValues[ordinal] = computeValue(assignment.value(), columns.get(ordinal));
       assigned[ordinal] = true;
+      assignedLength += WorkMeter.measureValue(newValues[ordinal]);
+      RowLocks.checkSize(assignedLength, evaluator.getMemory());
     }
     byte[] after = encodeRow(row);
     if (Arrays.equals(row, after)) {
@@ -67,6 +76,9 @@ final class RowUpdater implements FieldValues {
       return ColumnValues.getDefault(column, evaluator);
     }
     Object value = evaluator.evaluate(expression, this);
+    evaluator
+        .getMeter()
+        .addWork((long) WORK_PER_ASSIGNED_CHARACTER * WorkMeter.measureValue(value));
     if (value != null && expression instanceof Expression.Field field) {
       // MySQL copies one column to another as ALTER TABLE would convert it.
       return TypeConversion.convert(value, field.type(), column.type(), column.name());

@@ -6,7 +6,8 @@ import io.schemalog.plan.Expression;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.ResultRows;
-import java.util.ArrayList;
+import io.schemalog.plan.StatementMemory;
+import io.schemalog.plan.WorkMeter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,19 +21,23 @@ final class SelectExecution implements Execution, RowSelector.Sink {
   private final ResultRows result;
   private final RowSelector selector;
   private final @Nullable Object[] aggregateValues;
-  private final List<byte[]> lockedKeys;
-  private final EncodedRow row = new EncodedRow();
+  private final StatementMemory memory;
+  private final @Nullable RowLocks locks;
+  private final EncodedRow row;
+  private long aggregateLength;
 
   SelectExecution(Plan.Select plan, CompiledPlan compiled, Evaluator evaluator, TableReader table) {
     this.plan = plan;
     this.returnsStoredRows = compiled.returnsStoredRows();
     this.evaluator = evaluator;
+    this.memory = evaluator.getMemory();
+    this.row = new EncodedRow(evaluator.getMeter());
     long offset = evaluator.evaluateRowCount(plan.selection().offset(), 0);
     long limit = evaluator.evaluateRowCount(plan.selection().limit(), Integer.MAX_VALUE);
     this.result =
         plan.partial()
-            ? new ResultRows(plan.distinct(), 0, offset + limit)
-            : new ResultRows(plan.distinct(), offset, limit);
+            ? new ResultRows(plan.distinct(), 0, offset + limit, memory)
+            : new ResultRows(plan.distinct(), offset, limit, memory);
     boolean aggregated = !plan.aggregates().isEmpty();
     long neededRowCount = plan.distinct() || aggregated ? Long.MAX_VALUE : offset + limit;
     this.selector = new RowSelector(compiled, evaluator, table, neededRowCount);
@@ -40,7 +45,7 @@ final class SelectExecution implements Execution, RowSelector.Sink {
     for (int index = 0; index < aggregateValues.length; index++) {
       aggregateValues[index] = plan.aggregates().get(index).function().getInitialValue();
     }
-    this.lockedKeys = plan.locking() ? new ArrayList<>() : List.of();
+    this.locks = plan.locking() ? new RowLocks(memory) : null;
   }
 
   @Override
@@ -59,10 +64,12 @@ final class SelectExecution implements Execution, RowSelector.Sink {
         Object value =
             evaluator.evaluate(column.expression(), field -> aggregateValues[field.ordinal()]);
         ResultRows.writeField(value, column.type(), output);
+        ResultRows.checkSize(output.size(), memory);
       }
       result.addRow(output.array(), 0, output.size());
     }
-    return new ExecutionResult.Rows(result.rowCount(), result.toByteArray(), lockedKeys);
+    return new ExecutionResult.Rows(
+        result.rowCount(), result.toByteArray(), locks == null ? List.of() : locks.getKeys());
   }
 
   @Override
@@ -72,8 +79,8 @@ final class SelectExecution implements Execution, RowSelector.Sink {
 
   @Override
   public void acceptRow(StoredRow stored) {
-    if (plan.locking()) {
-      lockedKeys.add(stored.key());
+    if (locks != null) {
+      locks.addKey(stored.key(), 0);
     }
     if (returnsStoredRows) {
       result.addRow(stored.row(), 0, stored.row().length);
@@ -86,11 +93,16 @@ final class SelectExecution implements Execution, RowSelector.Sink {
 
   private void accumulateRow(byte[] stored) {
     row.reset(stored);
+    long previousLength = aggregateLength;
+    aggregateLength = 0;
     for (int index = 0; index < aggregateValues.length; index++) {
       Plan.Aggregate aggregate = plan.aggregates().get(index);
       Object value = evaluator.evaluate(aggregate.argument(), row);
       aggregateValues[index] = aggregate.function().accumulate(aggregateValues[index], value);
+      aggregateLength += WorkMeter.measureValue(aggregateValues[index]);
+      ResultRows.checkSize(aggregateLength, memory);
     }
+    memory.chargeRetainedValues(aggregateLength - previousLength);
   }
 
   private void projectRow(byte[] stored) {
@@ -102,8 +114,9 @@ final class SelectExecution implements Execution, RowSelector.Sink {
       } else {
         ResultRows.writeField(evaluator.evaluate(column.expression(), row), column.type(), output);
       }
-      ResultRows.checkSize(output.size());
+      ResultRows.checkSize(output.size(), memory);
     }
+    evaluator.getMeter().addWork(output.size());
     result.addRow(output.array(), 0, output.size());
   }
 }

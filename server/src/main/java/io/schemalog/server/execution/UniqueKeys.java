@@ -10,6 +10,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.ValueText;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.plan.StatementMemory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,7 +28,11 @@ public final class UniqueKeys {
 
   private record Entry(String indexName, ByteBuffer key) {}
 
+  /** The heap that a map's entry and its wrappers take beyond the key. */
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
   private final TableReader table;
+  private final StatementMemory memory;
   private final TableKeys keys;
 
   /** The changed rows by primary key; a deleted row is null. They hide the table's rows. */
@@ -35,7 +40,8 @@ public final class UniqueKeys {
 
   private final Map<Entry, StoredRow> changedRowsByUniqueKey = new HashMap<>();
 
-  UniqueKeys(TableReader table, TableKeys keys) {
+  UniqueKeys(TableReader table, TableKeys keys, StatementMemory memory) {
+    this.memory = memory;
     this.table = table;
     this.keys = keys;
   }
@@ -51,7 +57,7 @@ public final class UniqueKeys {
     if (keys.uniqueKeys().isEmpty()) {
       return;
     }
-    UniqueKeys rows = new UniqueKeys(table, keys);
+    UniqueKeys rows = new UniqueKeys(table, keys, StatementMemory.UNACCOUNTED);
     Map<ByteBuffer, RowChange> lastChanges = new LinkedHashMap<>();
     for (RowChange change : changes) {
       lastChanges.put(ByteBuffer.wrap(change.key()), change);
@@ -80,10 +86,12 @@ public final class UniqueKeys {
     if (conflict != null) {
       throw createDuplicateError(conflict.index(), stored.row());
     }
+    memory.reserve(ENTRY_OVERHEAD_BYTES);
     changedRows.put(ByteBuffer.wrap(stored.key()), stored.row());
     for (TableKeys.Key uniqueKey : keys.uniqueKeys()) {
-      changedRowsByUniqueKey.put(
-          toEntry(uniqueKey, uniqueKey.codec().encode(stored.row())), stored);
+      byte[] indexKey = uniqueKey.codec().encode(stored.row());
+      memory.reserve((long) ENTRY_OVERHEAD_BYTES + indexKey.length);
+      changedRowsByUniqueKey.put(toEntry(uniqueKey, indexKey), stored);
     }
   }
 

@@ -12,10 +12,12 @@ import java.util.function.LongSupplier;
  * The collaborators that all of a server's services share. Owned by the event loop.
  *
  * @param background runs work that would stall the loop, one task at a time
+ * @param worker the one thread that runs statements whose rows would stall the loop
  */
 public record ServerContext(
     EventLoop loop,
     Executor background,
+    Executor worker,
     SliceScheduler slices,
     ReplicatedLog log,
     ShardState state,
@@ -26,6 +28,7 @@ public record ServerContext(
       int shard,
       EventLoop loop,
       Executor background,
+      Executor worker,
       ReplicatedLog log,
       ServerOptions options,
       LongSupplier usedHeapBytes) {
@@ -33,6 +36,7 @@ public record ServerContext(
     return new ServerContext(
         loop,
         background,
+        worker,
         slices,
         log,
         new ShardState(shard, loop, background, slices),

@@ -24,6 +24,7 @@ public final class QueryService {
 
   private final ServerContext context;
   private final PlanExecutor executor;
+  private final StatementWorker worker;
   private final QueryCounters counters = new QueryCounters();
   private @Nullable WritePath writePath;
   private long connectionCount;
@@ -31,6 +32,10 @@ public final class QueryService {
   public QueryService(ServerContext context) {
     this.context = context;
     this.executor = new PlanExecutor(context.state().shard(), context.options().shardCount());
+    this.worker =
+        new StatementWorker(
+            context.worker(),
+            new PlanExecutor(context.state().shard(), context.options().shardCount()));
   }
 
   public QueryCounters counters() {
@@ -69,6 +74,10 @@ public final class QueryService {
 
   ServerContext context() {
     return context;
+  }
+
+  StatementWorker getWorker() {
+    return worker;
   }
 
   PlanExecutor executor() {

@@ -4,12 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.execution.PlanExecutor;
 import io.schemalog.server.execution.TableReader;
+import io.schemalog.server.memory.MemoryBudget;
+import io.schemalog.server.memory.Reservation;
+import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.StoreSnapshot;
 import io.schemalog.server.storage.StoredTable;
@@ -17,26 +23,48 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One statement's execution: at once if it is short, otherwise in slices. */
+/**
+ * One statement's execution: at once if it is short, otherwise in slices. If a single row or the
+ * request itself is too expensive for a slice, the execution starts again, and its steps run on the
+ * worker thread. The event loop owns this object, except that the worker has {@link #execution} and
+ * {@link #memory} for the duration of a step.
+ */
 abstract class StatementRun implements SliceScheduler.Task {
   private static final Logger LOG = LoggerFactory.getLogger(StatementRun.class);
 
   /** Large enough for a typical range read or batch insert to finish in its first step. */
   private static final int ROWS_PER_STEP = 128;
 
+  /** A few milliseconds, against which the two thread switches of a step are negligible. */
+  private static final int ROWS_PER_WORKER_STEP = 4096;
+
   private static final int LONG_SCAN_STEPS = 16;
+
+  /** Leaves time for the error to reach the router before it gives up, with an unknown outcome. */
+  private static final double FRACTION_OF_QUERY_TIMEOUT = 0.9;
 
   final QueryService service;
   final RouterConnection connection;
   final QueryRequest.Execute request;
+  private final PlanKind kind;
+  private final Reservation memory;
+  private @Nullable TableReader table;
   private @Nullable Execution execution;
   private @Nullable StoreSnapshot snapshot;
+  private boolean usesWorker;
   private int stepCount;
+
+  /** Zero until an execution has needed a second step. */
+  private long deadlineNanos;
 
   StatementRun(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
     this.service = service;
     this.connection = connection;
     this.request = request;
+    this.kind = PlanCodec.peekKind(request.plan());
+    MemoryBudget budget = service.context().memory();
+    this.memory =
+        kind == PlanKind.DELETE ? budget.createDeleteReservation() : budget.createReservation();
   }
 
   abstract void onResult(ExecutionResult result);
@@ -51,71 +79,128 @@ abstract class StatementRun implements SliceScheduler.Task {
 
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
+    this.table = table;
     stepCount = 0;
-    try {
-      execution = service.executor().start(request.plan(), request.parameters(), table);
-    } catch (RuntimeException e) {
-      onError(toInternalError(e));
+    if (!usesWorker && runStepOnLoop()) {
       return true;
     }
-    if (resumeExecution()) {
-      return true;
+    ServerContext context = service.context();
+    if (deadlineNanos == 0) {
+      long timeoutNanos = context.options().queryTimeout().toNanos();
+      deadlineNanos = context.loop().nanoTime() + (long) (FRACTION_OF_QUERY_TIMEOUT * timeoutNanos);
     }
     // The execution's view must now outlive the writes between its slices.
-    snapshot = service.context().state().rows().takeSnapshot();
-    service.context().slices().add(this);
+    snapshot = context.state().rows().takeSnapshot();
+    context.slices().add(this);
     return false;
   }
 
   @Override
   public final boolean runStep() {
     // A locking statement holds its table's gate, so it must not wait for one router.
-    if (requireNonNull(execution).kind() != PlanKind.SELECT) {
-      return resumeExecution();
+    if (kind == PlanKind.SELECT) {
+      if (connection.waitIfCongested(this::scheduleStep)) {
+        return true;
+      } else if (!usesWorker && ++stepCount == LONG_SCAN_STEPS) {
+        connection.startLongScan(this::scheduleStep);
+        return true;
+      }
     }
-    SliceScheduler slices = service.context().slices();
-    if (connection.waitIfCongested(() -> slices.add(this))) {
+    if (service.context().loop().nanoTime() - deadlineNanos >= 0) {
+      fail(
+          new SqlException(
+              SqlError.OVERLOADED, "The statement did not finish within query_timeout"));
+      return true;
+    } else if (usesWorker && !connection.isClosed()) {
+      runStepOnWorker();
       return true;
     }
-    if (++stepCount == LONG_SCAN_STEPS) {
-      connection.startLongScan(() -> slices.add(this));
-      return true;
-    }
-    // Read first, because a finished execution may start the next one.
-    boolean longScan = stepCount > LONG_SCAN_STEPS;
-    boolean finished = resumeExecution();
-    if (finished && longScan) {
-      connection.finishLongScan();
-    }
-    return finished;
+    return runStepOnLoop();
   }
 
-  private boolean resumeExecution() {
+  private void scheduleStep() {
+    service.context().slices().add(this);
+  }
+
+  /** Returns whether the execution has finished. */
+  private boolean runStepOnLoop() {
     if (connection.isClosed()) {
-      closeSnapshot();
-      onError(new SqlException(SqlError.CONFLICT, "The router's connection closed"));
+      fail(new SqlException(SqlError.CONFLICT, "The router's connection closed"));
       return true;
     }
     ExecutionResult result;
     try {
-      result = requireNonNull(execution).resume(ROWS_PER_STEP);
+      result = resumeExecution(service.executor(), ROWS_PER_STEP);
+    } catch (WorkMeter.PreemptedException _) {
+      discardExecution();
+      usesWorker = true;
+      return false;
     } catch (RuntimeException e) {
-      closeSnapshot();
-      onError(toInternalError(e));
+      fail(toInternalError(e));
       return true;
     }
     if (result != null) {
-      closeSnapshot();
-      onResult(result);
+      succeed(result);
     }
     return result != null;
   }
 
-  private void closeSnapshot() {
+  private void runStepOnWorker() {
+    StatementWorker worker = service.getWorker();
+    worker
+        .thread()
+        .execute(() -> {
+          Runnable continuation;
+          try {
+            // Many steps can be queued ahead of this one, so the deadline may have passed since.
+            boolean late = service.context().loop().nanoTime() - deadlineNanos >= 0;
+            ExecutionResult result =
+                late ? null : resumeExecution(worker.executor(), ROWS_PER_WORKER_STEP);
+            continuation = result == null ? this::scheduleStep : () -> succeed(result);
+          } catch (RuntimeException e) {
+            continuation = () -> fail(toInternalError(e));
+          }
+          service.context().loop().execute(continuation);
+        });
+  }
+
+  private @Nullable ExecutionResult resumeExecution(PlanExecutor executor, int rowBudget) {
+    if (execution == null) {
+      WorkMeter meter =
+          usesWorker ? WorkMeter.createNonPreemptible() : WorkMeter.createPreemptible();
+      execution =
+          executor.start(
+              request.plan(), request.parameters(), requireNonNull(table), meter, memory);
+    }
+    return execution.resume(rowBudget);
+  }
+
+  private void succeed(ExecutionResult result) {
+    releaseResources();
+    onResult(result);
+  }
+
+  private void fail(SqlException error) {
+    releaseResources();
+    onError(error);
+  }
+
+  private void releaseResources() {
+    discardExecution();
+    table = null;
     if (snapshot != null) {
       snapshot.close();
       snapshot = null;
     }
+  }
+
+  private void discardExecution() {
+    execution = null;
+    memory.close();
+    if (stepCount >= LONG_SCAN_STEPS) {
+      connection.finishLongScan();
+    }
+    stepCount = 0;
   }
 
   /** An execution changes nothing, so its defects fail one statement rather than the server. */

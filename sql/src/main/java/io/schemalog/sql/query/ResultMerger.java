@@ -92,7 +92,7 @@ public final class ResultMerger {
     this.evaluator = new Evaluator(query.parameters(), false);
     long offset = evaluator.evaluateRowCount(select.selection().offset(), 0);
     long limit = evaluator.evaluateRowCount(select.selection().limit(), Integer.MAX_VALUE);
-    this.result = new ResultRows(select.distinct(), offset, limit);
+    this.result = new ResultRows(select.distinct(), offset, limit, evaluator.getMemory());
     this.neededRowCount = select.distinct() ? Long.MAX_VALUE : offset + limit;
   }
 
