@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A column of a table.
  *
- * @param id identifies the column across the versions of one table; positive and never reused
+ * @param id identifies the column across the versions of one table on one shard; positive and never
+ *     reused
  * @param generation the {@code GENERATED ALWAYS AS ...} clause; only offline replay accepts one
+ * @param lineage identifies the column across shards
  */
 public record Column(
     int id,
@@ -19,11 +21,42 @@ public record Column(
     boolean onUpdateCurrentTimestamp,
     boolean autoIncrement,
     String comment,
-    @Nullable String generation) {
+    @Nullable String generation,
+    ColumnLineage lineage) {
+  /** Set in the encoded flags for {@link ColumnLineage#NEW}. */
+  private static final int NEW_LINEAGE_FLAG = 8;
+
+  /** Set if the lineage follows the column. With neither flag, the column is a legacy one. */
+  private static final int ENCODED_LINEAGE_FLAG = 16;
+
   public Column {
     if (id <= 0) {
       throw new IllegalArgumentException("column id must be positive: " + id);
     }
+  }
+
+  /** Creates a column with {@link ColumnLineage#NEW}. */
+  public Column(
+      int id,
+      String name,
+      ColumnType type,
+      boolean nullable,
+      ColumnDefault defaultValue,
+      boolean onUpdateCurrentTimestamp,
+      boolean autoIncrement,
+      String comment,
+      @Nullable String generation) {
+    this(
+        id,
+        name,
+        type,
+        nullable,
+        defaultValue,
+        onUpdateCurrentTimestamp,
+        autoIncrement,
+        comment,
+        generation,
+        ColumnLineage.NEW);
   }
 
   /** Returns a column with no attributes, whose default is NULL if it is nullable. */
@@ -33,25 +66,38 @@ public record Column(
   }
 
   public Column withName(String newName) {
-    return copy(newName, type, nullable, defaultValue);
+    return copy(id, newName, type, nullable, defaultValue, lineage);
   }
 
   public Column withType(ColumnType newType) {
-    return copy(name, newType, nullable, defaultValue);
+    return copy(id, name, newType, nullable, defaultValue, lineage);
   }
 
   public Column withNullable(boolean newNullable) {
-    return copy(name, type, newNullable, defaultValue);
+    return copy(id, name, type, newNullable, defaultValue, lineage);
   }
 
   public Column withDefault(ColumnDefault newDefault) {
-    return copy(name, type, nullable, newDefault);
+    return copy(id, name, type, nullable, newDefault, lineage);
+  }
+
+  public Column withId(int newId) {
+    return copy(newId, name, type, nullable, defaultValue, lineage);
+  }
+
+  public Column withLineage(ColumnLineage newLineage) {
+    return copy(id, name, type, nullable, defaultValue, newLineage);
   }
 
   private Column copy(
-      String newName, ColumnType newType, boolean newNullable, ColumnDefault newDefault) {
+      int newId,
+      String newName,
+      ColumnType newType,
+      boolean newNullable,
+      ColumnDefault newDefault,
+      ColumnLineage newLineage) {
     return new Column(
-        id,
+        newId,
         newName,
         newType,
         newNullable,
@@ -59,18 +105,34 @@ public record Column(
         onUpdateCurrentTimestamp,
         autoIncrement,
         comment,
-        generation);
+        generation,
+        newLineage);
+  }
+
+  /** Returns whether the encoding is one that releases before 0.3.0 wrote. */
+  boolean hasLegacyEncoding() {
+    return lineage.equals(ColumnLineage.ofLegacyColumn(id));
   }
 
   void encode(ByteWriter writer) {
     writer.writeVarInt(id);
     writer.writeString(name);
     type.encode(writer);
+    int lineageFlag =
+        hasLegacyEncoding()
+            ? 0
+            : lineage.equals(ColumnLineage.NEW) ? NEW_LINEAGE_FLAG : ENCODED_LINEAGE_FLAG;
     writer.writeByte(
-        (nullable ? 1 : 0) | (onUpdateCurrentTimestamp ? 2 : 0) | (autoIncrement ? 4 : 0));
+        (nullable ? 1 : 0)
+            | (onUpdateCurrentTimestamp ? 2 : 0)
+            | (autoIncrement ? 4 : 0)
+            | lineageFlag);
     ColumnDefault.encode(defaultValue, writer);
     writer.writeString(comment);
     writer.writeNullableString(generation);
+    if (lineageFlag == ENCODED_LINEAGE_FLAG) {
+      lineage.encode(writer);
+    }
   }
 
   static Column decode(ByteReader reader) {
@@ -87,6 +149,14 @@ public record Column(
         (flags & 2) != 0,
         (flags & 4) != 0,
         reader.readString(),
-        reader.readNullableString());
+        reader.readNullableString(),
+        decodeLineage(id, flags, reader));
+  }
+
+  private static ColumnLineage decodeLineage(int id, int flags, ByteReader reader) {
+    if ((flags & ENCODED_LINEAGE_FLAG) != 0) {
+      return ColumnLineage.decode(reader);
+    }
+    return (flags & NEW_LINEAGE_FLAG) != 0 ? ColumnLineage.NEW : ColumnLineage.ofLegacyColumn(id);
   }
 }

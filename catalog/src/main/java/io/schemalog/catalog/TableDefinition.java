@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * definition once, and the definitions share their equal columns and indexes.
  */
 public final class TableDefinition {
-  private static final int FORMAT_VERSION = 1;
+  /** Without lineages. A definition that fits it keeps it, and so keeps its stored fingerprint. */
+  private static final int LEGACY_FORMAT_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
   private static final Interner<Fingerprint, TableDefinition> DEFINITIONS = new Interner<>();
   private static final Interner<Column, Column> COLUMNS = new Interner<>();
   private static final Interner<IndexDefinition, IndexDefinition> INDEXES = new Interner<>();
@@ -69,6 +72,11 @@ public final class TableDefinition {
 
   public static TableDefinition of(List<Column> columns, List<IndexDefinition> indexes) {
     return of(columns, indexes, List.of(), Collation.DEFAULT, "");
+  }
+
+  /** Returns this definition with other columns, among which are all that its indexes use. */
+  public TableDefinition withColumns(List<Column> newColumns) {
+    return of(newColumns, indexes, constraints, collation, comment);
   }
 
   public List<Column> columns() {
@@ -163,7 +171,10 @@ public final class TableDefinition {
       Collation collation,
       String comment,
       ByteWriter writer) {
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(
+        columns.stream().allMatch(Column::hasLegacyEncoding)
+            ? LEGACY_FORMAT_VERSION
+            : FORMAT_VERSION);
     writer.writeList(columns, Column::encode);
     writer.writeList(indexes, IndexDefinition::encode);
     writer.writeList(constraints, Constraint::encode);
@@ -173,7 +184,7 @@ public final class TableDefinition {
 
   public static TableDefinition decode(ByteReader reader) {
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != LEGACY_FORMAT_VERSION) {
       throw new MalformedDataException("unsupported table definition format " + version);
     }
     return Decoding.check(() ->

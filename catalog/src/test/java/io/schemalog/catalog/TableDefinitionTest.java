@@ -7,6 +7,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TableDefinitionTest {
@@ -23,8 +24,33 @@ class TableDefinitionTest {
    */
   @Test
   void keepsItsFingerprintAcrossReleases() {
-    assertThat(TestTables.createComplexDefinition().fingerprint())
-        .hasToString("e5b36a7d9ffb0a79075cb91e4645dc82");
+    TableDefinition definition = TestTables.createComplexDefinition();
+    TableDefinition legacy =
+        definition.withColumns(
+            definition.columns().stream()
+                .map(column -> column.withLineage(ColumnLineage.ofLegacyColumn(column.id())))
+                .toList());
+    assertThat(legacy.fingerprint()).hasToString("e5b36a7d9ffb0a79075cb91e4645dc82");
+  }
+
+  @Test
+  void encodesEachKindOfLineage() {
+    Column column = Column.of(2, "sender", ColumnType.INT, true);
+    List<TableDefinition> definitions =
+        Stream.of(
+                ColumnLineage.NEW,
+                ColumnLineage.ofLegacyColumn(2),
+                ColumnLineage.ofLegacyColumn(7),
+                new ColumnLineage(0, List.of(), 1),
+                new ColumnLineage(0, List.of(new ColumnLineage.Name("origin", 3)), 0))
+            .map(lineage -> TestTables.createDefinition(column.withLineage(lineage)))
+            .toList();
+    assertThat(definitions).doesNotHaveDuplicates();
+    for (TableDefinition definition : definitions) {
+      ByteWriter writer = new ByteWriter();
+      definition.encode(writer);
+      assertThat(TableDefinition.decode(new ByteReader(writer.toByteArray()))).isSameAs(definition);
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.schemalog.sql.ddl;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.sql.ddl.syntax.ColumnSpec;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
@@ -31,6 +33,7 @@ final class ColumnListBuilder {
   private final List<Column> columns = new ArrayList<>();
   private final IdentityHashMap<TableClause, Column> changedColumns = new IdentityHashMap<>();
   private final Set<Integer> explicitlyNullableIds = new HashSet<>();
+  private final Set<Integer> lineageResetIds = new HashSet<>();
   private int nextColumnId;
 
   ColumnListBuilder(
@@ -41,7 +44,8 @@ final class ColumnListBuilder {
     this.nextColumnId = nextColumnId;
   }
 
-  List<Column> buildColumns(List<Column> oldColumns) {
+  List<Column> buildColumns(TableDefinition old) {
+    List<Column> oldColumns = old.columns();
     oldColumns.forEach(this::carryOverColumn);
     for (TableClause clause : clauses.getAll()) {
       if (clause instanceof AddColumn add) {
@@ -64,7 +68,7 @@ final class ColumnListBuilder {
               SqlError.CANNOT_REMOVE_ALL_COLUMNS,
               "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
-    return columns;
+    return Lineages.deriveLineages(old, columns, lineageResetIds);
   }
 
   /** The columns whose definition in this statement says {@code NULL} or {@code DEFAULT NULL}. */
@@ -99,6 +103,10 @@ final class ColumnListBuilder {
     if (rename != null) {
       DdlLimits.checkName(rename.newName(), "column", SqlError.WRONG_COLUMN_NAME);
       column = column.withName(rename.newName());
+      // A rename to the same name declares that the name means one column on all shards.
+      if (rename.newName().equals(old.name())) {
+        lineageResetIds.add(old.id());
+      }
     }
     columns.add(column);
   }

@@ -1,0 +1,20 @@
+package io.schemalog.catalog.identity;
+
+import io.schemalog.catalog.Column;
+
+/** A column of one definition that may be a differently named column of another. */
+public record ColumnConflict(Column column, Column other) {
+  /**
+   * Describes the conflict for an operator. Where nothing shows that a rename is under way, the
+   * text includes the statement that resolves it.
+   */
+  public String describe() {
+    boolean isRecorded =
+        !(column.lineage().formerNames().isEmpty() && other.lineage().formerNames().isEmpty());
+    return isRecorded
+        ? "column '%s' is named '%s' on other shards".formatted(column.name(), other.name())
+        : ("column '%s' may be named '%s' on other shards, as releases before 0.3.0 did not record"
+                + " renames (if it is not, run RENAME COLUMN `%1$s` TO `%1$s` on all shards)")
+            .formatted(column.name(), other.name());
+  }
+}

@@ -1,0 +1,92 @@
+package io.schemalog.catalog.identity;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnLineage;
+import io.schemalog.catalog.ColumnLineage.Name;
+import io.schemalog.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the lineages of a table's columns from those that they had before a change. */
+public final class Lineages {
+  /** Bounds a definition's size. A longer lineage keeps its first name and its latest ones. */
+  static final int MAX_FORMER_NAME_COUNT = 8;
+
+  /** A column's lineage so far; {@code generation} is null if its current name is a new use. */
+  private record Draft(int legacyId, List<Name> formerNames, @Nullable Integer generation) {}
+
+  private Lineages() {}
+
+  /**
+   * Returns {@code columns}, which succeed those of {@code old} by id, with their lineages. A
+   * rename appends the previous name, and a rename back to that name removes it again.
+   *
+   * @param resetIds the columns that start a new lineage although they keep their values
+   */
+  public static List<Column> deriveLineages(
+      TableDefinition old, List<Column> columns, Set<Integer> resetIds) {
+    List<Draft> drafts = new ArrayList<>();
+    Map<String, Integer> nextGenerations = new HashMap<>();
+    for (Column column : columns) {
+      Column predecessor = resetIds.contains(column.id()) ? null : old.findColumnById(column.id());
+      Draft draft =
+          predecessor == null
+              ? new Draft(0, List.of(), null)
+              : continueLineage(predecessor, column.name());
+      drafts.add(draft);
+      draft.formerNames.forEach(
+          name -> nextGenerations.merge(name.text(), name.generation() + 1, Math::max));
+    }
+    List<Column> derived = new ArrayList<>();
+    for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
+      Column column = columns.get(ordinal);
+      Draft draft = drafts.get(ordinal);
+      int generation =
+          draft.generation != null
+              ? draft.generation
+              : nextGenerations.getOrDefault(getCurrentName(column).text(), 0);
+      derived.add(
+          column.withLineage(new ColumnLineage(draft.legacyId, draft.formerNames, generation)));
+    }
+    return derived;
+  }
+
+  /** Returns the name under which {@code column} was added, as far as it is recorded. */
+  static Name getFirstName(Column column) {
+    List<Name> formerNames = column.lineage().formerNames();
+    return formerNames.isEmpty() ? getCurrentName(column) : formerNames.getFirst();
+  }
+
+  /** Returns the former and current names of {@code column}, in lower case. */
+  static List<String> listNames(Column column) {
+    List<String> names = new ArrayList<>();
+    column.lineage().formerNames().forEach(name -> names.add(name.text()));
+    names.add(getCurrentName(column).text());
+    return names;
+  }
+
+  private static Name getCurrentName(Column column) {
+    return new Name(column.name(), column.lineage().generation());
+  }
+
+  private static Draft continueLineage(Column predecessor, String newName) {
+    ColumnLineage lineage = predecessor.lineage();
+    if (predecessor.name().equalsIgnoreCase(newName)) {
+      return new Draft(lineage.legacyId(), lineage.formerNames(), lineage.generation());
+    }
+    List<Name> formerNames = new ArrayList<>(lineage.formerNames());
+    if (!formerNames.isEmpty() && formerNames.getLast().text().equalsIgnoreCase(newName)) {
+      int generation = formerNames.removeLast().generation();
+      return new Draft(lineage.legacyId(), formerNames, generation);
+    }
+    formerNames.add(getCurrentName(predecessor));
+    if (formerNames.size() > MAX_FORMER_NAME_COUNT) {
+      formerNames.remove(1);
+    }
+    return new Draft(lineage.legacyId(), formerNames, null);
+  }
+}
