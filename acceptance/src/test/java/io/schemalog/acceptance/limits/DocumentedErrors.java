@@ -28,7 +28,8 @@ final class DocumentedErrors {
 
   private static void addNumbers(String page, String regex) {
     try {
-      for (String line : Files.readAllLines(findDocsDirectory().resolve(page))) {
+      for (String line :
+          Files.readAllLines(Path.of(System.getProperty("schemalog.home"), "docs", page))) {
         Pattern.compile(regex)
             .matcher(line)
             .results()
@@ -37,14 +38,5 @@ final class DocumentedErrors {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static Path findDocsDirectory() throws IOException {
-    for (Path path = Path.of("").toAbsolutePath(); path != null; path = path.getParent()) {
-      if (Files.exists(path.resolve("docs/limits.md"))) {
-        return path.resolve("docs");
-      }
-    }
-    throw new IOException("no parent of the working directory contains docs/limits.md");
   }
 }

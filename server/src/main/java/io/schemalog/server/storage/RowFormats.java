@@ -3,8 +3,8 @@ package io.schemalog.server.storage;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteReader;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,52 +14,77 @@ import org.jspecify.annotations.Nullable;
  * <p>Immutable and readable by any thread, except for the row counts, which the event loop owns.
  */
 final class RowFormats {
-  private static final class Format {
-    final int number;
-    long rowCount;
+  /**
+   * Unlike added and dropped columns, changes of type do not compose: each costs every older row
+   * one more conversion when it is read. So the rows are rewritten after this many.
+   */
+  private static final int TYPE_CHANGES_PER_COMPACTION = 16;
 
-    Format(int number) {
-      this.number = number;
-    }
+  private static final int MAX_CACHED_CONVERTERS = 256;
+
+  /** Shared by all versions of the table. */
+  private static final class RowCounts {
+    long inCurrentFormat;
+    long inOldFormats;
   }
 
-  private record OldFormat(Format format, RowConverter toCurrent) {}
+  private final int currentNumber;
+  private final ConverterChain chain;
+  private final RowCounts rowCounts;
 
-  private final Format current;
-  private final List<OldFormat> oldFormats;
+  /** The changes of type since rows were last rewritten, or since all had the current format. */
+  private final int typeChangeCount;
+
+  private volatile @Nullable Map<Integer, RowConverter> convertersByFormat;
 
   RowFormats() {
-    this(new Format(0), List.of());
+    this(0, new ConverterChain(0), new RowCounts(), 0);
   }
 
-  private RowFormats(Format current, List<OldFormat> oldFormats) {
-    this.current = current;
-    this.oldFormats = oldFormats;
+  private RowFormats(
+      int currentNumber, ConverterChain chain, RowCounts rowCounts, int typeChangeCount) {
+    this.currentNumber = currentNumber;
+    this.chain = chain;
+    this.rowCounts = rowCounts;
+    this.typeChangeCount = typeChangeCount;
   }
 
-  /** Returns the formats after a change. Those that no row has any more are forgotten. */
+  /**
+   * Returns the formats after a change, in constant time. They take over the row counts. Older
+   * formats are forgotten once no row has any of them.
+   */
   RowFormats evolve(RowConverter change, ConverterCache converters) {
-    List<OldFormat> retained = new ArrayList<>();
-    for (OldFormat old : oldFormats) {
-      if (old.format().rowCount > 0) {
-        retained.add(new OldFormat(old.format(), converters.concatenate(old.toCurrent(), change)));
-      }
+    boolean hasOldRows = rowCounts.inOldFormats > 0;
+    int nextNumber = currentNumber;
+    if (!change.isIdentity() && rowCounts.inCurrentFormat > 0) {
+      nextNumber++;
+      rowCounts.inOldFormats += rowCounts.inCurrentFormat;
+      rowCounts.inCurrentFormat = 0;
     }
-    if (change.isIdentity() || current.rowCount == 0) {
-      return new RowFormats(current, List.copyOf(retained));
+    ConverterChain retained = hasOldRows ? chain : new ConverterChain(currentNumber);
+    if (rowCounts.inOldFormats == 0) {
+      return new RowFormats(nextNumber, retained, rowCounts, 0);
     }
-    retained.add(new OldFormat(current, change));
-    return new RowFormats(new Format(current.number + 1), List.copyOf(retained));
+    return new RowFormats(
+        nextNumber,
+        retained.append(change, nextNumber, converters),
+        rowCounts,
+        (hasOldRows && !needsCompaction() ? typeChangeCount : 0) + (change.canFail() ? 1 : 0));
+  }
+
+  /** Returns whether the change that made these formats should start a rewrite of the old rows. */
+  boolean needsCompaction() {
+    return typeChangeCount == TYPE_CHANGES_PER_COMPACTION;
   }
 
   /** Returns the stored value for a row in the current definition. */
   byte[] encode(byte[] row) {
     int headerBytes =
-        Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(current.number | 1), 7);
+        Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(currentNumber | 1), 7);
     byte[] value = new byte[headerBytes + row.length];
     for (int index = 0; index < headerBytes; index++) {
       value[index] =
-          (byte) (((current.number >>> (7 * index)) & 0x7F) | (index < headerBytes - 1 ? 0x80 : 0));
+          (byte) (((currentNumber >>> (7 * index)) & 0x7F) | (index < headerBytes - 1 ? 0x80 : 0));
     }
     System.arraycopy(row, 0, value, headerBytes, row.length);
     return value;
@@ -70,13 +95,13 @@ final class RowFormats {
     ByteReader reader = new ByteReader(value);
     int number = reader.readVarInt();
     byte[] row = reader.readRaw(reader.remaining());
-    return number == current.number ? row : getOldFormat(number).toCurrent().convert(row);
+    return number == currentNumber ? row : getConverter(number).convert(row);
   }
 
   /** Resets {@code cursor} to the result of {@link #decode}, without a copy if possible. */
   RowCursor openRow(byte[] value, RowCursor cursor) {
     ByteReader reader = new ByteReader(value);
-    return reader.readVarInt() == current.number
+    return reader.readVarInt() == currentNumber
         ? cursor.reset(value, reader.position(), reader.remaining())
         : cursor.reset(decode(value));
   }
@@ -85,24 +110,28 @@ final class RowFormats {
   void countRow(byte @Nullable [] value, int delta) {
     if (value != null) {
       int number = new ByteReader(value).readVarInt();
-      (number == current.number ? current : getOldFormat(number).format()).rowCount += delta;
+      if (number == currentNumber) {
+        rowCounts.inCurrentFormat += delta;
+      } else {
+        rowCounts.inOldFormats += delta;
+      }
     }
   }
 
-  private OldFormat getOldFormat(int number) {
-    int low = 0;
-    int high = oldFormats.size() - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      OldFormat old = oldFormats.get(middle);
-      if (old.format().number == number) {
-        return old;
-      } else if (old.format().number < number) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
+  private RowConverter getConverter(int oldNumber) {
+    // Threads that race here only repeat some work.
+    Map<Integer, RowConverter> cache = convertersByFormat;
+    if (cache == null) {
+      cache = new ConcurrentHashMap<>(2);
+      convertersByFormat = cache;
+    }
+    RowConverter converter = cache.get(oldNumber);
+    if (converter == null) {
+      converter = chain.composeFrom(oldNumber);
+      if (cache.size() < MAX_CACHED_CONVERTERS) {
+        cache.put(oldNumber, converter);
       }
     }
-    throw new IllegalStateException("a stored row has unknown format " + number);
+    return converter;
   }
 }
