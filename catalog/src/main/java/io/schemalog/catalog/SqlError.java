@@ -118,9 +118,11 @@ public enum SqlError {
   /** MySQL's number for a deadlock, which clients and frameworks already retry. */
   CONFLICT(1213, "40001"),
   OVERLOADED(9004, "40001"),
-  OUTCOME_UNKNOWN(9005, "08007"),
+  // Not class 08, which drivers take for a lost connection and answer by replaying the write.
+  OUTCOME_UNKNOWN(9005, "HY000"),
   ROLLOUT_STOPPED(9020, "HY000"),
-  CROSS_SHARD_WRITE(9006, "0A000"),
+  // Not 0A000, on which HikariCP closes the connection and so loses its open transaction.
+  CROSS_SHARD_WRITE(9006, "HY000"),
   PARTIAL_FAILURE(9007, "HY000"),
   LIMIT_EXCEEDED(9008, "54000"),
   ROLLOUT_FAILED(9009, "HY000");

@@ -36,14 +36,16 @@ public final class ColumnValues {
 
   /**
    * Returns whether an INSERT of {@code given} makes {@code column} take the next AUTO_INCREMENT
-   * value.
+   * value. {@code given} is null for an omitted column. As in MySQL, DEFAULT stands for 0.
    */
-  public static boolean requestsGeneratedValue(@Nullable Object given, Column column) {
+  public static boolean requestsGeneratedValue(
+      @Nullable Object given, Column column, boolean storesZeroKey) {
+    if (!column.autoIncrement() || given == null || storesZeroKey) {
+      return column.autoIncrement() && given == null;
+    }
     try {
-      return column.autoIncrement()
-          && (given == null
-              || Parameters.DEFAULT.equals(given)
-              || (coerce(given, column) instanceof Number number && number.doubleValue() == 0));
+      return Parameters.DEFAULT.equals(given)
+          || (coerce(given, column) instanceof Number number && number.doubleValue() == 0);
     } catch (SqlException invalid) {
       return false;
     }

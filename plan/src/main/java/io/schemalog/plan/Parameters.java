@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param timestampMicros the statement's time, which the router fixes so that all shards and all
  *     retries agree on it
  * @param countFoundRows whether the affected-row count includes matched rows that did not change
+ * @param storesZeroKey whether 0 is an ordinary value of an AUTO_INCREMENT column, as under the SQL
+ *     mode {@code NO_AUTO_VALUE_ON_ZERO}
  */
 public record Parameters(
     @Nullable Object[] values,
     List<@Nullable Object[]> rows,
     long timestampMicros,
-    boolean countFoundRows) {
+    boolean countFoundRows,
+    boolean storesZeroKey) {
   /** The keyword DEFAULT in a row of an INSERT. */
   public static final Object DEFAULT = new Object();
 
@@ -28,10 +31,17 @@ public record Parameters(
   private static final int BINARY_LITERAL_TAG = 1;
   private static final int DEFAULT_TAG = 2;
 
+  /** Creates parameters with the default session settings. */
+  public Parameters(
+      @Nullable Object[] values, List<@Nullable Object[]> rows, long timestampMicros) {
+    this(values, rows, timestampMicros, /* countFoundRows= */ false, /* storesZeroKey= */ false);
+  }
+
   /** The format is covered by the version of the plan that it accompanies. */
   public byte[] toBytes() {
     ByteWriter writer = new ByteWriter(32 + 64 * rows.size());
     writer.writeBoolean(countFoundRows);
+    writer.writeBoolean(storesZeroKey);
     writer.writeLong(timestampMicros);
     encodeValues(values, writer);
     writer.writeList(rows, Parameters::encodeValues);
@@ -41,11 +51,12 @@ public record Parameters(
   public static Parameters fromBytes(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     boolean countFoundRows = reader.readBoolean();
+    boolean storesZeroKey = reader.readBoolean();
     long timestampMicros = reader.readLong();
     @Nullable Object[] values = decodeValues(reader, false);
     List<@Nullable Object[]> rows = reader.readList(input -> decodeValues(input, true));
     reader.requireEnd();
-    return new Parameters(values, rows, timestampMicros, countFoundRows);
+    return new Parameters(values, rows, timestampMicros, countFoundRows, storesZeroKey);
   }
 
   private static void encodeValues(@Nullable Object[] values, ByteWriter writer) {

@@ -11,8 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class EvaluatorTest {
-  private static final Parameters NO_PARAMETERS =
-      new Parameters(new Object[0], List.of(), 0, false);
+  private static final Parameters NO_PARAMETERS = new Parameters(new Object[0], List.of(), 0);
 
   @ParameterizedTest
   @CsvSource({

@@ -34,8 +34,11 @@ class LargeResultTest {
             + String.join(
                 ",", Collections.nCopies(ROWS_PER_INSERT, "('" + "x".repeat(1000) + "')"));
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      cluster.execute(
-          "orders:" + shard, Collections.nCopies(INSERTS_PER_SHARD, insert).toArray(String[]::new));
+      try (Connection loader =
+          cluster.connect("orders:" + shard, "sessionVariables=needs_generated_keys=OFF")) {
+        RouterFixtures.execute(
+            loader, Collections.nCopies(INSERTS_PER_SHARD, insert).toArray(String[]::new));
+      }
     }
   }
 

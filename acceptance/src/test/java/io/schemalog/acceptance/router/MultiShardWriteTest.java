@@ -35,6 +35,13 @@ class MultiShardWriteTest {
       execute(
           connection,
           "CREATE TABLE t (tenant INT, id INT AUTO_INCREMENT, n INT, PRIMARY KEY (tenant, id), KEY (id))");
+      String spanningInsert =
+          "INSERT INTO t VALUES (%d, -1, 1), (%d, NULL, 2)"
+              .formatted(findKey(cluster, 0, 0), findKey(cluster, 1, 0));
+      assertFails(SqlError.NOT_SUPPORTED, () -> execute(connection, spanningInsert));
+      assertThat(queryRows(connection, "SELECT n FROM t")).isEmpty();
+
+      execute(connection, "SET needs_generated_keys = OFF");
       for (int shard = 0; shard < 2; shard++) {
         execute(
             connection,

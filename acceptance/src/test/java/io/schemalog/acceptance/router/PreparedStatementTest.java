@@ -4,9 +4,11 @@ import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
 import static io.schemalog.acceptance.router.RouterFixtures.connectWithMariaDb;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
 import static io.schemalog.acceptance.router.RouterFixtures.findKey;
+import static io.schemalog.acceptance.router.RouterFixtures.findScript;
 import static io.schemalog.acceptance.router.RouterFixtures.formatRows;
 import static io.schemalog.acceptance.router.RouterFixtures.getOptionFile;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
@@ -21,9 +23,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -33,8 +33,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Cached prepared statements stay right across every kind of change, while shards differ. */
 class PreparedStatementTest {
-  /** Statements for a database, and the rows they must return. $T stands for the table. */
-  private record Step(String database, String sql, List<String> expectedRows) {}
+  /**
+   * Statements for a database, and the rows they must return. $T stands for the table, and {@code
+   * key} is the argument of a statement that has a placeholder.
+   */
+  private record Step(String database, String sql, long key, List<String> expectedRows) {
+    Step(String database, String sql, List<String> expectedRows) {
+      this(database, sql, 0, expectedRows);
+    }
+  }
 
   private static final BigInteger LARGE_INTEGER = new BigInteger("18446744073709551610");
 
@@ -88,10 +95,17 @@ class PreparedStatementTest {
       steps.add(new Step("orders:0", change[0], List.of()));
       // The same text on both shards, so that one prepared statement meets both structures.
       steps.add(
-          new Step("orders:0", "SELECT * FROM $T", List.of("id=" + changed + " " + change[1])));
+          new Step(
+              "orders",
+              "SELECT * FROM $T WHERE id = ?",
+              changed,
+              List.of("id=" + changed + " " + change[1])));
       steps.add(
           new Step(
-              "orders:1", "SELECT * FROM $T", List.of("id=" + unchanged + " a=5 b=4000000000")));
+              "orders",
+              "SELECT * FROM $T WHERE id = ?",
+              unchanged,
+              List.of("id=" + unchanged + " a=5 b=4000000000")));
       steps.add(
           new Step("orders", "SELECT a FROM $T WHERE id = " + changed, List.of("a=" + change[2])));
     }
@@ -176,13 +190,32 @@ class PreparedStatementTest {
       reference.connectToEmptyDatabase().close();
       try (Connection expected = reference.connect("orders", "useServerPrepStmts=true");
           Connection actual = cluster.connect("orders", "useServerPrepStmts=true")) {
-        // The driver sends the same bytes for both arguments, so MySQL wraps the Long too.
-        for (Number argument : List.of(LARGE_INTEGER, LARGE_INTEGER.longValue())) {
-          assertThat(runUnsignedStatements(actual, argument))
-              .isEqualTo(runUnsignedStatements(expected, argument))
-              .contains("u=" + LARGE_INTEGER + " s=-1");
-        }
+        assertThat(runUnsignedStatements(actual, LARGE_INTEGER))
+            .isEqualTo(runUnsignedStatements(expected, LARGE_INTEGER))
+            .contains("u=" + LARGE_INTEGER + " s=-1");
       }
+    }
+  }
+
+  /** In a server-side statement the driver sends the same bytes for -6 as for 2^64 - 6. */
+  @Test
+  void connectorJNeverWrapsANegativeLong() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE balance (id INT PRIMARY KEY, u BIGINT UNSIGNED)",
+        "INSERT INTO balance VALUES (1, " + LARGE_INTEGER + ")");
+    String update = "UPDATE balance SET u = ? WHERE id = ?";
+    try (Connection connection = cluster.connect("orders", "useServerPrepStmts=true");
+        PreparedStatement write = connection.prepareStatement(update);
+        PreparedStatement read =
+            connection.prepareStatement("SELECT id FROM balance WHERE u = ? AND id = ?");
+        Connection strict =
+            cluster.connect(
+                "orders", "useServerPrepStmts=true", "emulateUnsupportedPstmts=false")) {
+      assertThat(executeWith(read, -6L, 1)).isEmpty();
+      assertThat(executeWith(read, LARGE_INTEGER, 1)).containsExactly("id=1");
+      assertThatThrownBy(() -> executeWith(write, -1L, 1)).hasMessageContaining("Out of range");
+      assertFails(SqlError.UNSUPPORTED_PREPARED_STATEMENT, () -> strict.prepareStatement(update));
     }
   }
 
@@ -190,16 +223,14 @@ class PreparedStatementTest {
   void connectorJArgumentWithAnAmbiguousSignIsRefused() throws SQLException {
     cluster.execute(
         "orders",
-        "CREATE TABLE resigned (id INT PRIMARY KEY, u BIGINT UNSIGNED, s BIGINT)",
+        "CREATE TABLE resigned (id INT PRIMARY KEY, u BIGINT, s BIGINT)",
         "INSERT INTO resigned VALUES (1, 0, 0)");
     try (Connection connection = cluster.connect("orders", "useServerPrepStmts=true");
         PreparedStatement select =
             connection.prepareStatement("SELECT id FROM resigned WHERE u >= ? AND s <= ?")) {
-      assertFails(SqlError.WRONG_ARGUMENTS, () -> executeWith(select, -1, 0));
-      execute(connection, "ALTER TABLE resigned MODIFY u BIGINT, MODIFY s BIGINT UNSIGNED");
-      assertFails(SqlError.WRONG_ARGUMENTS, () -> executeWith(select, -1L, 0));
+      execute(connection, "ALTER TABLE resigned MODIFY s BIGINT UNSIGNED");
       assertFails(SqlError.WRONG_ARGUMENTS, () -> executeWith(select, 0, LARGE_INTEGER));
-      assertThat(executeWith(select, 0L, 1L)).containsExactly("id=1");
+      assertThat(executeWith(select, -1L, 1L)).containsExactly("id=1");
       select.setBigDecimal(1, BigDecimal.valueOf(-1));
       select.setBigDecimal(2, new BigDecimal(LARGE_INTEGER));
       assertThat(formatRows(select.executeQuery())).containsExactly("id=1");
@@ -207,30 +238,40 @@ class PreparedStatementTest {
   }
 
   @Test
-  void driversReportNoWrongGeneratedKey() throws SQLException {
-    cluster.execute("orders", "CREATE TABLE ticket (id INT AUTO_INCREMENT PRIMARY KEY, n INT)");
-    try (Connection mysql = cluster.connect("orders");
-        Connection mariaDb = connectWithMariaDb(cluster, "returnMultiValuesGeneratedIds=true")) {
-      for (Connection connection : List.of(mysql, mariaDb)) {
-        try (Statement insert = connection.createStatement()) {
-          insert.executeUpdate(
-              "INSERT INTO ticket (n) VALUES (1), (2), (3), (4)", Statement.RETURN_GENERATED_KEYS);
-          assertThat(formatRows(insert.getGeneratedKeys())).isEmpty();
-          String firstKey =
-              formatRows(insert.executeQuery("SELECT LAST_INSERT_ID() AS id")).getFirst();
-          assertThat(cluster.queryRows("orders", "SELECT n FROM ticket WHERE " + firstKey))
-              .containsExactly("1");
-
-          insert.executeUpdate(
-              "INSERT INTO ticket (n) VALUES (5)", Statement.RETURN_GENERATED_KEYS);
-          ResultSet keys = insert.getGeneratedKeys();
-          assertThat(keys.next()).isTrue();
-          assertThat(
-                  cluster.queryRows("orders", "SELECT n FROM ticket WHERE id = " + keys.getLong(1)))
-              .containsExactly("5");
-        }
-      }
+  void aStatementKeepsTheDatabaseOfItsPrepare() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE counted (id INT PRIMARY KEY)",
+        "INSERT INTO counted VALUES (" + findKey(cluster, 0, 0) + ")",
+        "INSERT INTO counted VALUES (" + findKey(cluster, 1, 0) + ")");
+    try (Connection connection = cluster.connect("orders", "useServerPrepStmts=true");
+        PreparedStatement count = connection.prepareStatement("SELECT COUNT(*) AS n FROM counted");
+        PreparedStatement database = connection.prepareStatement("SELECT DATABASE() AS d");
+        PreparedStatement alter = connection.prepareStatement("ALTER TABLE counted ADD a INT")) {
+      execute(connection, "USE orders:0");
+      assertThat(formatRows(count.executeQuery())).containsExactly("n=2");
+      assertThat(formatRows(database.executeQuery())).containsExactly("d=orders");
+      assertThat(TestCluster.queryRows(connection, "SELECT COUNT(*) FROM counted"))
+          .containsExactly("1");
+      alter.execute();
     }
+    assertThat(cluster.queryRows("orders:1", "SELECT COUNT(a) FROM counted")).containsExactly("0");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.PHP)
+  void phpNeverMislabelsAColumn() throws URISyntaxException {
+    assertThat(
+            CommandResult.run(
+                    List.of("php", findScript("reorder_columns.php"), getOptionFile(cluster)))
+                .requireSuccess()
+                .lines())
+        .containsExactly(
+            "{\"id\":1,\"sender\":\"from\",\"receiver\":\"to\"}",
+            "error 9001",
+            "{\"id\":1,\"receiver\":\"to\",\"sender\":\"from\"}",
+            "bound to from",
+            "bound 3");
   }
 
   @Test
@@ -285,10 +326,12 @@ class PreparedStatementTest {
   private static List<String> runSteps(Connection connection, String table) throws SQLException {
     List<String> rows = new ArrayList<>();
     for (Step step : steps) {
-      // Not setCatalog, which would give each database its own entry in the statement cache.
       execute(connection, "USE " + step.database());
       try (PreparedStatement statement =
           connection.prepareStatement(step.sql().replace("$T", table))) {
+        if (step.sql().contains("?")) {
+          statement.setLong(1, step.key());
+        }
         if (statement.execute()) {
           rows.addAll(formatRows(statement.getResultSet()));
         }
@@ -297,17 +340,14 @@ class PreparedStatementTest {
     return rows;
   }
 
-  private static String findScript(String name) throws URISyntaxException {
-    return Path.of(PreparedStatementTest.class.getResource(name).toURI()).toString();
-  }
-
   private static List<String> runScript(String interpreter, String script, String table)
       throws URISyntaxException {
 
     List<String> command =
         new ArrayList<>(List.of(interpreter, findScript(script), getOptionFile(cluster)));
-    steps.forEach(
-        step -> command.addAll(List.of(step.database(), step.sql().replace("$T", table))));
+    steps.forEach(step ->
+        command.addAll(
+            List.of(step.database(), step.sql().replace("$T", table), Long.toString(step.key()))));
     return CommandResult.run(command).requireSuccess().lines().toList();
   }
 }

@@ -9,6 +9,8 @@ import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -56,6 +58,10 @@ final class RouterFixtures {
       }
       return rows;
     }
+  }
+
+  static String findScript(String name) throws URISyntaxException {
+    return Path.of(RouterFixtures.class.getResource(name).toURI()).toString();
   }
 
   static String getOptionFile(TestCluster cluster) {

@@ -5,9 +5,9 @@ import io.schemalog.catalog.SqlException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The column names that a client built on libmysqlclient or libmariadb holds for one prepared
- * statement. Those libraries keep the first names they receive and refresh only the types, so rows
- * with other names would be mislabelled without any error.
+ * The column names that a client holds for one prepared statement. libmysqlclient, libmariadb, PDO
+ * and sqlx keep the first names they receive and refresh only the types, so rows with other names
+ * would be mislabelled without any error. An unknown client is assumed to do the same.
  */
 final class CachedColumnNames {
   private @Nullable ResultLayout layout;

@@ -8,7 +8,6 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
-import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -194,16 +193,12 @@ public final class ClientConnection {
     return handshake.usesDeclaredSigns();
   }
 
-  void sendPrepared(
-      int statementId,
-      int parameterCount,
-      BitSet unsignedParameters,
-      @Nullable ResultLayout columns) {
+  void sendPrepared(int statementId, int parameterCount, @Nullable ResultLayout columns) {
     beginReply().beginPacket().writeInt1(Marker.OK).writeInt4(statementId);
     writer.writeInt2(columns == null ? 0 : columns.getTypes().size());
     writer.writeInt2(parameterCount).writeZeros(3).endPacket();
     if (parameterCount > 0) {
-      ResultLayout.writeParameters(writer, parameterCount, unsignedParameters);
+      ResultLayout.writeParameters(writer, parameterCount);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
     }
     if (columns != null) {

@@ -4,67 +4,47 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.wire.FieldType;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parameters that a prepare declared unsigned to Connector/J. Its {@code setObject} sends an
- * integer's bits with the declared sign, whatever the value, and it keeps that sign across schema
- * changes. An argument whose highest bit is set is therefore refused if the declaration is stale.
+ * Guards against Connector/J's {@code setObject}, which sends an integer's bits with the sign that
+ * the prepare declared, whatever the value: the {@code Long} -6 and the {@code BigInteger} 2^64 - 6
+ * are the same bytes. Every parameter is declared signed, and one that takes a BIGINT UNSIGNED is
+ * kept out of the binary protocol.
  */
 final class DeclaredSigns {
-  private final SessionHandler.Statement statement;
-  private final BitSet unsignedParameters = new BitSet();
+  private DeclaredSigns() {}
 
-  DeclaredSigns(SessionHandler.Statement statement) {
-    this.statement = statement;
-    statement.findUnsignedParameters().forEach(unsignedParameters::or);
-  }
-
-  BitSet getUnsignedParameters() {
-    return unsignedParameters;
-  }
-
-  void checkArguments(int[] types, @Nullable Object[] arguments) {
-    List<BitSet> current = null;
-    for (int index = 0; index < arguments.length; index++) {
-      boolean declaredUnsigned = unsignedParameters.get(index);
-      int type = types[index] & ParameterDecoder.TYPE_MASK;
-      boolean sentUnsigned = (types[index] & ParameterDecoder.UNSIGNED_FLAG) != 0;
-      if (sentUnsigned != declaredUnsigned
-          || !(arguments[index] instanceof Number number)
-          || !hasHighestBit(type, number.longValue())) {
-        continue;
-      }
-      if (type != FieldType.LONGLONG) {
-        if (declaredUnsigned) {
-          throw createError(index, "a negative value was sent as unsigned");
-        }
-        continue;
-      }
-      current = current == null ? statement.findUnsignedParameters() : current;
-      for (BitSet parameters : current) {
-        if (parameters.get(index) != declaredUnsigned) {
-          throw createError(index, "the sign of its column has changed since the prepare");
-        }
-      }
+  /** By default, the driver answers this error by preparing the statement itself, as text. */
+  static void checkPrepare(SessionHandler.Statement statement) {
+    int index = statement.findUnsignedParameters().nextSetBit(0);
+    if (index >= 0) {
+      throw new SqlException(
+          SqlError.UNSUPPORTED_PREPARED_STATEMENT,
+          "Parameter %d takes a BIGINT UNSIGNED, whose sign Connector/J loses in a server-side statement; set emulateUnsupportedPstmts=true"
+              .formatted(index + 1));
     }
   }
 
-  private static boolean hasHighestBit(int type, long bits) {
-    return switch (type) {
-      case FieldType.TINY -> (byte) bits < 0;
-      case FieldType.SHORT -> (short) bits < 0;
-      case FieldType.LONG -> (int) bits < 0;
-      case FieldType.LONGLONG -> bits < 0;
-      default -> false;
-    };
-  }
-
-  private static SqlException createError(int index, String reason) {
-    return new SqlException(
-        SqlError.WRONG_ARGUMENTS,
-        "Parameter %d is ambiguous, because %s; bind it with setBigDecimal"
-            .formatted(index + 1, reason));
+  /** Refuses a negative argument whose column has become BIGINT UNSIGNED since the prepare. */
+  static void checkArguments(
+      SessionHandler.Statement statement, int[] types, @Nullable Object[] arguments) {
+    BitSet unsignedParameters = null;
+    for (int index = 0; index < arguments.length; index++) {
+      if (types[index] != FieldType.LONGLONG
+          || !(arguments[index] instanceof Long value)
+          || value >= 0) {
+        continue;
+      }
+      if (unsignedParameters == null) {
+        unsignedParameters = statement.findUnsignedParameters();
+      }
+      if (unsignedParameters.get(index)) {
+        throw new SqlException(
+            SqlError.WRONG_ARGUMENTS,
+            "Parameter %d is ambiguous, because its column has become unsigned since the prepare; bind it with setBigDecimal"
+                .formatted(index + 1));
+      }
+    }
   }
 }

@@ -1,13 +1,19 @@
 package io.schemalog.mysql.server;
 
 import io.schemalog.mysql.wire.Capability;
+import io.schemalog.mysql.wire.ConnectionAttribute;
 import io.schemalog.mysql.wire.PacketReader;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * A client's answer to the greeting.
  *
  * @param database empty if the client names none
  * @param clientName the connection attribute {@code _client_name}, or empty
+ * @param cachesColumnNames false only if the client is known to read the column names of every
+ *     execution; see {@link CachedColumnNames}
  */
 record HandshakeResponse(
     int capabilities,
@@ -16,11 +22,15 @@ record HandshakeResponse(
     byte[] scramble,
     String database,
     String pluginName,
-    String clientName) {
+    String clientName,
+    boolean cachesColumnNames) {
   /** The length of the fixed part, which a client sends alone to request TLS. */
   static final int SSL_REQUEST_LENGTH = 32;
 
   private static final int RESERVED_LENGTH = 23;
+  private static final String CONNECTOR_J = "MySQL Connector/J";
+  private static final Set<String> NAME_READING_CLIENTS =
+      Set.of(CONNECTOR_J, "MariaDB Connector/J", "Node-MySQL-2");
 
   static HandshakeResponse decode(PacketReader packet) {
     int capabilities = packet.readInt4();
@@ -34,6 +44,8 @@ record HandshakeResponse(
             : packet.readRaw(packet.readInt1());
     String database = readOptionalString(packet, capabilities & Capability.CONNECT_WITH_DB);
     String pluginName = readOptionalString(packet, capabilities & Capability.PLUGIN_AUTH);
+    Map<String, String> attributes = readAttributes(packet, capabilities);
+    String clientName = attributes.getOrDefault("_client_name", "");
     return new HandshakeResponse(
         capabilities,
         collationId,
@@ -41,37 +53,30 @@ record HandshakeResponse(
         scramble,
         database,
         pluginName,
-        readClientName(packet, capabilities));
-  }
-
-  /** Returns whether the client uses one of the C libraries; see {@link CachedColumnNames}. */
-  boolean cachesColumnNames() {
-    return clientName.equals("libmysql") || clientName.equals("libmariadb");
+        clientName,
+        !NAME_READING_CLIENTS.contains(clientName)
+            && !"1".equals(attributes.get(ConnectionAttribute.READS_RESULT_METADATA)));
   }
 
   /** Returns whether the client is Connector/J; see {@link DeclaredSigns}. */
   boolean usesDeclaredSigns() {
-    return clientName.equals("MySQL Connector/J");
+    return clientName.equals(CONNECTOR_J);
   }
 
   boolean hasCapability(int capability) {
     return (capabilities & capability) == capability;
   }
 
-  private static String readClientName(PacketReader packet, int capabilities) {
-    if ((capabilities & Capability.CONNECT_ATTRS) == 0 || packet.remaining() == 0) {
-      return "";
-    }
-    int length = packet.readLength();
-    PacketReader attributes = new PacketReader(packet.readRaw(length), length);
-    while (attributes.remaining() > 0) {
-      String key = attributes.readLengthEncodedString();
-      String value = attributes.readLengthEncodedString();
-      if (key.equals("_client_name")) {
-        return value;
+  private static Map<String, String> readAttributes(PacketReader packet, int capabilities) {
+    Map<String, String> attributes = new HashMap<>();
+    if ((capabilities & Capability.CONNECT_ATTRS) != 0 && packet.remaining() > 0) {
+      int length = packet.readLength();
+      PacketReader pairs = new PacketReader(packet.readRaw(length), length);
+      while (pairs.remaining() > 0) {
+        attributes.put(pairs.readLengthEncodedString(), pairs.readLengthEncodedString());
       }
     }
-    return "";
+    return attributes;
   }
 
   private static String readOptionalString(PacketReader packet, int capability) {

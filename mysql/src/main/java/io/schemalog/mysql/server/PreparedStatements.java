@@ -8,7 +8,6 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.PacketReader;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's prepared statements and their commands. Owned by the channel's event loop. */
@@ -33,7 +32,6 @@ final class PreparedStatements {
     boolean hasTypes;
 
     @Nullable CachedColumnNames cachedNames;
-    @Nullable DeclaredSigns signs;
     @Nullable IntObjectMap<ByteWriter> longData;
 
     /** Sending long data has no reply, so its failure is reported by the next execution. */
@@ -71,10 +69,10 @@ final class PreparedStatements {
   }
 
   /**
-   * Registers {@code statement} and sends its id. The reply declares no result columns: they may
-   * change before any execution, and Connector/J would apply the declared flags to the later
-   * columns by position. The C libraries are the exception. They refresh the flags, and their users
-   * decide from the declaration whether there is a result to read.
+   * Registers {@code statement} and sends its id. The reply declares result columns only to clients
+   * that keep their names, and whose users decide from the declaration whether there is a result to
+   * read. The others get none: Connector/J would apply the declared flags to later columns by
+   * position.
    */
   void add(SessionHandler.Statement statement, int sqlLength) {
     ResultLayout columns = connection.cachesColumnNames() ? statement.predictColumns() : null;
@@ -82,6 +80,9 @@ final class PreparedStatements {
       throw new SqlException(
           SqlError.TOO_MANY_PLACEHOLDERS,
           "Prepared statement contains more than " + MAX_PARAMETER_COUNT + " placeholders");
+    }
+    if (connection.usesDeclaredSigns()) {
+      DeclaredSigns.checkPrepare(statement);
     }
     long reservedBytes =
         STATEMENT_OVERHEAD_BYTES
@@ -98,13 +99,7 @@ final class PreparedStatements {
 
     Entry entry = new Entry(statement, reservedBytes, connection.isStatementTranscoded());
     entry.cachedNames = connection.cachesColumnNames() ? new CachedColumnNames(columns) : null;
-
-    entry.signs = connection.usesDeclaredSigns() ? new DeclaredSigns(statement) : null;
-    BitSet unsignedParameters =
-        entry.signs == null ? new BitSet() : entry.signs.getUnsignedParameters();
-
-    connection.sendPrepared(
-        entries.add(entry), statement.getParameterCount(), unsignedParameters, columns);
+    connection.sendPrepared(entries.add(entry), statement.getParameterCount(), columns);
   }
 
   void execute(PacketReader packet) {
@@ -119,8 +114,8 @@ final class PreparedStatements {
     } finally {
       discardLongData(entry);
     }
-    if (entry.signs != null) {
-      entry.signs.checkArguments(entry.parameterTypes, arguments);
+    if (connection.usesDeclaredSigns()) {
+      DeclaredSigns.checkArguments(entry.statement, entry.parameterTypes, arguments);
     }
     connection.setCachedNames(entry.cachedNames);
     entry.statement.execute(arguments);

@@ -3,7 +3,6 @@ package io.schemalog.mysql.server;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.mysql.wire.PacketWriter;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -15,8 +14,6 @@ public final class ResultLayout {
   private static final byte[] NO_NAME = {};
   private static final byte[] PARAMETER_DEFINITION =
       ResultField.of("?", ColumnType.of(TypeKind.VARBINARY)).encode(CharacterSet.UTF8MB4);
-  private static final byte[] UNSIGNED_PARAMETER_DEFINITION =
-      ResultField.of("?", ColumnType.BIGINT.withUnsigned(true)).encode(CharacterSet.UTF8MB4);
 
   private final List<ResultField> fields;
   private final List<String> names;
@@ -38,13 +35,9 @@ public final class ResultLayout {
     return types;
   }
 
-  static void writeParameters(PacketWriter writer, int parameterCount, BitSet unsignedParameters) {
+  static void writeParameters(PacketWriter writer, int parameterCount) {
     for (int index = 0; index < parameterCount; index++) {
-      writeDefinition(
-          writer,
-          NO_NAME,
-          NO_NAME,
-          unsignedParameters.get(index) ? UNSIGNED_PARAMETER_DEFINITION : PARAMETER_DEFINITION);
+      writeDefinition(writer, NO_NAME, NO_NAME, PARAMETER_DEFINITION);
     }
   }
 

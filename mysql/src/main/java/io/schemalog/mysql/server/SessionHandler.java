@@ -1,7 +1,6 @@
 package io.schemalog.mysql.server;
 
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +18,9 @@ public interface SessionHandler {
       return 0;
     }
 
-    /** Returns the parameters that take a BIGINT UNSIGNED now, for each distinct definition. */
-    default List<BitSet> findUnsignedParameters() {
-      return List.of();
+    /** Returns the parameters that take a BIGINT UNSIGNED now, on any shard. */
+    default BitSet findUnsignedParameters() {
+      return new BitSet();
     }
 
     /** Returns the columns that an execution would have now, or null if none or unknown. */

@@ -129,9 +129,9 @@ final class ScriptedClient implements SessionHandler {
     PacketReader reply = readPacket();
     assertThat(reply.readInt1()).isEqualTo(Marker.OK);
     int id = reply.readInt4();
-    assertThat(reply.readInt2()).as("result column count").isZero();
+    int columnCount = reply.readInt2();
     assertThat(reply.readInt2()).isEqualTo(parameterCount);
-    for (int index = 0; index < parameterCount; index++) {
+    for (int index = 0; index < parameterCount + columnCount; index++) {
       assertThat(readPacket().readLengthEncodedString()).isEqualTo("def");
     }
     return id;

@@ -4,7 +4,10 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 
-/** How current a read must be. Writes and statements in a transaction use {@link #READ_INDEX}. */
+/**
+ * How current a read must be. Autocommit writes and REPEATABLE READ transactions use {@link
+ * #READ_INDEX}.
+ */
 public enum ReadMode {
   /** Any server that is not recovering answers from the state it has applied. */
   REPLICA(0),
@@ -15,7 +18,9 @@ public enum ReadMode {
    * asked after the statement arrived at the router, reports the same term. The primary confirms
    * every outcome other than rows itself.
    */
-  TERM_WITNESS(2);
+  TERM_WITNESS(2),
+  /** As {@link #READ_INDEX}, in a transaction in which each plain SELECT has its own snapshot. */
+  READ_COMMITTED(3);
 
   private final int tag;
 
@@ -33,6 +38,7 @@ public enum ReadMode {
       case 0 -> REPLICA;
       case 1 -> READ_INDEX;
       case 2 -> TERM_WITNESS;
+      case 3 -> READ_COMMITTED;
       default -> throw new MalformedDataException("unknown read mode " + tag);
     };
   }

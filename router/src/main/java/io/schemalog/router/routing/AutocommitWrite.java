@@ -1,6 +1,7 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.RequestId;
 import java.util.function.Consumer;
 
@@ -20,7 +21,12 @@ final class AutocommitWrite extends PlannedCall {
       ServerLink primary = findWritablePrimary();
       if (primary != null) {
         RequestId requestId = createRequestId();
-        sendToPrimary(primary, requestId, QueryRequest.AUTOCOMMIT, /* beginsTransaction= */ false);
+        sendToPrimary(
+            primary,
+            ReadMode.READ_INDEX,
+            requestId,
+            QueryRequest.AUTOCOMMIT,
+            /* beginsTransaction= */ false);
       }
     }
   }

@@ -62,6 +62,7 @@ abstract class PlannedCall extends ShardCall {
     }
     PlanCache plans = shard.getContext().plans();
     try {
+      query.checkKeyGeneration(definition);
       plan =
           part.partial()
               ? plans.getPartialPlan(query, definition)
@@ -98,18 +99,12 @@ abstract class PlannedCall extends ShardCall {
 
   final void sendToPrimary(
       ServerLink link,
+      ReadMode mode,
       @Nullable RequestId requestId,
       long transactionId,
       boolean beginsTransaction) {
     Fingerprint fingerprint = getPlan().definition().fingerprint();
-    send(
-        link,
-        beginAttempt(link),
-        fingerprint,
-        ReadMode.READ_INDEX,
-        requestId,
-        transactionId,
-        beginsTransaction);
+    send(link, beginAttempt(link), fingerprint, mode, requestId, transactionId, beginsTransaction);
   }
 
   @Override

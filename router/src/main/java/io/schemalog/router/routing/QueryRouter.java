@@ -2,6 +2,7 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import java.time.Duration;
@@ -61,8 +62,10 @@ public final class QueryRouter {
     new RoutedStatement(this, query, options, listener).start();
   }
 
-  public Transaction beginTransaction() {
-    return new Transaction(() -> ++lastTransactionId);
+  /** Begins a transaction, which is REPEATABLE READ unless {@code isReadCommitted}. */
+  public Transaction beginTransaction(boolean isReadCommitted) {
+    return new Transaction(
+        () -> ++lastTransactionId, isReadCommitted ? ReadMode.READ_COMMITTED : ReadMode.READ_INDEX);
   }
 
   public void commit(Transaction transaction, Consumer<Outcome> listener) {

@@ -1,6 +1,7 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.ReadMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,11 +48,17 @@ public final class Transaction {
   }
 
   private final LongSupplier idGenerator;
+  private final ReadMode readMode;
   private final Map<Integer, Branch> branches = new TreeMap<>();
   private boolean ended;
 
-  Transaction(LongSupplier idGenerator) {
+  Transaction(LongSupplier idGenerator, ReadMode readMode) {
     this.idGenerator = idGenerator;
+    this.readMode = readMode;
+  }
+
+  ReadMode getReadMode() {
+    return readMode;
   }
 
   public boolean isEnded() {

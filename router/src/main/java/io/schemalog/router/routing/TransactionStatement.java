@@ -34,7 +34,8 @@ final class TransactionStatement extends PlannedCall {
     ServerLink primary = updatePlan() ? findWritablePrimary() : null;
     if (primary != null) {
       long id = (branch == null ? transaction.beginBranch(shard, primary) : branch).id;
-      sendToPrimary(primary, null, id, /* beginsTransaction= */ branch == null);
+      sendToPrimary(
+          primary, transaction.getReadMode(), null, id, /* beginsTransaction= */ branch == null);
     }
   }
 

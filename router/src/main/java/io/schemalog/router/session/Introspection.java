@@ -15,7 +15,6 @@ import io.schemalog.tracker.ShardView;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** Answers the SHOW statements about tables and shards from the router's views. */
 final class Introspection {
@@ -25,16 +24,15 @@ final class Introspection {
     this.view = context.tracker().view();
   }
 
-  static LocalResult listDatabases(Predicate<String> filter) {
-    LocalResult result = new LocalResult("Database");
-    return filter.test(ClusterDirectory.DATABASE)
+  static LocalResult listDatabases(SessionStatement.ShowDatabases show) {
+    LocalResult result = new LocalResult(show.labels());
+    return show.filter().test(ClusterDirectory.DATABASE)
         ? result.addRow(ClusterDirectory.DATABASE)
         : result;
   }
 
-  LocalResult listShardVersions() {
-    LocalResult result =
-        new LocalResult("shard", "schema_position", "catalog_hash", "primary", "connected");
+  LocalResult listShardVersions(SessionStatement.ShowShardVersions show) {
+    LocalResult result = new LocalResult(show.labels());
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       boolean connected = view.isConnected(shard);
       ShardView shardView = view.getShardView(shard);
@@ -62,9 +60,7 @@ final class Introspection {
         names.addAll(first.findDifferences(catalog));
       }
     }
-    String label = "Tables_in_" + ClusterDirectory.DATABASE;
-    LocalResult result =
-        show.full() ? new LocalResult(label, "Table_type") : new LocalResult(label);
+    LocalResult result = new LocalResult(show.labels());
     for (String name : names) {
       if (show.filter().test(name)) {
         result.addRow(show.full() ? new Object[] {name, "BASE TABLE"} : new Object[] {name});
@@ -74,19 +70,7 @@ final class Introspection {
   }
 
   LocalResult listColumns(Target target, SessionStatement.ShowColumns show) {
-    LocalResult result =
-        show.full()
-            ? new LocalResult(
-                "Field",
-                "Type",
-                "Collation",
-                "Null",
-                "Key",
-                "Default",
-                "Extra",
-                "Privileges",
-                "Comment")
-            : new LocalResult("Field", "Type", "Null", "Key", "Default", "Extra");
+    LocalResult result = new LocalResult(show.labels());
     for (ColumnDescription column :
         ColumnDescription.describeColumns(getTable(target, show.table().name()))) {
       if (!show.filter().test(column.field())) {
@@ -116,8 +100,9 @@ final class Introspection {
     return result;
   }
 
-  LocalResult showCreateTable(Target target, String table) {
-    return new LocalResult("Table", "Create Table")
+  LocalResult showCreateTable(Target target, SessionStatement.ShowCreateTable show) {
+    String table = show.table().name();
+    return new LocalResult(show.labels())
         .addRow(table, CreateTableText.format(table, getTable(target, table)));
   }
 

@@ -25,10 +25,6 @@ final class LocalResult {
   private final List<String> labels;
   private final List<@Nullable Object[]> rows = new ArrayList<>();
 
-  LocalResult(String... labels) {
-    this(List.of(labels));
-  }
-
   LocalResult(List<String> labels) {
     this.labels = labels;
   }
@@ -38,13 +34,17 @@ final class LocalResult {
     return this;
   }
 
-  void sendTo(ClientConnection connection) {
+  ResultLayout createLayout() {
     List<ResultField> fields = new ArrayList<>();
     for (String label : labels) {
       fields.add(
           ResultField.of(label, inferType(rows.isEmpty() ? null : rows.getFirst()[fields.size()])));
     }
-    ResultLayout layout = new ResultLayout(fields);
+    return new ResultLayout(fields);
+  }
+
+  void sendTo(ClientConnection connection) {
+    ResultLayout layout = createLayout();
     ByteWriter encoded = new ByteWriter();
     for (@Nullable Object[] row : rows) {
       encoded.writeBytes(RowCodec.encode(layout.getTypes(), row));

@@ -45,7 +45,13 @@ final class ScalarExpressionParser {
     if (cursor.isAtAny("*", "/", "%", "=", "<", ">", "<=", ">=", "<>", "!=")) {
       throw Refusals.create("the operator " + cursor.readToken().value() + " without a table");
     }
-    return sum;
+    return cursor.accept("IS") ? readNullTest(sum) : sum;
+  }
+
+  private ScalarExpression readNullTest(ScalarExpression operand) {
+    boolean isNegated = cursor.accept("NOT");
+    cursor.expect("NULL");
+    return scope -> (operand.evaluate(scope) == null) != isNegated ? 1L : 0L;
   }
 
   /** Reads {@code @name} as "@name", or {@code @@[scope.]name} as "name" or "global.name". */
@@ -76,6 +82,8 @@ final class ScalarExpressionParser {
       return scope -> scope.arguments()[index];
     }
     if (cursor.accept("(")) {
+      // A subquery without a table is its one expression.
+      cursor.accept("SELECT");
       ScalarExpression inner = readExpression();
       cursor.expect(")");
       return inner;
@@ -112,9 +120,20 @@ final class ScalarExpressionParser {
       List<ScalarExpression> parts = cursor.readParenthesizedList(this::readExpression);
       return scope -> concatenate(parts, scope);
     }
+    if (name.equals("CONVERT_TZ")) {
+      List<ScalarExpression> arguments = cursor.readParenthesizedList(this::readExpression);
+      if (arguments.size() != 3) {
+        throw cursor.createError("CONVERT_TZ takes 3 arguments, found " + arguments.size());
+      }
+      return scope ->
+          TimeZoneConversion.convert(
+              arguments.get(0).evaluate(scope),
+              arguments.get(1).evaluate(scope),
+              arguments.get(2).evaluate(scope));
+    }
     ScalarExpression function =
         switch (name) {
-          case "DATABASE", "SCHEMA" -> scope -> scope.session().getTarget().toString();
+          case "DATABASE", "SCHEMA" -> scope -> scope.defaultTarget().toString();
           case "VERSION" -> ScalarExpression.ofConstant(MysqlServer.VERSION);
           case "USER", "CURRENT_USER", "SESSION_USER" ->
               scope -> scope.session().getConnection().getUser() + "@%";

@@ -10,6 +10,7 @@ import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.SessionHandler;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.Outcome;
@@ -22,6 +23,7 @@ import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.query.KeyGeneration;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PreparedQuery;
@@ -38,12 +40,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts one client's statements into queries, schema changes and {@link SessionStatement}s, and
- * runs the first two. Owned by the connection's event loop.
+ * runs the first two. As in MySQL, a prepared statement keeps the database of its prepare. Owned by
+ * the connection's event loop.
  */
 final class Session implements SessionHandler {
   private final class QueryStatement implements Statement {
     private final PreparedQuery query;
     private final long parsedBytes;
+    private final Target defaultTarget = state.getTarget();
 
     QueryStatement(PreparedQuery query, long parsedBytes) {
       this.query = query;
@@ -62,23 +66,27 @@ final class Session implements SessionHandler {
 
     @Override
     public @Nullable ResultLayout predictColumns() {
-      return predictQueryColumns(query);
+      return predictQueryColumns(query, defaultTarget);
     }
 
     @Override
-    public List<BitSet> findUnsignedParameters() {
-      return context.getRouter().listDefinitions(query.tableName(), state.getTarget()).stream()
-          .map(query::findUnsignedParameters)
-          .toList();
+    public BitSet findUnsignedParameters() {
+      BitSet parameters = new BitSet();
+      for (TableDefinition definition :
+          context.getRouter().listDefinitions(query.tableName(), defaultTarget)) {
+        parameters.or(query.findUnsignedParameters(definition));
+      }
+      return parameters;
     }
 
     @Override
     public void execute(@Nullable Object[] arguments) {
-      executeQuery(query.bind(arguments));
+      executeQuery(query.bind(arguments), defaultTarget);
     }
   }
 
-  private record OtherStatement(int parameterCount, Consumer<@Nullable Object[]> action)
+  private record OtherStatement(
+      int parameterCount, List<String> labels, Consumer<@Nullable Object[]> action)
       implements Statement {
     @Override
     public int getParameterCount() {
@@ -87,7 +95,8 @@ final class Session implements SessionHandler {
 
     @Override
     public @Nullable ResultLayout predictColumns() {
-      return null;
+      // The types depend on the values, and every client reads them from each result.
+      return labels.isEmpty() ? null : new LocalResult(labels).createLayout();
     }
 
     @Override
@@ -110,7 +119,7 @@ final class Session implements SessionHandler {
   public void execute(byte[] sql, int offset, int length) {
     Query query = context.getParser().parse(sql, offset, length);
     if (query != null) {
-      executeQuery(query);
+      executeQuery(query, state.getTarget());
       return;
     }
     OtherStatement statement = prepareOther(sql, offset, length);
@@ -161,22 +170,26 @@ final class Session implements SessionHandler {
 
   private OtherStatement prepareOther(byte[] sql, int offset, int length) {
     String text = decodeUtf8(sql, offset, length);
+    Target defaultTarget = state.getTarget();
     if (QueryParser.classify(sql, offset, length) == StatementClass.SCHEMA_CHANGE) {
-      return new OtherStatement(0, _ -> executeSchemaChange(text));
+      return new OtherStatement(0, List.of(), _ -> executeSchemaChange(text, defaultTarget));
     }
     if (!text.isBlank() && new SqlLexer(text).readToken().kind() == Token.Kind.END) {
       // The mysql client sends each comment line of a script as a statement.
-      return new OtherStatement(0, _ -> connection.sendOk(0, 0));
+      return new OtherStatement(0, List.of(), _ -> connection.sendOk(0, 0));
     }
     SessionStatementParser parser = new SessionStatementParser(text);
     SessionStatement statement = parser.parseStatement();
     return new OtherStatement(
         parser.getParameterCount(),
-        arguments -> new SessionStatementExecutor(context, state, arguments).execute(statement));
+        statement.labels(),
+        arguments ->
+            new SessionStatementExecutor(context, state, defaultTarget, arguments)
+                .execute(statement));
   }
 
   /** Predicts nothing while the shards would name the columns differently. */
-  private @Nullable ResultLayout predictQueryColumns(PreparedQuery prepared) {
+  private @Nullable ResultLayout predictQueryColumns(PreparedQuery prepared, Target defaultTarget) {
     ResultLayout predicted = null;
     Query query;
     try {
@@ -186,7 +199,9 @@ final class Session implements SessionHandler {
       return null;
     }
     for (QueryPlan plan :
-        context.getRouter().listPlans(query, state.resolveTarget(query.databaseName()))) {
+        context
+            .getRouter()
+            .listPlans(query, state.resolveTarget(defaultTarget, query.databaseName()))) {
       ResultLayout layout = context.getLayout(plan);
       if (layout.getNames().isEmpty()
           || (predicted != null && !predicted.getNames().equals(layout.getNames()))) {
@@ -197,8 +212,9 @@ final class Session implements SessionHandler {
     return predicted;
   }
 
-  private void executeQuery(Query query) {
-    Target target = state.resolveTarget(query.databaseName());
+  private void executeQuery(Query parsed, Target defaultTarget) {
+    Query query = applyVariables(parsed);
+    Target target = state.resolveTarget(defaultTarget, query.databaseName());
     if (query.kind() != PlanKind.SELECT) {
       requireWritable(target);
     }
@@ -210,6 +226,22 @@ final class Session implements SessionHandler {
         new QueryOptions(
             target, target.replica() ? null : transaction, connection.countsFoundRows());
     context.getRouter().execute(query, options, outcome -> sendOutcome(query, outcome));
+  }
+
+  private Query applyVariables(Query query) {
+    SessionVariables variables = state.getVariables();
+    if (variables.doPipesConcatenate() && query.usesDoublePipe()) {
+      throw Refusals.create("the operator || under PIPES_AS_CONCAT");
+    }
+    boolean refusesKeys = variables.needsGeneratedKeys() && hasKeyGaps(query);
+    return refusesKeys || (variables.storesZeroKey() && query.kind() == PlanKind.INSERT)
+        ? query.withKeyGeneration(new KeyGeneration(variables.storesZeroKey(), refusesKeys))
+        : query;
+  }
+
+  /** Drivers count up from the insert id, but only a one-shard cluster's keys are consecutive. */
+  private boolean hasKeyGaps(Query query) {
+    return query.insertsManyRows() && context.getShardCount() > 1;
   }
 
   private void sendOutcome(Query query, Outcome outcome) {
@@ -227,9 +259,7 @@ final class Session implements SessionHandler {
         if (written.isInsertIdGenerated()) {
           state.setLastInsertId(written.lastInsertId());
         }
-        // Drivers count up from the insert id, but only a single shard's keys are consecutive.
-        boolean hasKeyGaps = query.insertsManyRows() && context.getShardCount() > 1;
-        connection.sendOk(written.affectedRows(), hasKeyGaps ? 0 : written.lastInsertId());
+        connection.sendOk(written.affectedRows(), hasKeyGaps(query) ? 0 : written.lastInsertId());
       }
       case Outcome.Failed failed -> connection.sendError(failed.error());
     }
@@ -244,8 +274,7 @@ final class Session implements SessionHandler {
   }
 
   /** As in MySQL, a schema change first commits the open transaction, unless it does not parse. */
-  private void executeSchemaChange(String sql) {
-    Target target = state.getTarget();
+  private void executeSchemaChange(String sql, Target target) {
     requireWritable(target);
     boolean commits = state.isInTransaction();
     if (commits) {

@@ -7,6 +7,7 @@ import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a session remembers between statements. Owned by the connection's event loop. */
@@ -19,6 +20,9 @@ final class SessionState {
 
   /** The access mode of the open transaction, or of the next; null to follow the variable. */
   private @Nullable Boolean readOnly;
+
+  /** The isolation level of the next transaction; null to follow the variable. */
+  private @Nullable Boolean nextReadCommitted;
 
   private long lastInsertId;
 
@@ -36,10 +40,13 @@ final class SessionState {
     return target;
   }
 
-  /** Returns the target of a table that is qualified with {@code database}, or not at all. */
-  Target resolveTarget(@Nullable String database) {
+  /**
+   * Returns the target of a table that is qualified with {@code database}, or not at all, in a
+   * statement whose default database is {@code defaultTarget}.
+   */
+  Target resolveTarget(Target defaultTarget, @Nullable String database) {
     return database == null || database.equals(ClusterDirectory.DATABASE)
-        ? target
+        ? defaultTarget
         : Target.parse(database, router.getContext().settings().shardCount());
   }
 
@@ -77,9 +84,27 @@ final class SessionState {
     readOnly = newReadOnly;
   }
 
+  /**
+   * Applies the transaction characteristics that {@code assignments} name, with their values in
+   * {@code source}, to the next transaction. Null makes them follow the session's variables again.
+   */
+  void setNextTransaction(
+      List<SessionStatement.Assignment> assignments, @Nullable SessionVariables source) {
+    for (SessionStatement.Assignment assignment : assignments) {
+      if (assignment.name().equals(SessionVariables.ISOLATION)) {
+        nextReadCommitted = source == null ? null : source.isReadCommitted();
+      } else if (assignment.name().equals(SessionVariables.READ_ONLY) && transaction == null) {
+        readOnly = source == null ? null : source.isReadOnly();
+      }
+    }
+  }
+
   void beginTransaction() {
     readOnly = isReadOnly();
-    transaction = router.beginTransaction();
+    transaction =
+        router.beginTransaction(
+            nextReadCommitted == null ? variables.isReadCommitted() : nextReadCommitted);
+    nextReadCommitted = null;
   }
 
   /** Returns the transaction of the next query, which starts one if autocommit is off. */
@@ -95,6 +120,7 @@ final class SessionState {
     if (transaction == null || transaction.isEnded()) {
       transaction = null;
       readOnly = null;
+      nextReadCommitted = null;
     }
   }
 

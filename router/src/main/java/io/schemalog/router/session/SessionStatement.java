@@ -1,5 +1,6 @@
 package io.schemalog.router.session;
 
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.sql.parser.TableName;
 import java.util.List;
 import java.util.function.Predicate;
@@ -7,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that the router executes itself: neither a query on a table nor a schema change. */
 sealed interface SessionStatement {
+  /** Returns the names of the result's columns, or none if the statement has no result. */
+  default List<String> labels() {
+    return List.of();
+  }
+
   record Use(String database) implements SessionStatement {}
 
   /**
@@ -29,21 +35,69 @@ sealed interface SessionStatement {
   record SelectValues(List<String> labels, List<ScalarExpression> values, boolean hasRow)
       implements SessionStatement {}
 
-  record ShowVariables(Predicate<String> filter) implements SessionStatement {}
+  record ShowVariables(Predicate<String> filter) implements SessionStatement {
+    @Override
+    public List<String> labels() {
+      return List.of("Variable_name", "Value");
+    }
+  }
 
-  record ShowWarnings() implements SessionStatement {}
+  record ShowWarnings() implements SessionStatement {
+    @Override
+    public List<String> labels() {
+      return List.of("Level", "Code", "Message");
+    }
+  }
 
-  record ShowDatabases(Predicate<String> filter) implements SessionStatement {}
+  record ShowDatabases(Predicate<String> filter) implements SessionStatement {
+    @Override
+    public List<String> labels() {
+      return List.of("Database");
+    }
+  }
 
-  record ShowShardVersions() implements SessionStatement {}
+  record ShowShardVersions() implements SessionStatement {
+    @Override
+    public List<String> labels() {
+      return List.of("shard", "schema_position", "catalog_hash", "primary", "connected");
+    }
+  }
 
   record ShowTables(@Nullable String database, boolean full, Predicate<String> filter)
-      implements SessionStatement {}
+      implements SessionStatement {
+    private static final String TABLES_LABEL = "Tables_in_" + ClusterDirectory.DATABASE;
+
+    @Override
+    public List<String> labels() {
+      return full ? List.of(TABLES_LABEL, "Table_type") : List.of(TABLES_LABEL);
+    }
+  }
 
   record ShowColumns(TableName table, boolean full, Predicate<String> filter)
-      implements SessionStatement {}
+      implements SessionStatement {
+    @Override
+    public List<String> labels() {
+      return full
+          ? List.of(
+              "Field",
+              "Type",
+              "Collation",
+              "Null",
+              "Key",
+              "Default",
+              "Extra",
+              "Privileges",
+              "Comment")
+          : List.of("Field", "Type", "Null", "Key", "Default", "Extra");
+    }
+  }
 
-  record ShowCreateTable(TableName table) implements SessionStatement {}
+  record ShowCreateTable(TableName table) implements SessionStatement {
+    @Override
+    public List<String> labels() {
+      return List.of("Table", "Create Table");
+    }
+  }
 
   /**
    * One assignment of a SET statement.

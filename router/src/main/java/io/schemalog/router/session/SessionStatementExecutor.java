@@ -3,11 +3,9 @@ package io.schemalog.router.session;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.router.routing.Target;
-import io.schemalog.sql.parser.TableName;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one {@link SessionStatement} and sends its reply. */
@@ -17,10 +15,13 @@ final class SessionStatementExecutor {
   private final ScalarExpression.Scope scope;
 
   SessionStatementExecutor(
-      SessionContext context, SessionState state, @Nullable Object[] arguments) {
+      SessionContext context,
+      SessionState state,
+      Target defaultTarget,
+      @Nullable Object[] arguments) {
     this.context = context;
     this.state = state;
-    this.scope = new ScalarExpression.Scope(state, arguments);
+    this.scope = new ScalarExpression.Scope(state, defaultTarget, arguments);
   }
 
   void execute(SessionStatement statement) {
@@ -43,18 +44,18 @@ final class SessionStatementExecutor {
       case SessionStatement.SetVariables set -> setVariables(set.assignments());
       case SessionStatement.SetNextTransaction set -> setNextTransaction(set.assignments());
       case SessionStatement.SelectValues select -> send(selectValues(select));
-      case SessionStatement.ShowVariables show -> send(listVariables(show.filter()));
-      case SessionStatement.ShowWarnings _ -> send(new LocalResult("Level", "Code", "Message"));
-      case SessionStatement.ShowDatabases show -> send(Introspection.listDatabases(show.filter()));
-      case SessionStatement.ShowShardVersions _ -> send(introspection.listShardVersions());
+      case SessionStatement.ShowVariables show -> send(listVariables(show));
+      case SessionStatement.ShowWarnings show -> send(new LocalResult(show.labels()));
+      case SessionStatement.ShowDatabases show -> send(Introspection.listDatabases(show));
+      case SessionStatement.ShowShardVersions show -> send(introspection.listShardVersions(show));
       case SessionStatement.ShowTables show ->
           sendFromCurrentViews(show.database(), target -> introspection.listTables(target, show));
       case SessionStatement.ShowColumns show ->
           sendFromCurrentViews(
               show.table().database(), target -> introspection.listColumns(target, show));
-      case SessionStatement.ShowCreateTable(TableName table) ->
+      case SessionStatement.ShowCreateTable show ->
           sendFromCurrentViews(
-              table.database(), target -> introspection.showCreateTable(target, table.name()));
+              show.table().database(), target -> introspection.showCreateTable(target, show));
     }
   }
 
@@ -71,6 +72,7 @@ final class SessionStatementExecutor {
     Runnable install =
         () -> {
           state.setVariables(updated);
+          state.setNextTransaction(assignments, null);
           sendOk();
         };
     if (updated.isAutocommit() && !state.getVariables().isAutocommit()) {
@@ -86,7 +88,7 @@ final class SessionStatementExecutor {
           SqlError.TRANSACTION_IN_PROGRESS,
           "Transaction characteristics can't be changed while a transaction is in progress");
     }
-    state.setReadOnly(state.getVariables().apply(assignments, scope).isReadOnly());
+    state.setNextTransaction(assignments, state.getVariables().apply(assignments, scope));
     sendOk();
   }
 
@@ -98,10 +100,10 @@ final class SessionStatementExecutor {
     return result;
   }
 
-  private LocalResult listVariables(Predicate<String> filter) {
-    LocalResult result = new LocalResult("Variable_name", "Value");
+  private LocalResult listVariables(SessionStatement.ShowVariables show) {
+    LocalResult result = new LocalResult(show.labels());
     SystemVariable.ALL.keySet().stream()
-        .filter(filter)
+        .filter(show.filter())
         .forEach(name -> result.addRow(name, Objects.toString(state.getVariables().get(name), "")));
     return result;
   }
@@ -109,7 +111,7 @@ final class SessionStatementExecutor {
   /** Answers from views that include every change acknowledged before the statement. */
   private void sendFromCurrentViews(
       @Nullable String database, Function<Target, LocalResult> answer) {
-    Target target = state.resolveTarget(database);
+    Target target = state.resolveTarget(scope.defaultTarget(), database);
     context
         .getRouter()
         .refreshViews(

@@ -50,6 +50,7 @@ final class SessionStatementParser {
   private final String sql;
   private final TokenCursor cursor;
   private final ScalarExpressionParser expressions;
+  private int nextTransactionAssignmentCount;
 
   SessionStatementParser(String sql) {
     this.sql = sql;
@@ -167,8 +168,16 @@ final class SessionStatementParser {
     if (cursor.accept("SESSION", "TRANSACTION")) {
       return new SessionStatement.SetVariables(cursor.readList(this::readCharacteristic));
     }
-    return new SessionStatement.SetVariables(
-        cursor.readList(this::readAssignments).stream().flatMap(List::stream).toList());
+    List<Assignment> assignments =
+        cursor.readList(this::readAssignments).stream().flatMap(List::stream).toList();
+    if (nextTransactionAssignmentCount == 0) {
+      return new SessionStatement.SetVariables(assignments);
+    }
+    if (nextTransactionAssignmentCount < assignments.size()) {
+      throw Refusals.create(
+          "setting the next transaction's characteristics together with other variables");
+    }
+    return new SessionStatement.SetNextTransaction(assignments);
   }
 
   private Assignment readCharacteristic() {
@@ -200,6 +209,11 @@ final class SessionStatementParser {
     }
     String name;
     if (cursor.isAt("@")) {
+      // As in MySQL, these two apply to the next transaction only if no scope is given.
+      if (cursor.isAt("@", "@", SessionVariables.ISOLATION)
+          || cursor.isAt("@", "@", SessionVariables.READ_ONLY)) {
+        nextTransactionAssignmentCount++;
+      }
       name = expressions.readVariableName();
     } else {
       boolean global = cursor.acceptAny("GLOBAL", "PERSIST", "PERSIST_ONLY");

@@ -18,6 +18,8 @@ final class SessionVariables {
   static final String READ_ONLY = "transaction_read_only";
   static final String ISOLATION = "transaction_isolation";
   static final String SELECT_LIMIT = "sql_select_limit";
+  static final String SQL_MODE = "sql_mode";
+  static final String NEEDS_GENERATED_KEYS = "needs_generated_keys";
   static final String COLLATION = "collation_connection";
 
   private static final String STATEMENT_CHARACTER_SET = "character_set_client";
@@ -34,12 +36,20 @@ final class SessionVariables {
   private final boolean autocommit;
   private final boolean readOnly;
   private final long selectLimit;
+  private final boolean readCommitted;
+  private final boolean needsGeneratedKeys;
+  private final boolean storesZeroKey;
+  private final boolean pipesConcatenate;
 
   private SessionVariables(Map<String, @Nullable Object> assigned) {
     this.assigned = assigned;
     this.autocommit = getNumber(AUTOCOMMIT) == 1;
     this.readOnly = getNumber(READ_ONLY) == 1;
     this.selectLimit = getNumber(SELECT_LIMIT);
+    this.readCommitted = !"REPEATABLE-READ".equals(get(ISOLATION));
+    this.needsGeneratedKeys = getNumber(NEEDS_GENERATED_KEYS) == 1;
+    this.storesZeroKey = hasMode(SqlMode.NO_AUTO_VALUE_ON_ZERO);
+    this.pipesConcatenate = hasMode(SqlMode.PIPES_AS_CONCAT);
   }
 
   /** Returns the variables of a new connection. */
@@ -91,6 +101,22 @@ final class SessionVariables {
     return readOnly;
   }
 
+  boolean isReadCommitted() {
+    return readCommitted;
+  }
+
+  boolean needsGeneratedKeys() {
+    return needsGeneratedKeys;
+  }
+
+  boolean storesZeroKey() {
+    return storesZeroKey;
+  }
+
+  boolean doPipesConcatenate() {
+    return pipesConcatenate;
+  }
+
   long getSelectLimit() {
     return selectLimit;
   }
@@ -104,6 +130,10 @@ final class SessionVariables {
     return get(RESULT_CHARACTER_SET) instanceof String name
         ? CharacterSet.forName(name)
         : CharacterSet.UTF8MB4;
+  }
+
+  private boolean hasMode(SqlMode mode) {
+    return String.valueOf(get(SQL_MODE)).contains(mode.name());
   }
 
   private long getNumber(String name) {

@@ -5,11 +5,9 @@ import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
 import java.math.BigInteger;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -23,12 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 record SystemVariable(
     Object defaultValue, Function<String, @Nullable Object> normalizer, String acceptedValues) {
-  private static final String DEFAULT_SQL_MODE =
-      "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,"
-          + "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION";
-  private static final Set<String> STRICT_MODES =
-      Set.of("STRICT_TRANS_TABLES", "STRICT_ALL_TABLES", "TRADITIONAL");
-
   /** Every variable, by name. A value is accepted only if the cluster then behaves as it says. */
   static final SortedMap<String, SystemVariable> ALL = declareVariables();
 
@@ -37,6 +29,7 @@ record SystemVariable(
     all.put(SessionVariables.AUTOCOMMIT, createFlag(1));
     all.put(SessionVariables.READ_ONLY, createFlag(0));
     all.put(SessionVariables.SELECT_LIMIT, createCount(Long.MAX_VALUE));
+    // READ-UNCOMMITTED permits dirty reads but promises none, so READ-COMMITTED satisfies it.
     all.put(
         SessionVariables.ISOLATION,
         createChoice("REPEATABLE-READ", "READ-COMMITTED", "READ-UNCOMMITTED"));
@@ -48,11 +41,19 @@ record SystemVariable(
         SessionVariables.COLLATION,
         new SystemVariable("utf8mb4_0900_bin", SystemVariable::normalizeCollation, "a name"));
     all.put(
-        "sql_mode",
+        SessionVariables.SQL_MODE,
         new SystemVariable(
-            DEFAULT_SQL_MODE,
-            SystemVariable::normalizeSqlMode,
-            "a strict subset of " + DEFAULT_SQL_MODE));
+            SqlMode.DEFAULT,
+            SqlMode::normalize,
+            "a strict subset of " + List.of(SqlMode.values())));
+    all.put(SessionVariables.NEEDS_GENERATED_KEYS, createFlag(1));
+    // These two are only the defaults of CREATE DATABASE, which is refused.
+    all.put(
+        "character_set_server",
+        new SystemVariable("utf8mb4", SystemVariable::normalizeCharacterSet, "a name"));
+    all.put(
+        "collation_server",
+        new SystemVariable("utf8mb4_0900_bin", SystemVariable::normalizeCollation, "a name"));
     all.put("time_zone", createChoice("+00:00", "UTC", "SYSTEM", "+0:00", "-00:00", "GMT"));
     // These permit the server to skip a check or to drop a slow client; it does neither.
     for (String name : List.of("foreign_key_checks", "unique_checks", "sql_notes")) {
@@ -65,9 +66,7 @@ record SystemVariable(
     Map.<String, Object>ofEntries(
             Map.entry("auto_increment_increment", 1L),
             Map.entry("character_set_database", "utf8mb4"),
-            Map.entry("character_set_server", "utf8mb4"),
             Map.entry("collation_database", "utf8mb4_0900_bin"),
-            Map.entry("collation_server", "utf8mb4_0900_bin"),
             Map.entry("default_storage_engine", "InnoDB"),
             Map.entry("init_connect", ""),
             Map.entry("license", "See LICENSE"),
@@ -124,12 +123,5 @@ record SystemVariable(
   private static String normalizeCollation(String name) {
     var _ = CharacterSet.forName(name.replaceFirst("_.*", ""));
     return name.toLowerCase(Locale.ROOT);
-  }
-
-  private static @Nullable String normalizeSqlMode(String text) {
-    Set<String> modes = new HashSet<>(List.of(text.toUpperCase(Locale.ROOT).split(",", -1)));
-    boolean strict = modes.removeAll(STRICT_MODES);
-    modes.removeAll(List.of(DEFAULT_SQL_MODE.split(",", -1)));
-    return strict && modes.isEmpty() ? DEFAULT_SQL_MODE : null;
   }
 }

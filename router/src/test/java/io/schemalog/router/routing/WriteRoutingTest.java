@@ -138,7 +138,7 @@ class WriteRoutingTest {
 
   @Test
   void onlyTheFirstStatementOfATransactionFollowsAFailover() {
-    Transaction transaction = fixture.router.beginTransaction();
+    Transaction transaction = fixture.router.beginTransaction(/* isReadCommitted= */ false);
     fixture.execute(PRIMARY, transaction, UPDATE);
     long abandonedId = primary.takeExecute().transactionId();
     successor.promote(2);
@@ -158,7 +158,7 @@ class WriteRoutingTest {
 
   @Test
   void aCommitInFlightIsResolvedByTheNextPrimary() {
-    Transaction transaction = fixture.router.beginTransaction();
+    Transaction transaction = fixture.router.beginTransaction(/* isReadCommitted= */ false);
     fixture.execute(PRIMARY, transaction, UPDATE);
     primary.respond(new QueryResponse.Written(primary.takeExecute().correlationId(), 1, 0));
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();

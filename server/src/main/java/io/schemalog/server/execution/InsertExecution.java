@@ -74,7 +74,7 @@ final class InsertExecution implements Execution {
     }
     @Nullable Object[] values = new Object[columns.size()];
     for (int ordinal = 0; ordinal < values.length; ordinal++) {
-      if (!listed[ordinal]) {
+      if (!listed[ordinal] && !columns.get(ordinal).autoIncrement()) {
         values[ordinal] = ColumnValues.getDefault(columns.get(ordinal), evaluator);
       }
     }
@@ -91,13 +91,11 @@ final class InsertExecution implements Execution {
       for (int index = 0; index < given.length; index++) {
         int ordinal = plan.columns().get(index).ordinal();
         Column column = definition.columns().get(ordinal);
-        boolean usesDefault =
-            Parameters.DEFAULT.equals(given[index])
-                || (given[index] == null && column.autoIncrement());
-        values[ordinal] =
-            usesDefault
-                ? ColumnValues.getDefault(column, evaluator)
-                : ColumnValues.coerce(given[index], column);
+        if (Parameters.DEFAULT.equals(given[index])) {
+          values[ordinal] = ColumnValues.getDefault(column, evaluator);
+        } else if (given[index] != null || !column.autoIncrement()) {
+          values[ordinal] = ColumnValues.coerce(given[index], column);
+        }
       }
     } catch (SqlException invalid) {
       if (invalid.error() == SqlError.NULL_NOT_ALLOWED
@@ -114,7 +112,9 @@ final class InsertExecution implements Execution {
     boolean generatesId =
         autoIncrementOrdinal >= 0
             && ColumnValues.requestsGeneratedValue(
-                values[autoIncrementOrdinal], definition.columns().get(autoIncrementOrdinal));
+                values[autoIncrementOrdinal],
+                definition.columns().get(autoIncrementOrdinal),
+                parameters.storesZeroKey());
     if (generatesId) {
       hasRequestedId = true;
       values[autoIncrementOrdinal] =

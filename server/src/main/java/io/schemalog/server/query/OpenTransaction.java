@@ -128,6 +128,13 @@ final class OpenTransaction {
     this.snapshot = snapshot;
   }
 
+  void closeSnapshot() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+  }
+
   LockTable.@Nullable RowLock awaitedLock() {
     return waitingStatement == null ? null : waitingStatement.awaitedLock();
   }
@@ -185,10 +192,7 @@ final class OpenTransaction {
     registry.addBytes(-sizeBytes);
     writes = WriteSet.EMPTY;
     tableWrites.clear();
-    if (snapshot != null) {
-      snapshot.close();
-      snapshot = null;
-    }
+    closeSnapshot();
     if (waitingStatement != null) {
       waitingStatement.cancelLockWait();
     }

@@ -8,6 +8,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.RowChange;
@@ -32,7 +33,7 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
   private @Nullable StoredTable table;
   private boolean confirmed;
   private boolean holdsGate;
-  private boolean tookSnapshot;
+  private boolean mayTakeSnapshot;
   private LockTable.@Nullable RowLock awaitedLock;
   private EventLoop.@Nullable Timer lockTimer;
   private long lockDeadlineNanos;
@@ -59,6 +60,10 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
       return;
     }
     boolean locking = kind != PlanKind.SELECT;
+    if (!locking && !mayTakeSnapshot && requireNonNull(transaction).snapshot() == null) {
+      awaitLoggedWrites();
+      return;
+    }
     if (locking
         && (path.term().writeGates().waitIfHeld(request.table(), this)
             || path.term().waitUnlessProposable(this))) {
@@ -82,6 +87,22 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
     } else {
       executeOn(requireNonNull(table), locking);
     }
+  }
+
+  /**
+   * A commit releases its locks when it is logged, so this transaction may already have seen writes
+   * that are not applied yet. A snapshot taken before they are would lack them.
+   */
+  private void awaitLoggedWrites() {
+    path.awaitStable(stable -> {
+      if (stable) {
+        mayTakeSnapshot = true;
+        run();
+      } else {
+        connection.respond(
+            QueryService.createNotPrimary(path.context().log(), request.correlationId(), false));
+      }
+    });
   }
 
   private void executeOn(StoredTable table, boolean locking) {
@@ -110,7 +131,6 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
     if (snapshot == null) {
       snapshot = new ReadSnapshot(path.context().state().rows());
       transaction.setSnapshot(snapshot);
-      tookSnapshot = true;
     }
     if (snapshot.canRead(table.layout())) {
       execute(snapshot.openTable(table, transaction.writes()));
@@ -189,6 +209,9 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
 
   /** Releases the gate, and returns false if what happened between slices voids the execution. */
   private boolean finishExecution() {
+    if (transaction != null && request.readMode() == ReadMode.READ_COMMITTED) {
+      transaction.closeSnapshot();
+    }
     if (holdsGate) {
       holdsGate = false;
       path.term().writeGates().release(request.table());
@@ -209,8 +232,8 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
     QueryResponse response =
         new QueryResponse.Rows(
             request.correlationId(), path.term().number(), rows.rowCount(), rows.rows());
-    if (kind == PlanKind.SELECT && !tookSnapshot) {
-      // The read that took the snapshot has confirmed it.
+    if (kind == PlanKind.SELECT) {
+      // The term was confirmed before the snapshot was taken.
       connection.respond(response);
     } else {
       path.respondWhenStable(connection, response);

@@ -134,6 +134,17 @@ final class WritePath {
   void respondWhenStable(RouterConnection connection, QueryResponse response) {
     long rowBytes = response instanceof QueryResponse.Rows rows ? rows.rows().length : 0;
     connection.addWithheldBytes(rowBytes);
+    awaitStable(stable -> {
+      connection.respond(
+          stable
+              ? response
+              : QueryService.createNotPrimary(context.log(), response.correlationId(), false));
+      connection.addWithheldBytes(-rowBytes);
+    });
+  }
+
+  /** Completes once the writes logged so far are applied and the term is confirmed. */
+  void awaitStable(ReplicatedLog.Completion completion) {
     var barrier =
         new ReplicatedLog.Completion() {
           int remaining = overlay.isEmpty() ? 1 : 2;
@@ -143,12 +154,7 @@ final class WritePath {
           public void complete(boolean succeeded) {
             stable &= succeeded;
             if (--remaining == 0) {
-              connection.respond(
-                  stable
-                      ? response
-                      : QueryService.createNotPrimary(
-                          context.log(), response.correlationId(), false));
-              connection.addWithheldBytes(-rowBytes);
+              completion.complete(stable);
             }
           }
         };

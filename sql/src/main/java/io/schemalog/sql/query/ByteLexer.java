@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.Refusals;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.SyntaxErrors;
+import java.util.List;
 
 /**
  * A cursor over the tokens of a UTF-8 statement that allocates nothing. It follows the same rules
@@ -28,6 +30,8 @@ final class ByteLexer {
 
   private static final byte[] EMPTY = {};
   private static final int VERSION_DIGITS = 5;
+  private static final List<String> HINTED_KEYWORDS =
+      List.of("SELECT", "INSERT", "UPDATE", "DELETE");
   private static final boolean[] WORD_BYTES = new boolean[256];
 
   static {
@@ -52,6 +56,7 @@ final class ByteLexer {
     sql = newSql;
     origin = offset;
     limit = offset + length;
+    start = offset;
     end = offset;
     inVersionedComment = false;
     advance();
@@ -143,6 +148,7 @@ final class ByteLexer {
   }
 
   private void skipWhitespaceAndComments() {
+    int previousStart = start;
     start = end;
     while (start < limit) {
       byte current = sql[start];
@@ -155,6 +161,9 @@ final class ByteLexer {
           start++;
         }
       } else if (current == '/' && getByte(start + 1) == '*') {
+        if (getByte(start + 2) == '+') {
+          refuseOptimizerHint(previousStart);
+        }
         enterOrSkipComment();
       } else if (current == '*' && inVersionedComment && getByte(start + 1) == '/') {
         inVersionedComment = false;
@@ -164,6 +173,14 @@ final class ByteLexer {
       }
     }
     afterSpace = start != end;
+  }
+
+  /** As in MySQL, a hint comment is an ordinary comment unless it follows a statement's keyword. */
+  private void refuseOptimizerHint(int previousStart) {
+    String previousToken = new String(sql, previousStart, end - previousStart, UTF_8);
+    if (HINTED_KEYWORDS.stream().anyMatch(previousToken::equalsIgnoreCase)) {
+      throw Refusals.create("an optimizer hint");
+    }
   }
 
   private boolean startsDashComment() {

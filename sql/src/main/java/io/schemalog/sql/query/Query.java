@@ -1,6 +1,8 @@
 package io.schemalog.sql.query;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
 import io.schemalog.plan.ColumnValues;
@@ -22,23 +24,30 @@ public final class Query {
   private final @Nullable String databaseName;
   private final String tableName;
   private final Parameters parameters;
+  private final KeyGeneration keyGeneration;
 
   private Query(
-      Shape shape, @Nullable String databaseName, String tableName, Parameters parameters) {
+      Shape shape,
+      @Nullable String databaseName,
+      String tableName,
+      Parameters parameters,
+      KeyGeneration keyGeneration) {
     this.shape = shape;
     this.databaseName = databaseName;
     this.tableName = tableName;
     this.parameters = parameters;
+    this.keyGeneration = keyGeneration;
   }
 
   static Query create(
       Shape shape, ScannedStatement scanned, @Nullable Object[] values, Instant now) {
     long timestampMicros = now.getEpochSecond() * Values.MICROS_PER_SECOND + now.getNano() / 1000;
-    Parameters parameters = new Parameters(values, List.of(), timestampMicros, false);
+    Parameters parameters = new Parameters(values, List.of(), timestampMicros);
     if (shape.statement() instanceof Statement.Insert insert) {
       parameters = evaluateRows(insert, shape.parameterCount(), scanned.rowTemplates(), parameters);
     }
-    return new Query(shape, scanned.databaseName(), scanned.tableName(), parameters);
+    return new Query(
+        shape, scanned.databaseName(), scanned.tableName(), parameters, KeyGeneration.DEFAULT);
   }
 
   /** Returns the database that qualifies the table's name, if any. */
@@ -67,6 +76,24 @@ public final class Query {
     return parameters.rows().size() > 1;
   }
 
+  public boolean usesDoublePipe() {
+    return shape.usesDoublePipe();
+  }
+
+  public Query withKeyGeneration(KeyGeneration rules) {
+    return new Query(shape, databaseName, tableName, parameters, rules);
+  }
+
+  /** Throws error 1235 if the query generates a key under {@code definition} and must not. */
+  public void checkKeyGeneration(TableDefinition definition) {
+    if (keyGeneration.isRefused() && findFirstGeneratingRow(definition) >= 0) {
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED,
+          "A multi-row INSERT into '%s' cannot report its generated keys, which are not consecutive on several shards; insert one row at a time, or first run SET needs_generated_keys = OFF"
+              .formatted(tableName));
+    }
+  }
+
   /**
    * Returns whether a shard's nonzero insert id for this statement is a generated value, rather
    * than a value that the statement gave or that an updated duplicate has.
@@ -78,7 +105,11 @@ public final class Query {
   /** {@code countFoundRows} is the client's {@code CLIENT_FOUND_ROWS} capability. */
   public byte[] encodeParameters(boolean countFoundRows) {
     return new Parameters(
-            parameters.values(), parameters.rows(), parameters.timestampMicros(), countFoundRows)
+            parameters.values(),
+            parameters.rows(),
+            parameters.timestampMicros(),
+            countFoundRows,
+            keyGeneration.storesZero())
         .toBytes();
   }
 
@@ -113,6 +144,10 @@ public final class Query {
     return parameters;
   }
 
+  KeyGeneration keyGeneration() {
+    return keyGeneration;
+  }
+
   /** Returns the index of the first row that requests an AUTO_INCREMENT value, or -1. */
   int findFirstGeneratingRow(TableDefinition definition) {
     for (int ordinal = 0; ordinal < definition.columns().size(); ordinal++) {
@@ -122,7 +157,8 @@ public final class Query {
       }
       @Nullable Object[] values = listInsertedValues(ordinal, column);
       for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
-        if (ColumnValues.requestsGeneratedValue(values[rowIndex], column)) {
+        if (ColumnValues.requestsGeneratedValue(
+            values[rowIndex], column, keyGeneration.storesZero())) {
           return rowIndex;
         }
       }
@@ -130,7 +166,10 @@ public final class Query {
     return -1;
   }
 
-  /** Returns each row's value for {@code column}; {@link Parameters#DEFAULT} if it is omitted. */
+  /**
+   * Returns each row's value for {@code column}. An omitted one is DEFAULT, or null if it is
+   * generated.
+   */
   @Nullable Object[] listInsertedValues(int ordinal, Column column) {
     List<String> names = ((Statement.Insert) shape.statement()).columns();
     int valueIndex = names == null ? ordinal : names.size() - 1;
@@ -139,19 +178,19 @@ public final class Query {
         && !names.get(valueIndex).equalsIgnoreCase(column.name())) {
       valueIndex--;
     }
+    Object omittedValue = column.autoIncrement() ? null : Parameters.DEFAULT;
     @Nullable Object[] values = new Object[parameters.rows().size()];
     for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
       @Nullable Object[] row = parameters.rows().get(rowIndex);
       values[rowIndex] =
-          valueIndex >= 0 && valueIndex < row.length ? row[valueIndex] : Parameters.DEFAULT;
+          valueIndex >= 0 && valueIndex < row.length ? row[valueIndex] : omittedValue;
     }
     return values;
   }
 
   Query withRows(List<@Nullable Object[]> rows) {
-    Parameters subset =
-        new Parameters(parameters.values(), rows, parameters.timestampMicros(), false);
-    return new Query(shape, databaseName, tableName, subset);
+    Parameters subset = new Parameters(parameters.values(), rows, parameters.timestampMicros());
+    return new Query(shape, databaseName, tableName, subset, keyGeneration);
   }
 
   /**
@@ -162,7 +201,7 @@ public final class Query {
       Statement.Insert insert, int parameterCount, int[] rowTemplates, Parameters lifted) {
     @Nullable Object[] slots = new Object[parameterCount];
     Evaluator evaluator =
-        new Evaluator(new Parameters(slots, List.of(), lifted.timestampMicros(), false), true);
+        new Evaluator(new Parameters(slots, List.of(), lifted.timestampMicros()), true);
     List<@Nullable Object[]> rows = new ArrayList<>(rowTemplates.length);
     int position = 0;
     for (int templateIndex : rowTemplates) {
@@ -180,7 +219,6 @@ public final class Query {
     Arrays.fill(slots, null);
     System.arraycopy(
         lifted.values(), position, slots, parameterCount - remainingCount, remainingCount);
-    return new Parameters(
-        remainingCount == 0 ? NO_VALUES : slots, rows, lifted.timestampMicros(), false);
+    return new Parameters(remainingCount == 0 ? NO_VALUES : slots, rows, lifted.timestampMicros());
   }
 }

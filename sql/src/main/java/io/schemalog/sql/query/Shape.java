@@ -3,8 +3,11 @@ package io.schemalog.sql.query;
 import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
+import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.Token;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ final class Shape {
 
   private final Statement statement;
   private final int textLength;
+  private final boolean usesDoublePipe;
   private final int parameterCount;
   private final List<String> columnNames;
   private final List<String> qualifiers;
@@ -28,12 +32,13 @@ final class Shape {
    */
   Shape(
       Statement statement,
-      int textLength,
+      String text,
       int parameterCount,
       Collection<String> columnNames,
       Collection<String> qualifiers) {
     this.statement = statement;
-    this.textLength = textLength;
+    this.textLength = text.length();
+    this.usesDoublePipe = text.contains("||") && hasPipeToken(text);
     this.parameterCount = parameterCount;
     this.columnNames = List.copyOf(columnNames);
     this.qualifiers = List.copyOf(qualifiers);
@@ -56,6 +61,11 @@ final class Shape {
 
   int textLength() {
     return textLength;
+  }
+
+  /** Returns whether the statement has the operator {@code ||}, which is read as OR. */
+  boolean usesDoublePipe() {
+    return usesDoublePipe;
   }
 
   int parameterCount() {
@@ -85,5 +95,11 @@ final class Shape {
     for (int index = 0; index < qualifiers.size(); index++) {
       NameScope.checkQualifier(qualifiers.get(index), tableName);
     }
+  }
+
+  private static boolean hasPipeToken(String text) {
+    return Stream.generate(new SqlLexer(text)::readToken)
+        .takeWhile(token -> token.kind() != Token.Kind.END)
+        .anyMatch(token -> token.kind() == Token.Kind.SYMBOL && token.value().startsWith("|"));
   }
 }

@@ -102,6 +102,8 @@ final class ShardSelector {
     if (!spansShards) {
       return firstShard == GENERATED_KEY ? new Route.AnyShard() : new Route.OneShard(firstShard);
     }
+    // Before any shard runs its part, so that a refusal has no effect.
+    query.checkKeyGeneration(definition);
     int generatingShard = firstShard;
     Arrays.setAll(
         shards, index -> shards[index] == GENERATED_KEY ? generatingShard : shards[index]);
@@ -119,7 +121,7 @@ final class ShardSelector {
 
   private int findShard(@Nullable Object given) {
     boolean isDefault = Parameters.DEFAULT.equals(given);
-    if (ColumnValues.requestsGeneratedValue(given, keyColumn)) {
+    if (ColumnValues.requestsGeneratedValue(given, keyColumn, query.keyGeneration().storesZero())) {
       return GENERATED_KEY;
     }
     Object key;

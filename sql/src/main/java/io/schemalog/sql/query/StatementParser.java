@@ -50,7 +50,7 @@ final class StatementParser {
     Statement statement = parser.parseStatement();
     return new Shape(
         statement,
-        text.length(),
+        text,
         parser.expressions.getParameterCount(),
         parser.scope.getColumnNames(),
         parser.scope.resolveQualifiers());

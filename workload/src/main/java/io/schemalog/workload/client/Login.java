@@ -4,11 +4,13 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.mysql.wire.CachingSha2Password;
 import io.schemalog.mysql.wire.Capability;
+import io.schemalog.mysql.wire.ConnectionAttribute;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
 import io.schemalog.protocol.cluster.Address;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** The client's side of the connection phase, with {@code caching_sha2_password}. */
@@ -22,6 +24,7 @@ final class Login {
           | Capability.TRANSACTIONS
           | Capability.SECURE_CONNECTION
           | Capability.PLUGIN_AUTH
+          | Capability.CONNECT_ATTRS
           | Capability.DEPRECATE_EOF;
 
   private final MysqlEndpoint endpoint;
@@ -79,8 +82,15 @@ final class Login {
         .writeLengthEncodedBytes(CachingSha2Password.computeScramble(endpoint.password(), nonce))
         .writeNulTerminatedString(database)
         .writeNulTerminatedString(CachingSha2Password.PLUGIN_NAME)
+        .writeLengthEncodedBytes(encodeAttributes())
         .endPacket();
     channel.writeAndFlush(writer.drain(channel.alloc()));
+  }
+
+  /** Each string is shorter than 251 bytes, so its length takes one byte. */
+  private static byte[] encodeAttributes() {
+    String name = ConnectionAttribute.READS_RESULT_METADATA;
+    return ((char) name.length() + name + (char) 1 + "1").getBytes(StandardCharsets.US_ASCII);
   }
 
   private PacketWriter beginResponse(PacketWriter writer) {

@@ -1,5 +1,6 @@
 package io.schemalog.workload.client;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.mysql.wire.PacketReader;
 
 /** The content of an ERR packet. */
@@ -17,7 +18,7 @@ public record ServerError(int number, String sqlState, String message) {
   }
 
   public boolean isOutcomeUnknown() {
-    return sqlState.equals("08007");
+    return number == SqlError.OUTCOME_UNKNOWN.number();
   }
 
   @Override
