@@ -37,6 +37,7 @@ final class InvertedIndex {
             keysByWord.clear();
           } else {
             SnapshotRequiredException.checkValuesAreKept(table, List.of(column));
+            SnapshotRequiredException.checkKeysAreKept(table);
           }
         }
         case ChangeEvent.SnapshotStarted _ -> keysByWord.clear();

@@ -1,9 +1,13 @@
 package io.schemalog.examples;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.stream.ChangeEvent.ChangedTable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A schema change has altered rows in a way that no row event describes. */
 final class SnapshotRequiredException extends RuntimeException {
@@ -30,9 +34,37 @@ final class SnapshotRequiredException extends RuntimeException {
       if (oldColumn == null
           || newColumn == null
           || newColumn.id() != oldColumn.id()
-          || newColumn.type().scale() < oldColumn.type().scale()) {
-        throw new SnapshotRequiredException(table.name() + "." + name + " was replaced or rounded");
+          || !keepsValues(oldColumn.type(), newColumn.type())) {
+        throw new SnapshotRequiredException(
+            table.name() + "." + name + " was replaced or converted");
       }
     }
+  }
+
+  /** Throws unless the rows of {@code table} keep their primary keys. */
+  static void checkKeysAreKept(ChangedTable table) {
+    List<String> keyColumns = listKeyColumns(table.before());
+    if (!keyColumns.equals(listKeyColumns(table.after()))) {
+      throw new SnapshotRequiredException(table.name() + " has another primary key");
+    }
+    checkValuesAreKept(table, keyColumns);
+  }
+
+  private static List<String> listKeyColumns(@Nullable TableDefinition definition) {
+    return definition == null
+        ? List.of()
+        : definition.primaryKeyOrdinals().stream()
+            .map(ordinal -> definition.columns().get(ordinal).name())
+            .toList();
+  }
+
+  private static boolean keepsValues(ColumnType source, ColumnType target) {
+    return (isExactNumber(source) && isExactNumber(target))
+        ? target.scale() >= source.scale()
+        : TypeConversion.preservesEncoding(source, target);
+  }
+
+  private static boolean isExactNumber(ColumnType type) {
+    return type.family() == TypeKind.Family.INTEGER || type.family() == TypeKind.Family.DECIMAL;
   }
 }

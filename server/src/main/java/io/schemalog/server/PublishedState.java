@@ -8,6 +8,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
+import io.schemalog.server.memory.MemoryBudget;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.StoreSnapshot;
@@ -68,6 +69,11 @@ record PublishedState(ServerContext context, BooleanSupplier applyDelayed)
   @Override
   public boolean hasApplyDelay() {
     return applyDelayed.getAsBoolean();
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return context.memory();
   }
 
   @Override

@@ -110,7 +110,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
       publisher.onSchemaChanged();
       queries.onSchemaChanged(change);
     } else if (record instanceof LogRecord.PruneFloor) {
-      log.pruneThrough(state.pruneFloor().index());
+      pruneLog();
     }
     if (primaryTerm != null) {
       primaryTerm.onApplied(entry.term(), entry.index());
@@ -147,7 +147,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
     Runnable installation = state.readCheckpoint(index, term, input);
     return () -> {
       installation.run();
-      log.pruneThrough(state.pruneFloor().index());
+      pruneLog();
       publisher.onSchemaChanged();
       streams.onStateReplaced();
     };
@@ -186,6 +186,11 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   @Override
   public void handOver(int member, ReplicatedLog.Completion completion) {
     new Handover(context, queries, member, completion).start();
+  }
+
+  /** Keeps the floor's own entry, by which a reader that resumes there is verified. */
+  private void pruneLog() {
+    log.pruneThrough(Math.max(0, state.pruneFloor().index() - 1));
   }
 
   private void recordIfPrimary(SchemaTimestamps target, long schemaIndex) {

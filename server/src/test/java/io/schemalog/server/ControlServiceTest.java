@@ -76,7 +76,7 @@ class ControlServiceTest {
     assertThat(countColumnsAt(created)).isEqualTo(1);
     assertThat(server.call(new Prune(altered))).isEqualTo(new Done());
 
-    assertThat(server.log.prunedThroughIndex).isEqualTo(altered.index());
+    assertThat(server.log.prunedThroughIndex).isEqualTo(altered.index() - 1);
     assertThat(countColumnsAt(altered)).isEqualTo(2);
     assertThat(server.call(new GetDefinition("item", created)))
         .isEqualTo(new PositionPruned(altered));

@@ -33,7 +33,7 @@ class FormatFuzzTest {
         .containsExactly("5|2|n2");
     assertThat(restored.state.fences().getEpoch("r1")).isEqualTo(3);
     assertThat(restored.state.systemRecords().find("key").value()).containsExactly(1);
-    assertThat(restored.log.prunedThroughIndex).isEqualTo(2);
+    assertThat(restored.log.prunedThroughIndex).isEqualTo(1);
   }
 
   @Property(tries = 2_000)

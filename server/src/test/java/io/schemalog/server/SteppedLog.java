@@ -2,6 +2,7 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.codec.ByteReader;
 import io.schemalog.replication.LogCursor;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReader;
@@ -187,6 +188,24 @@ final class SteppedLog implements ReplicatedLog, LogReader {
 
   @Override
   public LogCursor openCursor(long firstIndex) {
-    throw new UnsupportedOperationException("no test streams from this log");
+    return new LogCursor() {
+      private long nextIndex = firstIndex;
+
+      @Override
+      public long nextIndex() {
+        return nextIndex;
+      }
+
+      @Override
+      public void scan(long throughIndex, int maxBytes, Visitor visitor) {
+        long lastIndex = Math.min(throughIndex, readableIndex());
+        for (int byteCount = 0; byteCount < maxBytes && nextIndex <= lastIndex; nextIndex++) {
+          LogEntry entry = entries.get((int) nextIndex - 1);
+          visitor.visitEntry(
+              entry.term(), nextIndex, entry.timestampMillis(), new ByteReader(entry.payload()));
+          byteCount += entry.footprintBytes();
+        }
+      }
+    };
   }
 }

@@ -11,6 +11,8 @@ import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
+import io.schemalog.server.memory.MemoryBudget;
+import io.schemalog.server.memory.MemoryLimits;
 import io.schemalog.server.stream.StreamService;
 import io.schemalog.server.stream.StreamSource;
 import java.lang.reflect.InvocationHandler;
@@ -27,6 +29,7 @@ import java.util.stream.LongStream;
 final class ScriptedServer implements StreamSource, LogReader {
   final NodeName name;
   final StreamService service;
+  final MemoryBudget memory = new MemoryBudget(MemoryLimits.forHeap(8 << 20));
   Role role;
   int leader;
   long lagMillis;
@@ -108,6 +111,11 @@ final class ScriptedServer implements StreamSource, LogReader {
   }
 
   @Override
+  public MemoryBudget getMemory() {
+    return memory;
+  }
+
+  @Override
   public Instant getTime() {
     return clock.instant();
   }
@@ -136,7 +144,7 @@ final class ScriptedServer implements StreamSource, LogReader {
 
   @Override
   public long baseIndex() {
-    return floorIndex;
+    return Math.max(0, floorIndex - 1);
   }
 
   @Override
@@ -146,17 +154,17 @@ final class ScriptedServer implements StreamSource, LogReader {
 
   @Override
   public long findTerm(long index) {
-    return index < floorIndex || index > appliedIndex
+    return index < baseIndex() || index > appliedIndex
         ? ReplicatedLog.NO_TERM
         : shard.getPosition(index).term();
   }
 
   @Override
   public long findLastIndexBefore(long timestampMillis) {
-    return LongStream.rangeClosed(floorIndex + 1, appliedIndex)
+    return LongStream.rangeClosed(baseIndex() + 1, appliedIndex)
         .filter(index -> shard.getStep(index).entry().timestampMillis() < timestampMillis)
         .max()
-        .orElse(floorIndex);
+        .orElse(baseIndex());
   }
 
   @Override
@@ -182,7 +190,7 @@ final class ScriptedServer implements StreamSource, LogReader {
 
       @Override
       public void scan(long throughIndex, int maxBytes, Visitor visitor) {
-        if (damaged || nextIndex <= floorIndex) {
+        if (damaged || nextIndex <= baseIndex()) {
           throw new LogReadException(
               damaged ? LogReadException.Reason.DAMAGED : LogReadException.Reason.PRUNED,
               nextIndex);

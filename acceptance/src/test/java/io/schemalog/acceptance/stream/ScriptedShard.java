@@ -15,6 +15,8 @@ import io.schemalog.protocol.change.RowImages;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.server.log.LogRecord;
 import io.schemalog.stream.ChangeEvent;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -43,6 +45,7 @@ final class ScriptedShard {
   private final List<Step> steps = new ArrayList<>();
   private long term = 1;
   private long nextKey = 1;
+  private long lastTimestampMillis = START_MILLIS;
 
   ScriptedShard(int shard) {
     this.shard = shard;
@@ -109,6 +112,16 @@ final class ScriptedShard {
       default ->
           insertRows(Stream.generate(table).limit(random.nextInt(1, 4)).toArray(String[]::new));
     }
+  }
+
+  /** Makes the next entry {@code duration} later. Entries are otherwise 10 ms apart. */
+  void advanceClock(Duration duration) {
+    lastTimestampMillis += duration.toMillis();
+  }
+
+  /** Returns a time after the last entry and before the next. */
+  Instant getTime() {
+    return Instant.ofEpochMilli(lastTimestampMillis + 9);
   }
 
   void startTerm() {
@@ -207,9 +220,9 @@ final class ScriptedShard {
   private void append(
       byte[] payload, SchemaHistory history, Map<String, List<Long>> keys, List<String> events) {
     long index = steps.size();
+    lastTimestampMillis += 10;
     steps.add(
-        new Step(
-            new LogEntry(term, index, START_MILLIS + index * 10, payload), history, keys, events));
+        new Step(new LogEntry(term, index, lastTimestampMillis, payload), history, keys, events));
   }
 
   private LogPosition getNextPosition() {

@@ -278,8 +278,8 @@ class StreamProtocolTest {
         .isEqualTo(new ChangeEvent.SnapshotCompleted(shard.getPosition(3003)));
     assertThat(describe(events.subList(3003, events.size()))).isEqualTo(shard.getEvents(3003));
     assertThat(cluster.servers.stream().mapToInt(server -> server.openSnapshotCount).sum())
-        .as("only the interrupted snapshot is open")
-        .isEqualTo(1);
+        .as("open snapshots")
+        .isZero();
   }
 
   @Test

@@ -59,7 +59,9 @@ final class RetentionPolicy {
 
   private long findFloorIndex(long floorIndex) {
     LogReader reader = context.log().reader();
-    long bySize = reader.findPruneIndexForSize(context.options().logSizeLimit());
+    long lastExcessIndex = reader.findPruneIndexForSize(context.options().logSizeLimit());
+    // The log keeps the floor's own entry, so only the entries before it free their segments.
+    long bySize = lastExcessIndex > reader.baseIndex() ? lastExcessIndex + 1 : 0;
     long cutoffMillis = clock.millis() - context.options().logRetention().toMillis();
     try {
       return reader.findLastIndexBefore(cutoffMillis - slack.toMillis()) > floorIndex

@@ -1,5 +1,6 @@
 package io.schemalog.server.stream;
 
+import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.LogReadException;
 import java.time.Duration;
@@ -53,6 +54,11 @@ final class BackgroundReads {
     }
   }
 
+  /** Runs {@code cleanup} in the background, after the read that is in progress. */
+  void runCleanup(Runnable cleanup) {
+    background.execute(cleanup);
+  }
+
   private void startNext() {
     while (!queue.isEmpty() && queue.element().channel().isClosed()) {
       queue.remove();
@@ -87,7 +93,8 @@ final class BackgroundReads {
       T result = read.task().get();
       return () -> read.callback().accept(result);
     } catch (RuntimeException e) {
-      if (!(e instanceof LogReadException)) {
+      // A SqlException means that the store has aborted the snapshot to free memory.
+      if (!(e instanceof LogReadException || e instanceof SqlException)) {
         LOG.error("a stream read failed", e);
       }
       return () -> read.channel().decline(e.toString());

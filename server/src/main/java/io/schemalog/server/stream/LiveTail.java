@@ -167,16 +167,21 @@ final class LiveTail {
     Map<SliceKey, EncodedSlice> slices = new HashMap<>();
     for (int count = 0; count < groupSize; count++) {
       Subscription reader = readers.remove();
-      if (reader.staysLive()) {
+      if (reader.staysLive() && sendPending(reader, slices)) {
         readers.add(reader);
-        if (reader.index() < lastPosition.index()) {
-          SliceKey key = new SliceKey(reader.index(), reader.filter());
-          EncodedSlice encoded = slices.computeIfAbsent(key, this::encode);
-          reader.sendSlice(encoded.slice(), encoded.compressed());
-        }
       }
     }
     removeSentEntries();
+  }
+
+  /** Returns whether {@code reader} is now at {@link #lastPosition}. */
+  private boolean sendPending(Subscription reader, Map<SliceKey, EncodedSlice> slices) {
+    if (reader.index() >= lastPosition.index()) {
+      return true;
+    }
+    EncodedSlice encoded =
+        slices.computeIfAbsent(new SliceKey(reader.index(), reader.filter()), this::encode);
+    return reader.trySendSlice(encoded.slice(), encoded.compressed());
   }
 
   private EncodedSlice encode(SliceKey key) {

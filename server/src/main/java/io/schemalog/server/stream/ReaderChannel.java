@@ -17,13 +17,16 @@ final class ReaderChannel {
   private static final int HEARTBEAT_TICKS = 2;
 
   private final Connection<StreamMessage> connection;
+  private final SendBuffers buffers;
+  private int reservedBytes;
   private long creditLimit;
   private long sentCost;
   private int idleTicks;
   private boolean closed;
 
-  ReaderChannel(Connection<StreamMessage> connection) {
+  ReaderChannel(Connection<StreamMessage> connection, SendBuffers buffers) {
     this.connection = connection;
+    this.buffers = buffers;
   }
 
   boolean isClosed() {
@@ -42,14 +45,27 @@ final class ReaderChannel {
     creditLimit = Math.max(creditLimit, limit);
   }
 
-  /** Sends {@code batch}, with {@code compressed} in place of its records unless that is null. */
-  void sendBatch(Batch batch, byte @Nullable [] compressed) {
+  /**
+   * Sends {@code batch}, with {@code compressed} in place of its records unless that is null.
+   * Returns false, and sends nothing, if the batch is large and the server lacks the memory.
+   */
+  boolean trySendBatch(Batch batch, byte @Nullable [] compressed) {
+    releaseBuffer();
+    int byteCount = batch.records().length;
+    if (byteCount > SendBuffers.MAX_UNRESERVED_BYTES) {
+      if (!buffers.tryReserve(byteCount)) {
+        return false;
+      }
+      reservedBytes = byteCount;
+    }
     sentCost += batch.cost();
     send(
         compressed == null
             ? batch
             : new CompressedBatch(
                 batch.previousIndex(), batch.mark(), batch.records().length, compressed));
+    releaseIfDrained();
+    return true;
   }
 
   void send(Response response) {
@@ -67,6 +83,7 @@ final class ReaderChannel {
 
   void onWritable() {
     connection.setReading(true);
+    releaseIfDrained();
   }
 
   void onTick() {
@@ -91,5 +108,20 @@ final class ReaderChannel {
   void close() {
     closed = true;
     connection.close();
+    releaseBuffer();
+  }
+
+  /** An unwritable connection calls {@link #onWritable} later. */
+  private void releaseIfDrained() {
+    if (reservedBytes > 0 && connection.isWritable()) {
+      releaseBuffer();
+    }
+  }
+
+  private void releaseBuffer() {
+    if (reservedBytes > 0) {
+      buffers.release(reservedBytes);
+      reservedBytes = 0;
+    }
   }
 }

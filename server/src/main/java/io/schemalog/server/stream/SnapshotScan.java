@@ -74,11 +74,12 @@ final class SnapshotScan {
           new StreamRecord.Rows(position, timestampMillis, List.of(part)), writer);
       rowNumber += rowCount;
     }
-    if (complete) {
-      snapshot.close();
-    }
     return new Slice(
         new LogMark(position, LogMark.NO_CHECKSUM), timestampMillis, writer.toByteArray());
+  }
+
+  void close() {
+    snapshot.close();
   }
 
   private void startNextTable(ByteWriter writer) {

@@ -21,7 +21,8 @@ record StreamContext(
     StreamSource source,
     EntryTranslator translator,
     LiveTail tail,
-    BackgroundReads reads) {
+    BackgroundReads reads,
+    SendBuffers sendBuffers) {
   /** Above the election timeout, so that an ordinary failover moves no reader. */
   private static final long MAX_LAG_MILLIS = 2_000;
 
@@ -57,7 +58,7 @@ record StreamContext(
   /**
    * Reads the checksum of the applied entry at {@code position}. Called on the background thread.
    *
-   * @param floor the prune floor, whose entry alone may be deleted on every server
+   * @param floor the prune floor, whose entry a release before 0.3.0 may have deleted
    * @throws LogReadException if this server cannot read the entry, but another may
    */
   LogMark readMark(LogPosition position, LogPosition floor) {

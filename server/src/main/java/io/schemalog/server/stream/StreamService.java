@@ -54,7 +54,8 @@ public final class StreamService {
             source,
             translator,
             new LiveTail(loop, source, translator, batchDelay),
-            new BackgroundReads(loop, background));
+            new BackgroundReads(loop, background),
+            new SendBuffers(source.getMemory().createReservation()));
   }
 
   /** Returns the handler for one accepted connection of {@link StreamMessage#PROTOCOL}. */

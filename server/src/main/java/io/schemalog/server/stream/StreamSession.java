@@ -61,7 +61,7 @@ final class StreamSession {
   StreamSession(StreamContext context, Connection<StreamMessage> connection) {
     this.context = context;
     this.source = context.source();
-    this.channel = new ReaderChannel(connection);
+    this.channel = new ReaderChannel(connection, context.sendBuffers());
   }
 
   void onMessage(StreamMessage message) {
@@ -114,6 +114,9 @@ final class StreamSession {
 
   void onClosed() {
     channel.close();
+    if (subscription != null) {
+      subscription.closeSnapshot();
+    }
   }
 
   void decline(String reason) {

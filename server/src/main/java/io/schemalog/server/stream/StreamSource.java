@@ -3,6 +3,7 @@ package io.schemalog.server.stream;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.server.memory.MemoryBudget;
 import java.time.Instant;
 import java.util.Iterator;
 
@@ -13,7 +14,7 @@ public interface StreamSource {
     /** Returns the rows of {@code version}, which is current in the snapshot, in its definition. */
     Iterator<byte[]> scanRows(TableVersion version);
 
-    /** Called after the last read. An abandoned snapshot ends when it is garbage collected. */
+    /** Called once, after the last read. */
     void close();
   }
 
@@ -26,6 +27,8 @@ public interface StreamSource {
   LogPosition getPruneFloor();
 
   boolean hasApplyDelay();
+
+  MemoryBudget getMemory();
 
   /** Returns the time of the clock by which this server, as the primary, stamps entries. */
   Instant getTime();

@@ -67,6 +67,7 @@ final class Subscription {
 
   private boolean reading;
   private boolean live;
+  private boolean waitsForMemory;
   private int ticksSinceProgress;
   private int ticksOnFallback;
 
@@ -128,7 +129,7 @@ final class Subscription {
 
   /** Continues to catch up, if the reader can take more. */
   void resume() {
-    if (reading || live || !channel.canSendBatch()) {
+    if (reading || live || waitsForMemory || !channel.canSendBatch()) {
       return;
     }
     int sliceBytes = Math.clamp(channel.getCredit(), MIN_SLICE_BYTES, maxSliceBytes);
@@ -147,7 +148,9 @@ final class Subscription {
       LogScan scan = logScan;
       SchemaHistory history = source.getHistory();
       long throughIndex = source.getAppliedPosition().index();
-      read(() -> scan.readSlice(history, throughIndex, sliceBytes), this::sendSlice);
+      read(
+          () -> scan.readSlice(history, throughIndex, sliceBytes),
+          slice -> trySendSlice(slice, null));
     }
   }
 
@@ -157,16 +160,27 @@ final class Subscription {
     return live;
   }
 
-  private void sendSlice(Slice slice) {
-    sendSlice(slice, null);
-  }
-
-  void sendSlice(Slice slice, byte @Nullable [] compressed) {
-    channel.sendBatch(new Batch(position.index(), slice.mark(), slice.records()), compressed);
+  /** Without memory for {@code slice}, the reader rereads it from the log at the next tick. */
+  boolean trySendSlice(Slice slice, byte @Nullable [] compressed) {
+    Batch batch = new Batch(position.index(), slice.mark(), slice.records());
+    if (!channel.trySendBatch(batch, compressed)) {
+      waitsForMemory = true;
+      live = false;
+      logScan = null;
+      return false;
+    }
     consumerLag.onSent(slice.records());
     position = slice.mark().position();
     positionTimestampMillis = slice.timestampMillis();
     ticksSinceProgress = 0;
+    return true;
+  }
+
+  void closeSnapshot() {
+    if (snapshot != null) {
+      context.reads().runCleanup(snapshot::close);
+      snapshot = null;
+    }
   }
 
   boolean isClosed() {
@@ -181,6 +195,10 @@ final class Subscription {
   void onTick() {
     ticksSinceProgress++;
     consumerLag.onTick();
+    if (waitsForMemory) {
+      waitsForMemory = false;
+      resume();
+    }
     if (live) {
       // A reader that is catching up loses nothing on a stale server, so only a live one moves.
       String staleness = context.findStaleness();
@@ -225,9 +243,10 @@ final class Subscription {
   }
 
   private void sendSnapshotSlice(Slice slice) {
-    sendSlice(slice);
-    if (requireNonNull(snapshot).isComplete()) {
-      snapshot = null;
+    if (!trySendSlice(slice, null)) {
+      channel.decline("no memory for " + slice.records().length + " bytes of snapshot rows");
+    } else if (requireNonNull(snapshot).isComplete()) {
+      closeSnapshot();
       channel.send(new SnapshotEnd());
     }
   }

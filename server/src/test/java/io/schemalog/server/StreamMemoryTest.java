@@ -1,0 +1,101 @@
+package io.schemalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.protocol.stream.LogMark;
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.stream.TableFilter;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.server.memory.MemoryBudget;
+import io.schemalog.server.memory.Reservation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StreamMemoryTest {
+  private static final int ROW_BYTES = 400_000;
+
+  private final ServerFixture server =
+      ServerFixture.startPrimary("CREATE TABLE page (id INT PRIMARY KEY, body MEDIUMTEXT)");
+
+  @Test
+  void readersTakeTurnsForALargeEntryWhileMemoryIsExhausted() {
+    List<SlowReader> readers = List.of(new SlowReader(), new SlowReader(), new SlowReader());
+    server.runUntilIdle();
+    new RouterFixture(server).write("INSERT INTO page VALUES (1, '" + "x".repeat(ROW_BYTES) + "')");
+    server.loop.runFor(Duration.ofSeconds(1));
+    assertThat(readers).allMatch(reader -> reader.largeBatchCount == 1);
+    MemoryBudget budget = server.context.memory();
+    assertThat(budget.getReservedBytes()).isGreaterThan(3 * ROW_BYTES);
+    readers.forEach(SlowReader::drain);
+    assertThat(budget.getReservedBytes()).isZero();
+
+    try (Reservation others = budget.createReservation()) {
+      var _ =
+          new RouterFixture(server)
+              .submit("INSERT INTO page VALUES (2, '" + "x".repeat(ROW_BYTES) + "')");
+      server.runWithoutCommitting();
+      others.forceReserve(budget.getLimits().workingBytes());
+      server.runUntilIdle();
+      for (int turn = 1; turn <= readers.size(); turn++) {
+        server.loop.runFor(Duration.ofSeconds(1));
+        assertThat(readers).filteredOn(reader -> reader.largeBatchCount == 2).hasSize(turn);
+        readers.forEach(SlowReader::drain);
+      }
+    }
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  /** A subscribed connection whose send queue keeps a large batch until it is drained. */
+  private final class SlowReader implements Connection<StreamMessage> {
+    private final ConnectionHandler<StreamMessage> handler = server.machine.streams().newHandler();
+    private int largeBatchCount;
+    private boolean writable = true;
+
+    SlowReader() {
+      handler.onOpen(this);
+      handler.onMessage(
+          this,
+          new StreamMessage.Subscribe(
+              "slow",
+              StreamMessage.Origin.POSITION,
+              new LogMark(server.state.appliedPosition(), LogMark.NO_CHECKSUM),
+              TableFilter.ALL,
+              Long.MAX_VALUE,
+              true,
+              false));
+    }
+
+    void drain() {
+      writable = true;
+      handler.onWritable(this);
+    }
+
+    @Override
+    public void send(StreamMessage message) {
+      if (message instanceof StreamMessage.Batch batch && batch.cost() > ROW_BYTES) {
+        largeBatchCount++;
+        writable = false;
+      }
+    }
+
+    @Override
+    public boolean isWritable() {
+      return writable;
+    }
+
+    @Override
+    public void setReading(boolean reading) {}
+
+    @Override
+    public void close() {
+      throw new AssertionError("the server closed the connection");
+    }
+
+    @Override
+    public String getPeerName() {
+      return "slow";
+    }
+  }
+}
