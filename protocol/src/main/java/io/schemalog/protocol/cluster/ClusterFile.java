@@ -1,5 +1,6 @@
 package io.schemalog.protocol.cluster;
 
+import java.nio.charset.CharacterCodingException;
 import java.io.ByteArrayInputStream;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,7 +79,11 @@ public final class ClusterFile {
     } catch (MarkedYamlEngineException e) {
       throw createError(e.getProblemMark(), e.getProblem());
     } catch (YamlEngineException | IllegalArgumentException e) {
-      throw new ClusterConfigException(fileName + ": " + e.getMessage(), e);
+      String problem =
+          e.getCause() instanceof CharacterCodingException
+              ? "the file is not valid UTF-8; save it as UTF-8"
+              : e.getMessage();
+      throw new ClusterConfigException(fileName + ": " + problem, e);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.protocol.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,5 +79,12 @@ final class ClusterFileTest {
 
   private static ClusterConfig parse(String text) {
     return ClusterFile.parse("cluster.yaml", text.getBytes(UTF_8));
+  }
+
+  @Test
+  void namesTheEncodingAsTheCauseForLatin1() {
+    byte[] content = "# Zürich\nversion: 1\n".getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> ClusterFile.parse("cluster.yaml", content))
+        .hasMessage("cluster.yaml: the file is not valid UTF-8; save it as UTF-8");
   }
 }
