@@ -12,8 +12,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code schema replay}: the columns that migration files produce, without a cluster. */
@@ -22,15 +22,17 @@ import picocli.CommandLine.Parameters;
     description = "Applies the table DDL in the files offline, and prints the resulting columns.",
     footer = "%nExample:%n  schemalog schema replay migrations/*.sql > columns.tsv")
 public final class SchemaReplayCommand implements Runnable {
-  /** Statements that can run DDL which is not in the file as a statement of its own. */
-  private static final Set<String> INDIRECT_STATEMENTS = Set.of("CALL", "EXECUTE");
+  @Option(
+      names = "--skip-calls",
+      description = "Skip CALL and EXECUTE, instead of refusing those that may run DDL.")
+  boolean skipsCalls;
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "SQL files in UTF-8, in order.")
   List<Path> files = List.of();
 
   @Override
   public void run() {
-    SchemaReplay replay = new SchemaReplay();
+    SchemaReplay replay = new SchemaReplay(skipsCalls);
     List<ScriptStatement> statements = new ArrayList<>();
     for (Path file : files) {
       statements.addAll(replayFile(replay, file).statements());
@@ -47,13 +49,6 @@ public final class SchemaReplayCommand implements Runnable {
     try {
       MigrationScript script = MigrationScript.readFile(file);
       replay.applyScript(script);
-      for (ScriptStatement statement : script.statements()) {
-        if (INDIRECT_STATEMENTS.contains(statement.name())) {
-          System.err.printf(
-              "warning: %s: line %d: %s is skipped, so any DDL that it runs is not applied%n",
-              file, statement.line(), statement.name());
-        }
-      }
       return script;
     } catch (NoSuchFileException e) {
       throw new CommandException(ExitStatus.FAILURE, file + ": no such file");

@@ -1,7 +1,7 @@
 package io.schemalog.protocol.cluster;
 
-import java.nio.charset.CharacterCodingException;
 import java.io.ByteArrayInputStream;
+import java.nio.charset.CharacterCodingException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -4,7 +4,6 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
-import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Instant;
@@ -14,22 +13,36 @@ import java.util.Map;
 
 /** Applies the table DDL of migration scripts offline, in order. Confined to one thread. */
 public final class SchemaReplay {
-  private final InMemorySchema schema = new InMemorySchema(Map.of());
-  private DdlRules rules = DdlRules.OFFLINE;
+  private final ReplayedDatabases databases = new ReplayedDatabases();
+  private final IndirectDdl indirectDdl = new IndirectDdl();
+  private final boolean skipsCalls;
+  private InMemorySchema schema = new InMemorySchema(Map.of());
+
+  public SchemaReplay() {
+    this(/* skipsCalls= */ false);
+  }
+
+  /** With {@code skipsCalls}, the caller vouches that no CALL or EXECUTE changes a table. */
+  public SchemaReplay(boolean skipsCalls) {
+    this.skipsCalls = skipsCalls;
+  }
 
   /**
    * Applies one script as one MySQL session would, so its temporary tables end with it.
    *
-   * @throws SqlException naming the line of the first statement that MySQL would refuse
+   * @throws SqlException naming the line of the first statement that MySQL would refuse, or whose
+   *     result replay cannot determine
    */
   public void applyScript(MigrationScript script) {
     InMemorySchema temporaryTables = new InMemorySchema(Map.of());
+    databases.startScript();
     for (ScriptStatement statement : script.statements()) {
       try {
         if (statement.kind() == ScriptStatement.Kind.TABLE_DDL) {
+          statement.checkSettingsForReplay();
           applyStatement(DdlParser.parseStatement(statement.sql()), temporaryTables);
-        } else if (statement.name().matches("(CREATE|ALTER) (DATABASE|SCHEMA)")) {
-          applyDatabaseOptions(DdlParser.parseDatabaseOptions(statement.sql()));
+        } else {
+          applyOtherStatement(statement);
         }
       } catch (SqlException failure) {
         throw statement.addLineTo(failure);
@@ -41,16 +54,28 @@ public final class SchemaReplay {
     return schema.getTables();
   }
 
-  private void applyDatabaseOptions(TableClause.SetCharacterSet options) {
-    rules =
-        new DdlRules(
-            true,
-            1,
-            Collations.resolveCollation(
-                options.characterSet(), options.collation(), rules.databaseCollation(), rules));
+  private void applyOtherStatement(ScriptStatement statement) {
+    switch (statement.name().replace("SCHEMA", "DATABASE")) {
+      case "USE" -> databases.applyUse(statement.sql());
+      case "CREATE DATABASE", "ALTER DATABASE" -> {
+        statement.checkSettingsForReplay();
+        databases.applyOptions(statement.sql());
+      }
+      case "DROP DATABASE" -> {
+        if (databases.applyDrop(statement.sql())) {
+          schema = new InMemorySchema(Map.of());
+        }
+      }
+      default -> {
+        if (!skipsCalls) {
+          indirectDdl.checkStatement(statement);
+        }
+      }
+    }
   }
 
   private void applyStatement(DdlStatement statement, InMemorySchema temporaryTables) {
+    statement.listTables().forEach(databases::registerTable);
     List<String> names = statement.listTableNames();
     boolean isTemporary =
         statement instanceof DdlStatement.Temporary
@@ -64,6 +89,7 @@ public final class SchemaReplay {
       visible.remove(names.getFirst());
       visible.putAll(temporaryTables.getTables());
     }
-    target.applyChanges(new DdlResolver(statement, rules).resolve(visible, Instant.EPOCH));
+    target.applyChanges(
+        new DdlResolver(statement, databases.getRules()).resolve(visible, Instant.EPOCH));
   }
 }

@@ -5,9 +5,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Splits SQL text into tokens by the rules of MySQL 8.4 in its default SQL mode. Comments are
- * skipped, and the content of a versioned comment is read as SQL if MySQL 8.4 would execute it.
- * Confined to one thread.
+ * Splits SQL text into tokens by the rules of MySQL 8.4. Comments are skipped, and the content of a
+ * versioned comment is read as SQL if MySQL 8.4 would execute it. Confined to one thread.
  */
 public final class SqlLexer {
   /** The highest version whose versioned comments are executed: any release of MySQL 8.4. */
@@ -23,6 +22,8 @@ public final class SqlLexer {
   private final String sql;
   private int offset;
   private boolean inVersionedComment;
+  private boolean ansiQuotes;
+  private boolean backslashEscapes = true;
 
   public SqlLexer(String sql) {
     this.sql = sql;
@@ -31,6 +32,12 @@ public final class SqlLexer {
   /** Continues reading at {@code newOffset}, which must be outside any literal or comment. */
   public void seekTo(int newOffset) {
     offset = newOffset;
+  }
+
+  /** Reads later tokens with or without {@code ANSI_QUOTES} and {@code NO_BACKSLASH_ESCAPES}. */
+  public void setQuotingModes(boolean usesAnsiQuotes, boolean usesNoBackslashEscapes) {
+    ansiQuotes = usesAnsiQuotes;
+    backslashEscapes = !usesNoBackslashEscapes;
   }
 
   /** Whether the last token was inside a versioned comment. */
@@ -57,10 +64,10 @@ public final class SqlLexer {
       return new Token(Kind.END, "", offset, offset);
     }
     char first = sql.charAt(offset);
-    if (first == '\'' || first == '"') {
+    if (first == '\'' || (first == '"' && !ansiQuotes)) {
       return readQuoted(Kind.STRING, offset);
     }
-    if (first == '`') {
+    if (first == '`' || first == '"') {
       return readQuoted(Kind.QUOTED_IDENTIFIER, offset);
     }
     if (getChar(offset + 1) == '\'' && "xXbBnN".indexOf(first) >= 0) {
@@ -116,7 +123,7 @@ public final class SqlLexer {
     int index = quoteOffset + 1;
     while (index < sql.length()) {
       char current = sql.charAt(index++);
-      if (current == '\\' && kind != Kind.QUOTED_IDENTIFIER) {
+      if (current == '\\' && backslashEscapes && kind != Kind.QUOTED_IDENTIFIER) {
         appendEscape(value, getChar(index++));
       } else if (current != quote) {
         value.append(current);

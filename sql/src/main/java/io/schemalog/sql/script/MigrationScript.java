@@ -44,13 +44,21 @@ public record MigrationScript(List<ScriptStatement> statements) {
   /**
    * The table DDL of a script that is to be rolled out.
    *
-   * @throws SqlException naming the first statement that is neither table DDL nor dump boilerplate
+   * @throws SqlException naming the first statement that is neither table DDL nor dump boilerplate,
+   *     or whose result could depend on a setting that is not honoured
    */
   public List<ScriptStatement> requireOnlyTableDdl() {
     for (ScriptStatement statement : statements) {
       if (statement.kind() == Kind.OTHER) {
         String message = statement.name() + " is not table DDL and cannot be part of a rollout";
         throw statement.addLineTo(new SqlException(SqlError.NOT_SUPPORTED, message));
+      }
+      if (statement.kind() == Kind.TABLE_DDL) {
+        try {
+          SettingEffects.checkStatement(statement, /* isRollout= */ true);
+        } catch (SqlException failure) {
+          throw statement.addLineTo(failure);
+        }
       }
     }
     return getTableDdl();

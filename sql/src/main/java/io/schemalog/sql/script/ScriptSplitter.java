@@ -7,14 +7,20 @@ import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Finds statement boundaries as the {@code mysql} client does. Confined to one thread. */
+/**
+ * Finds statement boundaries as the {@code mysql} client does, and respells statements that are
+ * written in another SQL mode, so that no later reader needs the mode. Confined to one thread.
+ */
 final class ScriptSplitter {
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
   private final String text;
   private final SqlLexer lexer;
   private final List<ScriptStatement> statements = new ArrayList<>();
+  private final ScriptSession session = new ScriptSession();
+  private boolean needsRespelling;
   private String delimiter = ";";
   private int line = 1;
   private int lineOffset;
@@ -71,6 +77,8 @@ final class ScriptSplitter {
     int end = endLimit;
     int nextOffset = endLimit;
     Token previous = first;
+    StringBuilder respelled = new StringBuilder();
+    int copiedOffset = start;
     for (Token token = first; token.start() < endLimit; token = lexer.readToken()) {
       int delimiterOffset = findDelimiter(token);
       if (delimiterOffset == token.start()) {
@@ -83,6 +91,11 @@ final class ScriptSplitter {
             SqlError.SYNTAX_ERROR,
             "missing '" + delimiter + "' before " + text.substring(previous.start(), token.end()));
       }
+      String spelling = needsRespelling ? findDefaultModeSpelling(token) : null;
+      if (spelling != null) {
+        respelled.append(text, copiedOffset, token.start()).append(spelling);
+        copiedOffset = token.end();
+      }
       previous = token;
       hasInvalidBytes |= token.value().indexOf(REPLACEMENT_CHARACTER) >= 0;
       if (leadingTokens.size() < StatementClassifier.LEADING_TOKEN_COUNT) {
@@ -94,7 +107,8 @@ final class ScriptSplitter {
     }
     lexer.seekTo(nextOffset);
     if (!leadingTokens.isEmpty()) {
-      addStatement(text.substring(start, end).strip(), leadingTokens, hasInvalidBytes);
+      respelled.append(text, copiedOffset, Math.max(copiedOffset, end));
+      addStatement(respelled.toString().strip(), leadingTokens, hasInvalidBytes);
     }
   }
 
@@ -103,12 +117,39 @@ final class ScriptSplitter {
     if (sql.charAt(0) != REPLACEMENT_CHARACTER) {
       ScriptStatement statement = StatementClassifier.classifyStatement(line, sql, leadingTokens);
       if (!hasInvalidBytes || statement.kind() != ScriptStatement.Kind.TABLE_DDL) {
-        statements.add(statement);
+        statements.add(statement.withSettings(session.getSettings()));
+        applyAssignments(statement);
         return;
       }
     }
     throw new SqlException(
         SqlError.SYNTAX_ERROR, "the statement is not valid UTF-8; save the file as UTF-8");
+  }
+
+  private void applyAssignments(ScriptStatement statement) {
+    session.apply(statement);
+    SessionSettings settings = session.getSettings();
+    boolean ansiQuotes = settings.hasSqlMode("ANSI_QUOTES");
+    boolean noBackslashEscapes = settings.hasSqlMode("NO_BACKSLASH_ESCAPES");
+    lexer.setQuotingModes(ansiQuotes, noBackslashEscapes);
+    needsRespelling = ansiQuotes || noBackslashEscapes || settings.hasSqlMode("REAL_AS_FLOAT");
+  }
+
+  /** Returns null if {@code token} means the same in the default mode. */
+  private @Nullable String findDefaultModeSpelling(Token token) {
+    if (token.kind() == Kind.QUOTED_IDENTIFIER) {
+      return "`" + token.value().replace("`", "``") + "`";
+    }
+    if (token.kind() == Kind.STRING && token.value().contains("\\")) {
+      // The space keeps the literal apart from an adjacent one that had the other quote.
+      String prefix = Character.isLetter(text.charAt(token.start())) ? " N'" : " '";
+      return prefix + token.value().replace("\\", "\\\\").replace("'", "''") + "' ";
+    }
+    boolean isFloat =
+        token.matches("REAL")
+            && text.charAt(Math.max(token.start() - 1, 0)) != '.'
+            && session.getSettings().hasSqlMode("REAL_AS_FLOAT");
+    return isFloat ? "FLOAT" : null;
   }
 
   /** A delimiter such as {@code $$} can start inside a word, as in {@code END$$}. */

@@ -6,16 +6,32 @@ import io.schemalog.catalog.SqlException;
  * One statement of a script.
  *
  * @param line the line of its first token, from 1
- * @param sql its text without the delimiter and without leading comments
+ * @param sql its text without the delimiter and without leading comments, spelled for the default
+ *     SQL mode
  * @param name its leading keywords, such as {@code INSERT} or {@code CREATE TRIGGER}
+ * @param settings what the statements before it have set
  */
-public record ScriptStatement(int line, String sql, Kind kind, String name) {
+public record ScriptStatement(
+    int line, String sql, Kind kind, String name, SessionSettings settings) {
   /** What a statement means for table definitions. */
   public enum Kind {
     TABLE_DDL,
-    /** Session settings and locks that dump tools emit, which change neither tables nor rows. */
+    /** Session settings and locks, which change neither tables nor rows themselves. */
     DUMP_BOILERPLATE,
     OTHER
+  }
+
+  ScriptStatement(int line, String sql, Kind kind, String name) {
+    this(line, sql, kind, name, SessionSettings.DEFAULT);
+  }
+
+  ScriptStatement withSettings(SessionSettings newSettings) {
+    return new ScriptStatement(line, sql, kind, name, newSettings);
+  }
+
+  /** Refuses this statement if the definitions that it leaves could depend on {@link #settings}. */
+  public void checkSettingsForReplay() {
+    SettingEffects.checkStatement(this, /* isRollout= */ false);
   }
 
   /** Returns {@code failure} with this statement's first line before its message. */

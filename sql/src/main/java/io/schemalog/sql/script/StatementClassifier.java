@@ -24,6 +24,7 @@ public final class StatementClassifier {
           LOGFILE INSTANCE RESOURCE REFERENCE PREPARE\
           """);
   private static final Set<String> BOILERPLATE_VERBS = splitWords("SET LOCK UNLOCK");
+  private static final Set<String> ACCOUNT_SETTINGS = splitWords("PASSWORD ROLE DEFAULT RESOURCE");
   private static final Set<String> OTHER_VERBS =
       splitWords(
           """
@@ -71,6 +72,9 @@ public final class StatementClassifier {
     String verb = words.getFirst();
     if (verb.equals("TRUNCATE")) {
       return new ScriptStatement(line, sql, Kind.TABLE_DDL, "TRUNCATE TABLE");
+    }
+    if (verb.equals("SET") && words.size() > 1 && ACCOUNT_SETTINGS.contains(words.get(1))) {
+      return new ScriptStatement(line, sql, Kind.OTHER, "SET " + words.get(1));
     }
     if (BOILERPLATE_VERBS.contains(verb)) {
       String name = verb.equals("SET") ? verb : verb + " TABLES";
