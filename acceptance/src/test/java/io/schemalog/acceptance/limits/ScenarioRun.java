@@ -72,6 +72,8 @@ final class ScenarioRun implements AutoCloseable {
   }
 
   void measureStep(String description, Callable<String> step) throws Exception {
+    // A statement of the probe may still be waiting for the preparation.
+    Thread.sleep(500);
     probe.takeReport();
     long startNanos = System.nanoTime();
     String outcome;

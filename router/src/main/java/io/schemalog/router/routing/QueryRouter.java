@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,29 @@ public final class QueryRouter {
 
   /** Runs {@code query}. A retryable failure has rolled back the transaction, if there is one. */
   public void execute(Query query, QueryOptions options, Consumer<Outcome> listener) {
-    new RoutedStatement(this, query, options, listener).start();
+    RoutedStatement statement = new RoutedStatement(this, query, options, listener);
+    if (!query.isLarge()) {
+      statement.start();
+      return;
+    }
+    Target target = options.target();
+    QueryPreparation preparation =
+        new QueryPreparation(
+            context,
+            query,
+            options.countFoundRows(),
+            target.isOneShard() ? null : findDefinition(query.tableName()),
+            listDefinitions(query.tableName(), target));
+    CompletableFuture.runAsync(preparation, context.mergeExecutor())
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                statement.start();
+              } else {
+                listener.accept(new Outcome.Failed(RoutingErrors.toSqlException(failure)));
+              }
+            },
+            context.loop());
   }
 
   /** Begins a transaction, which is REPEATABLE READ unless {@code isReadCommitted}. */

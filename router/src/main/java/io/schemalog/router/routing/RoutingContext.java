@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * What every part of one loop's routing needs. All but {@code loop} are shared between loops.
  *
  * @param resultBudget bounds the rows that are arriving from shards or waiting to be merged
- * @param mergeExecutor runs long merges, which would stall the loop's other queries
+ * @param mergeExecutor runs long merges and prepares large queries, which would stall the loop's
+ *     other queries
  */
 public record RoutingContext(
     EventLoop loop,

@@ -50,6 +50,11 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   /** Handles the response to the latest attempt. The call is held again by then. */
   abstract void handleResponse(ServerLink source, QueryResponse response);
 
+  /** Returns whether the request could be the reason why its server has stopped answering. */
+  boolean isExpensive() {
+    return false;
+  }
+
   /** Called once, before the listener. */
   void onFinished() {}
 
@@ -122,7 +127,14 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     if (state == State.IN_FLIGHT) {
       state = State.HELD;
       onAttemptLost();
-      retry(RoutingMetrics.Retry.ATTEMPT_LOST);
+      if (!isExpensive()) {
+        retry(RoutingMetrics.Retry.ATTEMPT_LOST);
+      } else if (isOutcomeUnknown()) {
+        fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+      } else {
+        failAsOverloaded(
+            "a server was lost during this expensive statement, which is not sent to another");
+      }
     }
   }
 

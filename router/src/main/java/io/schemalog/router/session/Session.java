@@ -16,6 +16,7 @@ import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryOptions;
 import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
@@ -33,8 +34,11 @@ import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.sql.query.StatementClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +109,13 @@ final class Session implements SessionHandler {
     }
   }
 
+  /** Parsing a longer text can take milliseconds, so the worker thread does it. */
+  private static final int MAX_INLINE_TEXT_BYTES = 16 << 10;
+
   private final SessionContext context;
   private final ClientConnection connection;
   private SessionState state;
+  private boolean closed;
 
   Session(SessionContext context, ClientConnection connection) {
     this.context = context;
@@ -117,7 +125,32 @@ final class Session implements SessionHandler {
 
   @Override
   public void execute(byte[] sql, int offset, int length) {
-    Query query = context.getParser().parse(sql, offset, length);
+    if (length <= MAX_INLINE_TEXT_BYTES) {
+      executeParsed(context.getParser().parse(sql, offset, length), sql, offset, length);
+      return;
+    }
+    byte[] text = Arrays.copyOfRange(sql, offset, offset + length);
+    RoutingContext routing = context.getRouter().getContext();
+    QueryParser parser = new QueryParser(routing.plans(), InstantSource.system());
+    CompletableFuture.supplyAsync(() -> parser.parse(text, 0, length), routing.mergeExecutor())
+        .thenAcceptAsync(
+            query -> {
+              if (closed) {
+                // It must not begin a transaction that nothing would end.
+                throw new SqlException(SqlError.CONFLICT, "The connection has closed");
+              }
+              executeParsed(query, text, 0, length);
+            },
+            routing.loop())
+        .exceptionallyAsync(
+            failure -> {
+              connection.sendError(RoutingErrors.toSqlException(failure));
+              return null;
+            },
+            routing.loop());
+  }
+
+  private void executeParsed(@Nullable Query query, byte[] sql, int offset, int length) {
     if (query != null) {
       executeQuery(query, state.getTarget());
       return;
@@ -165,6 +198,7 @@ final class Session implements SessionHandler {
 
   @Override
   public void close() {
+    closed = true;
     state.rollBack();
   }
 

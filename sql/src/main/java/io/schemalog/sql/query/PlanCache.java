@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.HeapLimits;
+import java.util.Map;
 
 /**
  * Parsed shapes, and their plans for each table definition. Thread-safe and bounded. Nothing is
@@ -21,7 +22,10 @@ public final class PlanCache {
   private static final int BYTES_PER_ENTRY = 400;
   private static final int BYTES_PER_RESULT_COLUMN = 64;
 
-  private record PlanKey(Shape shape, TableDefinition definition, boolean partial) {}
+  /** Bounds the plans of a long prepared statement, which outlives schema changes. */
+  private static final int MAX_OWN_PLAN_COUNT = 4;
+
+  record PlanKey(Shape shape, TableDefinition definition, boolean partial) {}
 
   private final Cache<ShapeKey, Shape> shapes =
       Caffeine.newBuilder()
@@ -74,11 +78,17 @@ public final class PlanCache {
   }
 
   private QueryPlan getPlan(PlanKey key) {
-    QueryPlan plan = plans.getIfPresent(key);
+    Map<PlanKey, QueryPlan> ownPlans = key.shape().getOwnPlans();
+    QueryPlan plan = ownPlans == null ? plans.getIfPresent(key) : ownPlans.get(key);
     if (plan == null) {
       plan = new QueryPlanner(key.definition()).createPlan(key.shape().statement(), key.partial());
-      if (key.shape().isCacheable()) {
+      if (ownPlans == null) {
         plans.put(key, plan);
+      } else {
+        if (ownPlans.size() >= MAX_OWN_PLAN_COUNT) {
+          ownPlans.clear();
+        }
+        ownPlans.put(key, plan);
       }
     }
     return plan;

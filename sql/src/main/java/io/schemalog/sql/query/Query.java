@@ -16,14 +16,26 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One execution of a query: its shape, its table and its values. Immutable. */
+/**
+ * One execution of a query: its shape, its table and its values. Immutable, except that it retains
+ * its latest route and encoding, which any thread may compute.
+ */
 public final class Query {
   private static final Object[] NO_VALUES = {};
+
+  /** More rows take about a millisecond to route and encode. */
+  private static final int MAX_SMALL_ROW_COUNT = 2048;
+
+  private record Encoding(boolean countFoundRows, byte[] bytes) {}
+
+  private record Routing(TableDefinition definition, int shardCount, Route route) {}
 
   private final Shape shape;
   private final @Nullable String databaseName;
   private final String tableName;
   private final Parameters parameters;
+  private @Nullable Encoding encoding;
+  private @Nullable Routing routing;
   private final KeyGeneration keyGeneration;
 
   private Query(
@@ -72,6 +84,11 @@ public final class Query {
     };
   }
 
+  /** Returns whether routing, planning or encoding this query would stall an event loop. */
+  public boolean isLarge() {
+    return !shape.isCacheable() || parameters.rows().size() > MAX_SMALL_ROW_COUNT;
+  }
+
   public boolean insertsManyRows() {
     return parameters.rows().size() > 1;
   }
@@ -104,6 +121,15 @@ public final class Query {
 
   /** {@code countFoundRows} is the client's {@code CLIENT_FOUND_ROWS} capability. */
   public byte[] encodeParameters(boolean countFoundRows) {
+    Encoding latest = encoding;
+    if (latest == null || latest.countFoundRows() != countFoundRows) {
+      latest = new Encoding(countFoundRows, computeEncoding(countFoundRows));
+      encoding = latest;
+    }
+    return latest.bytes();
+  }
+
+  private byte[] computeEncoding(boolean countFoundRows) {
     return new Parameters(
             parameters.values(),
             parameters.rows(),
@@ -126,9 +152,18 @@ public final class Query {
    * matters, so it may be that of any shard.
    */
   public Route route(TableDefinition definition, int shardCount) {
-    return shardCount == 1
-        ? new Route.OneShard(0)
-        : new ShardSelector(this, definition, shardCount).computeRoute();
+    if (shardCount == 1) {
+      return new Route.OneShard(0);
+    }
+    Routing latest = routing;
+    if (latest != null
+        && latest.shardCount() == shardCount
+        && latest.definition().equals(definition)) {
+      return latest.route();
+    }
+    Route route = new ShardSelector(this, definition, shardCount).computeRoute();
+    routing = isLarge() ? new Routing(definition, shardCount, route) : null;
+    return route;
   }
 
   /** Returns whether a route computed with one definition also holds for the other. */

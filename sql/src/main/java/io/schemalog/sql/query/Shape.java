@@ -7,6 +7,8 @@ import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class Shape {
   private final List<String> qualifiers;
   private final List<ColumnCondition> equalities;
 
+  /** Null if the shape is cacheable. Otherwise its plans are kept here, and end with it. */
+  private final @Nullable Map<PlanCache.PlanKey, QueryPlan> ownPlans;
+
   /**
    * Creates a shape whose statement refers to the columns {@code columnNames}, and qualifies some
    * with the table names {@code qualifiers}.
@@ -38,6 +43,7 @@ final class Shape {
       Collection<String> qualifiers) {
     this.statement = statement;
     this.textLength = text.length();
+    this.ownPlans = textLength <= MAX_CACHED_TEXT_BYTES ? null : new ConcurrentHashMap<>();
     this.usesDoublePipe = text.contains("||") && hasPipeToken(text);
     this.parameterCount = parameterCount;
     this.columnNames = List.copyOf(columnNames);
@@ -77,7 +83,11 @@ final class Shape {
   }
 
   boolean isCacheable() {
-    return textLength <= MAX_CACHED_TEXT_BYTES;
+    return ownPlans == null;
+  }
+
+  @Nullable Map<PlanCache.PlanKey, QueryPlan> getOwnPlans() {
+    return ownPlans;
   }
 
   /** Returns a condition that restricts {@code columnName} to a list of values. */
