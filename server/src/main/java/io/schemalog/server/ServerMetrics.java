@@ -41,8 +41,20 @@ final class ServerMetrics {
     registry.addGauge("server_tables", "The number of tables.", () -> state.rows().tableCount());
     registry.addGauge(
         "server_stored_bytes",
-        "The estimated heap of rows and indexes.",
-        () -> (double) state.rows().sizeBytes());
+        "What tables, rows and indexes count against their limit.",
+        () -> (double) state.rows().getBudget().getUsedBytes());
+    registry.addGauge(
+        "server_storage_limit_bytes",
+        "The limit beyond which writes fail with error 1114.",
+        () -> (double) state.rows().getBudget().getLimitBytes());
+    registry.addGauge(
+        "server_snapshot_bytes",
+        "The replaced rows that open snapshots retain.",
+        () -> (double) state.rows().getSnapshotBytes());
+    registry.addGauge(
+        "server_working_bytes",
+        "The memory that requests, results and transactions have reserved.",
+        () -> (double) context.memory().getReservedBytes());
     registry.addGauge(
         "server_sliced_tasks",
         "Scans, validations, builds and reclamations in progress.",

@@ -188,10 +188,14 @@ class WritePathTest {
   @Test
   void refusesInsertsBeyondMemoryLimitUntilRowsAreDeleted() {
     server.applyDdl("CREATE TABLE document (id INT PRIMARY KEY, body MEDIUMTEXT)");
-    router.insertRows("document", 17, "%1$d, '" + "x".repeat(1 << 20) + "'");
-    assertThat(((Failed) router.call("INSERT INTO document VALUES (0, '')")).error().error())
+    router.insertRows("document", 15, "%1$d, '" + "x".repeat(1 << 20) + "'");
+    assertThat(
+            ((Failed) router.call("INSERT INTO document VALUES (0, '" + "x".repeat(1 << 20) + "')"))
+                .error()
+                .error())
         .isEqualTo(SqlError.TABLE_FULL);
-    assertThat(((Failed) router.call("UPDATE document SET id = id + 100")).error().error())
+    assertThat(
+            ((Failed) router.call("UPDATE document SET body = CONCAT(body, body)")).error().error())
         .isEqualTo(SqlError.TRANSACTION_TOO_LARGE);
     router.write("DELETE FROM document WHERE id < 5", "INSERT INTO document VALUES (0, '')");
   }

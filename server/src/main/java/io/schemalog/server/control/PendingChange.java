@@ -13,6 +13,8 @@ import io.schemalog.server.log.LogRecord;
 import io.schemalog.server.primary.PrimaryTerm;
 import io.schemalog.server.primary.TableGates;
 import io.schemalog.server.state.ShardState;
+import io.schemalog.server.storage.StorageBudget;
+import io.schemalog.server.storage.StorageGrowth;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.Validation;
 import java.util.ArrayList;
@@ -112,12 +114,33 @@ final class PendingChange {
         return false;
       }
     }
-    if (!validateOnly) {
+    if (validateOnly) {
+      finishValidation();
+    } else {
       holdWrites();
-    } else if (!finishIfRefused()) {
-      finish(new ChangeOutcome.NoEffect());
     }
     return true;
+  }
+
+  private void finishValidation() {
+    if (!finishIfRefused() && admitGrowth(this::finishValidation) != null) {
+      finish(new ChangeOutcome.NoEffect());
+    }
+  }
+
+  /**
+   * Returns what the change adds to the store, or null if it is refused or {@code retry} will run.
+   */
+  private @Nullable StorageGrowth admitGrowth(Runnable retry) {
+    SpaceAdmission admission = SpaceAdmission.evaluate(state, change);
+    StorageBudget storage = state.rows().getBudget();
+    if (admission.hasRoom()) {
+      return admission.growth();
+    }
+    if (!storage.waitForMaintenance(retry)) {
+      finish(new ChangeOutcome.Rejected(storage.createFullError(tableNames.getFirst())));
+    }
+    return null;
   }
 
   private void holdWrites() {
@@ -135,11 +158,18 @@ final class PendingChange {
     if (finishIfRefused() || term.waitUnlessProposable(this::propose)) {
       return;
     }
+    StorageGrowth growth = admitGrowth(this::propose);
+    if (growth == null) {
+      return;
+    }
+    StorageBudget storage = state.rows().getBudget();
+    storage.reserve(growth);
     int addedTableCount = countAddedTables();
     changer.reserveTables(addedTableCount);
     term.propose(
         new LogRecord.SchemaChanged(change),
         applied -> {
+          storage.release(growth);
           changer.reserveTables(-addedTableCount);
           finish(
               applied

@@ -24,6 +24,20 @@ public final class Reservation implements StatementMemory, AutoCloseable {
     return budget.getLimits().statementBytes();
   }
 
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Moves the whole charge to a new reservation, for an owner that outlives this one's. */
+  public Reservation transferToNewReservation() {
+    Reservation target = new Reservation(budget, deletion);
+    target.sizeBytes = sizeBytes;
+    target.chargedBytes = chargedBytes;
+    sizeBytes = 0;
+    chargedBytes = 0;
+    return target;
+  }
+
   /** Fails with the retryable error 9004, or with 9008 if an idle server would refuse it too. */
   @Override
   public void reserve(long byteCount) {
@@ -32,11 +46,13 @@ public final class Reservation implements StatementMemory, AutoCloseable {
     }
     long requiredBytes = roundUp(sizeBytes + byteCount);
     long ceilingBytes = budget.getCeilingBytes(requiredBytes, deletion);
-    throw requiredBytes > ceilingBytes
+    // The statement's own request is charged to another reservation.
+    long ownCeilingBytes = ceilingBytes - 2L * getMaxStatementBytes();
+    throw requiredBytes > ownCeilingBytes
         ? new SqlException(
             SqlError.LIMIT_EXCEEDED,
             "The statement or its transaction needs over %d bytes of the server's working memory; split it, or raise server_heap"
-                .formatted(ceilingBytes))
+                .formatted(ownCeilingBytes))
         : new SqlException(
             SqlError.OVERLOADED,
             "Other statements hold the server's %d bytes of working memory; retry, or raise server_heap"

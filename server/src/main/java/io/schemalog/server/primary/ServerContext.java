@@ -39,7 +39,7 @@ public record ServerContext(
         worker,
         slices,
         log,
-        new ShardState(shard, loop, background, slices),
+        new ShardState(shard, loop, background, slices, options.memoryLimits()),
         new MemoryBudget(options.memoryLimits()),
         options);
   }

@@ -60,7 +60,7 @@ final class AutocommitRead extends StatementRun {
     StoredTable table = rows.findTable(request.table());
     boolean rekeying = table != null && table.layout().isRekeying();
     QueryResponse refusal =
-        replicaRead && (rekeying || context.log().role() == Role.RECOVERING)
+        replicaRead && (rekeying || rows.isDiscarded() || context.log().role() == Role.RECOVERING)
             ? new QueryResponse.ServerBehind(
                 request.correlationId(), context.state().schemaIndex(), null)
             : findRefusal(table);

@@ -9,6 +9,7 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.server.execution.RowChange;
 import io.schemalog.server.execution.UniqueKeys;
 import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.StorageBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,10 +40,17 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
         return;
       }
     }
-    SqlException conflict =
-        transaction.abortReason() != null
-            ? transaction.abortReason()
-            : findUniqueKeyConflict(tableWrites);
+    SqlException conflict = transaction.abortReason();
+    StorageBudget storage = path.context().state().rows().getBudget();
+    if (conflict == null
+        && !storage.hasRoomForWrite(transaction.writes().getGrowth().byteCount())) {
+      if (storage.waitForMaintenance(this)) {
+        return;
+      }
+      conflict = storage.createFullError(tableWrites.getLast().table());
+    } else if (conflict == null) {
+      conflict = findUniqueKeyConflict(tableWrites);
+    }
     QueryResponse.Written result = new QueryResponse.Written(correlationId, 0, 0);
     if (conflict != null) {
       connection.respond(new QueryResponse.RolledBack(correlationId, conflict));
@@ -54,7 +62,8 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
           request.requestId(),
           result,
           tableWrites.stream().map(OpenTransaction.TableWrites::toBatch).toList(),
-          transaction.writes());
+          transaction.writes(),
+          transaction.getMemory());
     }
     // The next owner of each lock reads this transaction's rows from the overlay.
     transaction.close();

@@ -2,12 +2,12 @@ package io.schemalog.server.query;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.plan.HeapLimits;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.RowChange;
+import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.WriteSet;
@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * that names it. Owned by the event loop.
  */
 final class OpenTransaction {
-  /** The limit on the row images and locks of a transaction, or of an autocommit statement. */
-  static final int MAX_BYTES = HeapLimits.MAX_STATEMENT_BYTES;
 
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -47,11 +45,13 @@ final class OpenTransaction {
   private final EventLoop loop;
   private final RouterConnection connection;
   private final long id;
+  private final Reservation memory;
   private final Set<String> usedTables = new HashSet<>();
   private final List<TableWrites> tableWrites = new ArrayList<>();
   private final List<LockTable.RowLock> locks = new ArrayList<>();
   private WriteSet writes = WriteSet.EMPTY;
   private long sizeBytes;
+  private long reservedReadKeyBytes;
   private long lastUsedNanos;
   private EventLoop.Timer idleTimer;
   private @Nullable ReadSnapshot snapshot;
@@ -64,6 +64,7 @@ final class OpenTransaction {
     this.loop = loop;
     this.connection = connection;
     this.id = id;
+    this.memory = registry.getMemory().createReservation();
     this.lastUsedNanos = loop.nanoTime();
     this.idleTimer = loop.schedule(IDLE_TIMEOUT, this::checkIdleTime);
   }
@@ -101,6 +102,19 @@ final class OpenTransaction {
 
   long sizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns what the transaction's writes and locks are charged to. */
+  Reservation getMemory() {
+    return memory;
+  }
+
+  /** Charges the keys that plain SELECTs have recorded since the last call. */
+  void reserveReadKeys() {
+    if (snapshot != null && snapshot.getReadKeyBytes() > reservedReadKeyBytes) {
+      memory.reserve(snapshot.getReadKeyBytes() - reservedReadKeyBytes);
+      reservedReadKeyBytes = snapshot.getReadKeyBytes();
+    }
   }
 
   WriteSet writes() {
@@ -159,8 +173,17 @@ final class OpenTransaction {
     return false;
   }
 
-  /** Takes the locks and the writes of a statement, none of whose rows another has locked. */
-  void addStatement(String table, TableLayout layout, ExecutionResult result, long byteCount) {
+  /**
+   * Takes the locks and the writes of a statement, none of whose rows another has locked.
+   *
+   * @param newWrites this transaction's writes followed by the statement's
+   */
+  void addStatement(
+      String table,
+      TableLayout layout,
+      ExecutionResult result,
+      long byteCount,
+      WriteSet newWrites) {
     sizeBytes += byteCount;
     registry.addBytes(byteCount);
     for (byte[] key : result.lockedKeys()) {
@@ -178,7 +201,7 @@ final class OpenTransaction {
         tableWrites.add(new TableWrites(table, layout.version().index(), new ArrayList<>()));
       }
       tableWrites.getLast().changes().addAll(changes.changes());
-      writes = writes.plusChanges(layout, changes.changes());
+      writes = newWrites;
     }
   }
 
@@ -190,6 +213,7 @@ final class OpenTransaction {
     abortReason = reason;
     registry.remove(this);
     registry.addBytes(-sizeBytes);
+    memory.close();
     writes = WriteSet.EMPTY;
     tableWrites.clear();
     closeSnapshot();

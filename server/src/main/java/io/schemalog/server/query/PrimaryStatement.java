@@ -12,8 +12,10 @@ import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.RowChange;
-import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.memory.MemoryBudget;
+import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.SortedView;
+import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.WriteSet;
 import java.time.Duration;
@@ -175,7 +177,14 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
 
   @Override
   void onError(SqlException error) {
-    if (finishExecution()) {
+    if (!finishExecution()) {
+      return;
+    }
+    if (transaction != null
+        && (error.error() == SqlError.OVERLOADED || error.error() == SqlError.CONFLICT)) {
+      // Their SQLSTATE tells clients to start the transaction again.
+      rollBack(error);
+    } else {
       path.respondWhenStable(connection, new QueryResponse.Failed(request.correlationId(), error));
     }
   }
@@ -189,22 +198,73 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
     LockTable.RowLock conflict =
         path.transactions().locks().findConflict(table.layout(), result.lockedKeys(), transaction);
     long byteCount = OpenTransaction.measureBytes(result);
+    int maxBytes = path.context().memory().getLimits().statementBytes();
     if (conflict != null) {
       waitForLock(conflict);
-    } else if (byteCount + (transaction == null ? 0 : transaction.sizeBytes())
-        > OpenTransaction.MAX_BYTES) {
+    } else if (byteCount + (transaction == null ? 0 : transaction.sizeBytes()) > maxBytes) {
       onError(
           new SqlException(
               SqlError.TRANSACTION_TOO_LARGE,
-              "The transaction's rows exceed the limit of "
-                  + OpenTransaction.MAX_BYTES
-                  + " bytes"));
+              "The transaction's rows exceed the limit of " + maxBytes + " bytes"));
     } else {
-      switch (result) {
-        case ExecutionResult.Rows rows -> finishRead(table, rows, byteCount);
-        case ExecutionResult.Changes changes -> finishWrite(table, changes, byteCount);
-      }
+      finishWithinBudget(table, result, byteCount);
     }
+  }
+
+  /** A statement that the memory budget refuses leaves its transaction's charge as it was. */
+  private void finishWithinBudget(StoredTable table, ExecutionResult result, long byteCount) {
+    MemoryBudget budget = path.context().memory();
+    Reservation memory =
+        transaction != null
+            ? transaction.getMemory()
+            : kind == PlanKind.DELETE
+                ? budget.createDeleteReservation()
+                : budget.createReservation();
+    long earlierBytes = memory.getSizeBytes();
+    WriteSet writes = transaction == null ? WriteSet.EMPTY : transaction.writes();
+    try {
+      if (result instanceof ExecutionResult.Changes changes) {
+        memory.reserve(byteCount);
+        writes = stageWrites(table, changes, writes, memory);
+      } else if (transaction != null) {
+        memory.reserve(byteCount);
+        transaction.reserveReadKeys();
+      }
+    } catch (SqlException e) {
+      memory.release(memory.getSizeBytes() - earlierBytes);
+      if (e.error() != SqlError.TABLE_FULL
+          || !path.context().state().rows().getBudget().waitForMaintenance(this)) {
+        onError(e);
+      }
+      return;
+    }
+    switch (result) {
+      case ExecutionResult.Rows rows -> finishRead(table, rows, byteCount);
+      case ExecutionResult.Changes changes ->
+          finishWrite(table, changes, byteCount, writes, memory);
+    }
+  }
+
+  /**
+   * Returns {@code earlier} followed by the statement's writes, or throws if they must not be made.
+   */
+  private WriteSet stageWrites(
+      StoredTable table, ExecutionResult.Changes result, WriteSet earlier, Reservation memory) {
+    if (transaction != null
+        && transaction.wouldLoseUpdate(table.layout(), result.lockedKeys(), path.getLatestView())) {
+      throw new SqlException(
+          SqlError.CONFLICT,
+          "A row of table '%s' changed after this transaction read it; retry, or use SELECT ... FOR UPDATE"
+              .formatted(request.table()));
+    }
+    WriteSet writes = earlier.plusChanges(table.layout(), result.changes(), memory);
+    StorageBudget storage = path.context().state().rows().getBudget();
+    long growthBytes = writes.getGrowth().byteCount();
+    boolean storesRows = kind != PlanKind.DELETE && !result.changes().isEmpty();
+    if (storesRows && !(storage.hasRoomForWrite(growthBytes) && storage.hasRoomForUpdates())) {
+      throw storage.createFullError(request.table());
+    }
+    return writes;
   }
 
   /** Releases the gate, and returns false if what happened between slices voids the execution. */
@@ -227,7 +287,8 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
 
   private void finishRead(StoredTable table, ExecutionResult.Rows rows, long byteCount) {
     if (transaction != null) {
-      transaction.addStatement(request.table(), table.layout(), rows, byteCount);
+      transaction.addStatement(
+          request.table(), table.layout(), rows, byteCount, transaction.writes());
     }
     QueryResponse response =
         new QueryResponse.Rows(
@@ -240,33 +301,22 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
     }
   }
 
-  private void finishWrite(StoredTable table, ExecutionResult.Changes result, long byteCount) {
+  private void finishWrite(
+      StoredTable table,
+      ExecutionResult.Changes result,
+      long byteCount,
+      WriteSet writes,
+      Reservation memory) {
     List<RowChange> changes = result.changes();
-    ServerContext context = path.context();
-    if (kind == PlanKind.INSERT
-        && context.state().rows().sizeBytes() > context.options().memoryLimits().storageBytes()) {
-      onError(
-          new SqlException(
-              SqlError.TABLE_FULL,
-              "The table '%s' is full: the shard's rows exceed %d bytes; raise server_heap"
-                  .formatted(request.table(), context.options().memoryLimits().storageBytes())));
-      return;
-    }
-    if (transaction != null
-        && transaction.wouldLoseUpdate(table.layout(), result.lockedKeys(), path.getLatestView())) {
-      rollBack(
-          new SqlException(
-              SqlError.CONFLICT,
-              "A row of table '%s' changed after this transaction read it; retry, or use SELECT ... FOR UPDATE"
-                  .formatted(request.table())));
-      return;
-    }
+
     table.raiseAutoIncrement(result.highestAutoIncrement());
     QueryResponse.Written written =
         new QueryResponse.Written(
             request.correlationId(), result.affectedRows(), result.lastInsertId());
     if (transaction != null) {
-      transaction.addStatement(request.table(), table.layout(), result, byteCount);
+      transaction.addStatement(request.table(), table.layout(), result, byteCount, writes);
+    } else if (changes.isEmpty()) {
+      memory.close();
     }
     if (changes.isEmpty()) {
       path.respondWhenStable(connection, written);
@@ -278,11 +328,7 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
           new OpenTransaction.TableWrites(request.table(), table.version().index(), changes)
               .toBatch();
       path.commit(
-          connection,
-          requireNonNull(request.requestId()),
-          written,
-          List.of(batch),
-          WriteSet.EMPTY.plusChanges(table.layout(), changes));
+          connection, requireNonNull(request.requestId()), written, List.of(batch), writes, memory);
     }
   }
 

@@ -3,6 +3,7 @@ package io.schemalog.server.query;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
@@ -130,6 +131,10 @@ public final class QueryService {
           new QueryResponse.Failed(request.correlationId(), StatementRun.toInternalError(e)));
       return;
     }
+    if (!connection.getMemory().tryHoldRequest(request, kind)) {
+      connection.respond(new QueryResponse.Overloaded(request.correlationId()));
+      return;
+    }
     if (autocommit && kind == PlanKind.SELECT) {
       new AutocommitRead(this, connection, request).start();
       return;
@@ -163,12 +168,26 @@ public final class QueryService {
 
     @Override
     public void onOpen(Connection<QueryMessage> connection) {
-      router = new RouterConnection(connection, number, counters);
+      router = new RouterConnection(connection, number, counters, context.memory());
+    }
+
+    @Override
+    public boolean admitLargeMessage(int length, ByteReader prefix) {
+      RouterConnection opened = requireNonNull(router);
+      // Requests and responses start alike.
+      QueryResponse refusal =
+          opened.getMemory().admitArrivingRequest(QueryResponse.readCorrelationId(prefix), length);
+      if (refusal != null) {
+        counters.recordRequest();
+        opened.respond(refusal);
+      }
+      return refusal == null;
     }
 
     @Override
     public void onMessage(Connection<QueryMessage> connection, QueryMessage message) {
       RouterConnection opened = requireNonNull(router);
+      opened.getMemory().releaseArrivingRequest();
       if (!(message instanceof QueryRequest request)) {
         opened.close();
       } else if (!opened.isClosed()) {
@@ -180,7 +199,7 @@ public final class QueryService {
     public void onWritable(Connection<QueryMessage> connection) {
       connection.setReading(true);
       if (router != null) {
-        router.resumeReads();
+        router.onWritable();
       }
     }
 

@@ -27,9 +27,13 @@ final class ReadSnapshot {
   /** Beyond this many rows, every row counts as read. */
   private static final int MAX_TRACKED_ROWS = 4096;
 
+  /** A set entry, a buffer and an array header. */
+  private static final int KEY_OVERHEAD_BYTES = 104;
+
   private final StoreSnapshot snapshot;
   private final long layoutEpoch;
   private final Set<ByteBuffer> readKeys = new HashSet<>();
+  private long readKeyBytes;
 
   ReadSnapshot(RowStore rows) {
     this.snapshot = rows.takeSnapshot();
@@ -38,6 +42,10 @@ final class ReadSnapshot {
 
   void close() {
     snapshot.close();
+  }
+
+  long getReadKeyBytes() {
+    return readKeyBytes;
   }
 
   boolean canRead(TableLayout layout) {
@@ -102,8 +110,9 @@ final class ReadSnapshot {
     }
 
     private void recordKey(byte[] key) {
-      if (readKeys.size() < MAX_TRACKED_ROWS) {
-        readKeys.add(ByteBuffer.wrap(table.layout().getStorageKey(key)));
+      if (readKeys.size() < MAX_TRACKED_ROWS
+          && readKeys.add(ByteBuffer.wrap(table.layout().getStorageKey(key)))) {
+        readKeyBytes += KEY_OVERHEAD_BYTES + key.length;
       }
     }
 

@@ -3,6 +3,7 @@ package io.schemalog.server.query;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.transport.Connection;
+import io.schemalog.server.memory.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ final class RouterConnection {
   private final ArrayDeque<Runnable> deferredReads = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deferredScans = new ArrayDeque<>();
   private int longScanCount;
-  private long withheldBytes;
+  private final ConnectionMemory memory;
 
   private final Connection<QueryMessage> connection;
   private final long openOrder;
@@ -30,10 +31,19 @@ final class RouterConnection {
   private final Map<Long, OpenTransaction> transactions = new HashMap<>();
   private boolean closed;
 
-  RouterConnection(Connection<QueryMessage> connection, long openOrder, QueryCounters counters) {
+  RouterConnection(
+      Connection<QueryMessage> connection,
+      long openOrder,
+      QueryCounters counters,
+      MemoryBudget budget) {
+    this.memory = new ConnectionMemory(budget);
     this.connection = connection;
     this.openOrder = openOrder;
     this.counters = counters;
+  }
+
+  ConnectionMemory getMemory() {
+    return memory;
   }
 
   boolean isNewerThan(RouterConnection other) {
@@ -52,10 +62,14 @@ final class RouterConnection {
   /** Finishes a request. Each gets exactly one call, also after the connection has closed. */
   void respond(QueryResponse response) {
     counters.recordResponse(response);
+    memory.releaseRequest(response.correlationId());
     if (!closed) {
       connection.send(response);
       if (!connection.isWritable()) {
         connection.setReading(false);
+        if (response instanceof QueryResponse.Rows rows) {
+          memory.getQueuedResults().forceReserve(rows.rows().length);
+        }
       }
     }
   }
@@ -65,15 +79,23 @@ final class RouterConnection {
     return isCongested() && deferredReads.add(retry);
   }
 
-  void resumeReads() {
+  /** The send queue has drained. */
+  void onWritable() {
+    memory.getQueuedResults().close();
+    resumeReads();
+  }
+
+  private void resumeReads() {
     while (!deferredReads.isEmpty() && !isCongested()) {
       deferredReads.remove().run();
     }
   }
 
   void addWithheldBytes(long byteCount) {
-    withheldBytes += byteCount;
-    if (byteCount < 0) {
+    if (byteCount > 0) {
+      memory.getWithheldResults().forceReserve(byteCount);
+    } else if (byteCount < 0) {
+      memory.getWithheldResults().release(-byteCount);
       resumeReads();
     }
   }
@@ -97,13 +119,17 @@ final class RouterConnection {
   }
 
   private boolean isCongested() {
-    return !closed && (withheldBytes > MAX_WITHHELD_BYTES || !connection.isWritable());
+    return !closed
+        && (memory.getWithheldResults().getSizeBytes() > MAX_WITHHELD_BYTES
+            || !connection.isWritable());
   }
 
   void close() {
     if (!closed) {
       closed = true;
       connection.close();
+      memory.releaseArrivingRequest();
+      memory.getQueuedResults().close();
       List.copyOf(transactions.values()).forEach(OpenTransaction::close);
       resumeReads();
     }

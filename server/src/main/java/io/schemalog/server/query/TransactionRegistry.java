@@ -5,6 +5,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.server.memory.MemoryBudget;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,16 +13,21 @@ import java.util.Set;
 /** The transactions that are open in one term, and their locks. Owned by the event loop. */
 final class TransactionRegistry {
   static final int MAX_OPEN_TRANSACTIONS = 10_000;
-  static final long MAX_TOTAL_BYTES = 2L * OpenTransaction.MAX_BYTES;
 
   private final EventLoop loop;
+  private final MemoryBudget memory;
   private final LockTable locks = new LockTable();
   private final Set<OpenTransaction> open = new LinkedHashSet<>();
   private long totalBytes;
   private boolean draining;
 
-  TransactionRegistry(EventLoop loop) {
+  TransactionRegistry(EventLoop loop, MemoryBudget memory) {
     this.loop = loop;
+    this.memory = memory;
+  }
+
+  MemoryBudget getMemory() {
+    return memory;
   }
 
   LockTable locks() {
@@ -33,7 +39,8 @@ final class TransactionRegistry {
   }
 
   boolean isFull() {
-    return open.size() >= MAX_OPEN_TRANSACTIONS || totalBytes >= MAX_TOTAL_BYTES;
+    return open.size() >= MAX_OPEN_TRANSACTIONS
+        || totalBytes >= 2L * memory.getLimits().statementBytes();
   }
 
   boolean isDraining() {

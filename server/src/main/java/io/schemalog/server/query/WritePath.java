@@ -5,10 +5,12 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.primary.PrimaryTerm;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.state.RequestResults;
 import io.schemalog.server.storage.SortedView;
+import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.WriteSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,7 +42,7 @@ final class WritePath {
   WritePath(ServerContext context, PrimaryTerm term) {
     this.context = context;
     this.term = term;
-    this.transactions = new TransactionRegistry(context.loop());
+    this.transactions = new TransactionRegistry(context.loop(), context.memory());
   }
 
   PrimaryTerm term() {
@@ -99,14 +101,23 @@ final class WritePath {
     return earlierOutcome == null;
   }
 
-  /** Logs a transaction, shows its writes to later ones, and responds when it is applied. */
+  /**
+   * Logs a transaction, shows its writes to later ones, and responds when it is applied.
+   *
+   * @param writes the store must have room for their growth
+   * @param memory what they are charged to; it is emptied, and the charge lasts until the response
+   */
   void commit(
       RouterConnection connection,
       RequestId id,
       QueryResponse.Written result,
       List<RowBatch> batches,
-      WriteSet writes) {
+      WriteSet writes,
+      Reservation memory) {
     WriteKey key = new WriteKey(id);
+    Reservation entryMemory = memory.transferToNewReservation();
+    StorageBudget storage = context.state().rows().getBudget();
+    storage.reserve(writes.getGrowth());
     term.propose(
         new LogRecord.Transaction(
             id.sessionId(),
@@ -116,6 +127,8 @@ final class WritePath {
             result.lastInsertId(),
             batches),
         applied -> {
+          entryMemory.close();
+          storage.release(writes.getGrowth());
           unappliedWrites.remove(key);
           overlay = overlay.minus(writes);
           connection.respond(

@@ -49,7 +49,7 @@ final class CheckpointFormat {
     state.fences().encode(metadata);
     SystemRecords systemRecords = state.systemRecords();
     SchemaHistory history = state.getHistory();
-    StoreSnapshot snapshot = state.rows().takeSnapshot();
+    StoreSnapshot snapshot = state.rows().takeCheckpointSnapshot();
     List<Map.Entry<String, TableView>> tables = state.rows().captureTables(snapshot);
     return output -> {
       systemRecords.encode(metadata);
@@ -67,8 +67,10 @@ final class CheckpointFormat {
     };
   }
 
-  /** Reads a checkpoint, and adds its tables to the empty store {@code rows}. */
-  static Metadata read(InputStream input, RowStore rows) throws IOException {
+  /**
+   * Reads a checkpoint into the empty store {@code rows}, and runs {@code beforeBlock} as it grows.
+   */
+  static Metadata read(InputStream input, RowStore rows, Runnable beforeBlock) throws IOException {
     DataInputStream data = new DataInputStream(input);
     int version = data.readInt();
     if (version != FORMAT_VERSION) {
@@ -83,7 +85,9 @@ final class CheckpointFormat {
             SystemRecords.decode(reader),
             SchemaHistory.decode(reader));
     reader.requireEnd();
+    rows.getBudget().setHistoryBytes(HistorySize.estimateBytes(metadata.history()));
     for (ByteReader block = readBlock(data); block.remaining() > 0; block = readBlock(data)) {
+      beforeBlock.run();
       readRows(block, metadata.history(), rows);
     }
     if (rows.tableCount() != metadata.history().catalog().size()) {

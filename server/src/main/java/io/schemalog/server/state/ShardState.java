@@ -12,6 +12,7 @@ import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.server.log.LogRecord;
+import io.schemalog.server.memory.MemoryLimits;
 import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.StoredTable;
@@ -20,20 +21,31 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state that the committed log determines. Owned by the event loop. Restoring a checkpoint
  * replaces the parts, so callers do not keep them beyond one event.
  */
 public final class ShardState {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardState.class);
+  private static final long DISCARD_TIMEOUT_SECONDS = 60;
+
   private final int shard;
   private final EventLoop loop;
   private final Executor background;
   private final SliceScheduler slices;
+  private final MemoryLimits limits;
+  private final AtomicBoolean reportedOvercommitment = new AtomicBoolean();
 
   private long appliedTerm;
   private long appliedIndex;
+  private long pruneCount;
   private LogPosition pruneFloor;
   private SchemaHistory history;
   private RowStore rows;
@@ -41,14 +53,16 @@ public final class ShardState {
   private SystemRecords systemRecords = SystemRecords.EMPTY;
   private RolloutFences fences = new RolloutFences();
 
-  public ShardState(int shard, EventLoop loop, Executor background, SliceScheduler slices) {
+  public ShardState(
+      int shard, EventLoop loop, Executor background, SliceScheduler slices, MemoryLimits limits) {
     this.shard = shard;
     this.loop = loop;
     this.background = background;
     this.slices = slices;
+    this.limits = limits;
     this.pruneFloor = LogPosition.startOf(shard);
     this.history = SchemaHistory.empty(shard);
-    this.rows = new RowStore(loop, slices);
+    this.rows = new RowStore(loop, slices, limits);
   }
 
   public int shard() {
@@ -115,6 +129,7 @@ public final class ShardState {
     }
     appliedTerm = term;
     appliedIndex = index;
+    reportOvercommitment(rows);
   }
 
   /** Captures the state for a checkpoint. Copies no row. */
@@ -124,8 +139,9 @@ public final class ShardState {
 
   /** Decodes a checkpoint on any thread, and returns the action that installs it on the loop. */
   public Runnable readCheckpoint(long index, long term, InputStream input) throws IOException {
-    RowStore restoredRows = new RowStore(loop, slices);
-    CheckpointFormat.Metadata metadata = CheckpointFormat.read(input, restoredRows);
+    RowStore restoredRows = new RowStore(loop, slices, limits);
+    CheckpointFormat.Metadata metadata =
+        CheckpointFormat.read(input, restoredRows, () -> makeRoomFor(restoredRows));
     return () -> {
       appliedTerm = term;
       appliedIndex = index;
@@ -136,6 +152,31 @@ public final class ShardState {
       systemRecords = metadata.systemRecords();
       fences = metadata.fences();
     };
+  }
+
+  /**
+   * Discards the live rows if the heap cannot hold them beside those of a checkpoint. No entry is
+   * applied while one is read, so a live size that this thread sees is at worst too large.
+   */
+  private void makeRoomFor(RowStore restoredRows) {
+    reportOvercommitment(restoredRows);
+    RowStore liveRows = rows;
+    long liveBytes = liveRows.sizeBytes();
+    if (liveBytes > 0
+        && liveBytes + restoredRows.getBudget().getUsedBytes() > limits.storageBytes()) {
+      CompletableFuture.runAsync(liveRows::discardRows, loop)
+          .orTimeout(DISCARD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
+    }
+  }
+
+  private void reportOvercommitment(RowStore store) {
+    if (store.getBudget().isOvercommitted() && !reportedOvercommitment.getAndSet(true)) {
+      LOG.warn(
+          "shard {}: the tables need more than the {} bytes that server_heap gives them. Raise it if the server runs out of memory, or delete data; see docs/operations.md",
+          shard,
+          limits.storageBytes());
+    }
   }
 
   private void applyRows(RowBatch batch, long index) {
@@ -151,6 +192,7 @@ public final class ShardState {
   }
 
   private void applySchemaChange(SchemaChange change, LogPosition position) {
+    addHistoryBytes(HistorySize.estimateGrowth(history, change));
     // Pruning forgets change ids, so it must be complete for all servers to decide alike.
     history = history.pruneThrough(pruneFloor.index()).apply(change, position);
     SavedChange saved = history.findChange(position.index());
@@ -166,6 +208,10 @@ public final class ShardState {
         name -> requireNonNull(requireNonNull(transitions.get(name)).after()));
   }
 
+  private void addHistoryBytes(long byteCount) {
+    rows.getBudget().setHistoryBytes(Math.max(0, rows.getBudget().getHistoryBytes() + byteCount));
+  }
+
   /** Pruning a history rebuilds it, which takes too long for the event loop. */
   @SuppressWarnings("ReferenceEquality")
   private void raisePruneFloor(LogPosition floor) {
@@ -174,9 +220,16 @@ public final class ShardState {
     }
     pruneFloor = floor;
     SchemaHistory unpruned = history;
+    RowStore store = rows;
+    long unprunedBytes = store.getBudget().getHistoryBytes();
+    long sequence = ++pruneCount;
     background.execute(() -> {
       SchemaHistory pruned = unpruned.pruneThrough(floor.index());
+      long prunedBytes = HistorySize.estimateBytes(pruned);
       loop.execute(() -> {
+        if (rows == store && sequence == pruneCount) {
+          addHistoryBytes(prunedBytes - unprunedBytes);
+        }
         if (history == unpruned) {
           history = pruned;
         }

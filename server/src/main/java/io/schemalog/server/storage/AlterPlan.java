@@ -2,14 +2,51 @@ package io.schemalog.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowConverter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What one ALTER means for a table's stored rows and indexes. */
-record AlterPlan(TableLayout source, TableDefinition target, RowConverter converter) {
+record AlterPlan(
+    TableLayout source,
+    TableDefinition target,
+    RowConverter converter,
+    List<FillValue> fillValues) {
+  /** Returns the bytes that the added columns take in each existing row. */
+  long computeFillBytes() {
+    TableDefinition before = source.version().definition();
+    long byteCount = 0;
+    for (Column column : target.columns()) {
+      byteCount += before.findOrdinalById(column.id()) < 0 ? 1 : 0;
+    }
+    for (FillValue fill : fillValues) {
+      int ordinal = target.findOrdinalById(fill.columnId());
+      if (ordinal >= 0) {
+        byteCount +=
+            RowCodec.encode(List.of(target.columnTypes().get(ordinal)), new Object[] {fill.value()})
+                    .length
+                - 1;
+      }
+    }
+    return byteCount;
+  }
+
+  /** Returns whether a column's values are converted, so that only a scan can tell their sizes. */
+  boolean changesEncoding() {
+    TableDefinition before = source.version().definition();
+    return converter.canFail()
+        && target.columns().stream()
+            .anyMatch(column ->
+                before.findOrdinalById(column.id()) >= 0
+                    && !converter.preservesEncoding(column.id()));
+  }
+
   /** Returns whether the rows get other primary keys, and so every index gets other entries. */
   boolean changesPrimaryKey() {
     return !hasSameKeys(

@@ -1,5 +1,8 @@
 package io.schemalog.server.storage;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.server.memory.MemoryLimits;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,13 +21,21 @@ final class OrderedMap implements KeyValueSink {
   /** The value's array header and padding, and the entry's share of a half-full leaf. */
   private static final int ENTRY_OVERHEAD_BYTES = 40;
 
+  private final MemoryLimits limits;
   private final ValuePool pool = new ValuePool();
+  private final SnapshotLedger ledger = new SnapshotLedger();
   private WeakReference<SnapshotGroup> snapshots = new WeakReference<>(new SnapshotGroup());
   private long generation;
   private TreeNode root = TreeNode.createEmpty(generation, true);
   private @Nullable View currentView;
   private int lastKeyspaceId;
   private long sizeBytes;
+  private long historyBytes;
+  private boolean discarded;
+
+  OrderedMap(MemoryLimits limits) {
+    this.limits = limits;
+  }
 
   Keyspace createKeyspace() {
     return new Keyspace(++lastKeyspaceId);
@@ -37,27 +48,54 @@ final class OrderedMap implements KeyValueSink {
 
   /** Writes like {@link #write} and returns the previous value, which the next write may reuse. */
   byte @Nullable [] replace(byte[] key, byte @Nullable [] value) {
-    if (currentView != null) {
-      if (currentView.group != null) {
-        generation++;
-      } else {
-        currentView.expired = true;
-      }
-      currentView = null;
-    }
+    expireCurrentView();
+    ledger.removeClosedSnapshots();
     boolean shared = !expireSnapshotsIfClosed();
-    root = root.prepareRoot(generation, shared);
-    byte[] previous = root.write(key, value == null ? null : pool.copyValue(value), shared);
+    root = root.prepareRoot(generation, shared ? ledger : null);
+    byte[] previous =
+        root.write(key, value == null ? null : pool.copyValue(value), shared ? ledger : null);
     if (previous != null && !shared) {
       pool.recycleArray(previous);
     }
     sizeBytes += estimateSize(key, value) - estimateSize(key, previous);
+    while (ledger.getRetainedBytes() > getMaxRetainedBytes() && ledger.abortOldestSnapshot()) {
+      // The next oldest may retain the same rows.
+    }
     return previous;
+  }
+
+  /** Returns the heap of replaced rows and nodes that open snapshots retain. */
+  long getRetainedBytes() {
+    ledger.removeClosedSnapshots();
+    return ledger.getRetainedBytes();
+  }
+
+  /** Returns whether a snapshot that cannot be aborted has outgrown the budget. */
+  boolean retainsTooMuch() {
+    return getRetainedBytes() > getMaxRetainedBytes();
+  }
+
+  /** Frees all entries for good. Every view then throws, and every sliced task finds its end. */
+  void discard() {
+    expireCurrentView();
+    while (ledger.abortOldestSnapshot()) {
+      // Each retains a tree.
+    }
+    discarded = true;
+    root = TreeNode.createEmpty(generation, true);
+    sizeBytes = 0;
+  }
+
+  boolean isDiscarded() {
+    return discarded;
   }
 
   /** Returns the entries for one step of a sliced task; fewer than a step's worth are the last. */
   List<SortedView.Entry> readStep(Keyspace keyspace, byte[] from) {
     List<SortedView.Entry> step = new ArrayList<>(SliceScheduler.ROWS_PER_STEP);
+    if (discarded) {
+      return step;
+    }
     Iterator<SortedView.Entry> entries = keyspace.scanFrom(getCurrentView(), from);
     while (step.size() < SliceScheduler.ROWS_PER_STEP && entries.hasNext()) {
       step.add(entries.next());
@@ -79,24 +117,67 @@ final class OrderedMap implements KeyValueSink {
     return sizeBytes;
   }
 
+  /** Returns the storage that is taken outside the map, and so is not free for snapshots. */
+  long getHistoryBytes() {
+    return historyBytes;
+  }
+
+  void setHistoryBytes(long byteCount) {
+    historyBytes = byteCount;
+  }
+
   /** Returns a view that expires at the next write, unless a snapshot is taken before that. */
   SortedView getCurrentView() {
     if (currentView == null) {
-      currentView = new View(root);
+      currentView = createView();
     }
     return currentView;
   }
 
   /** Returns a snapshot of the current view. */
   StoreSnapshot takeSnapshot() {
+    View view = (View) getCurrentView();
+    return openSnapshot(view, () -> view.root = null);
+  }
+
+  /** Returns a snapshot that is never aborted. Writers must heed {@link #retainsTooMuch}. */
+  StoreSnapshot takeUnabortableSnapshot() {
+    return openSnapshot(createView(), null);
+  }
+
+  private View createView() {
+    return new View(discarded ? null : root);
+  }
+
+  private long getMaxRetainedBytes() {
+    return limits.snapshotBytes() + Math.max(0, limits.storageBytes() - sizeBytes - historyBytes);
+  }
+
+  private void expireCurrentView() {
+    if (currentView != null) {
+      currentView.expired = currentView.group == null;
+      currentView = null;
+    }
+  }
+
+  /** An aborted snapshot stays open in its group, since another thread may be amid a read. */
+  private StoreSnapshot openSnapshot(View view, @Nullable Runnable abort) {
     SnapshotGroup group = snapshots.get();
     if (group == null) {
       group = new SnapshotGroup();
       snapshots = new WeakReference<>(group);
     }
-    View view = (View) getCurrentView();
     view.group = group;
-    return new StoreSnapshot(view, group.openCount);
+    AtomicInteger openCount = group.openCount;
+    openCount.incrementAndGet();
+    long number = ++generation;
+    ledger.addSnapshot(number, abort);
+    return new StoreSnapshot(
+        view,
+        () -> {
+          ledger.markClosed(number);
+          openCount.decrementAndGet();
+        });
   }
 
   /** Returns whether no snapshot is open, and then makes the views of closed ones refuse reads. */
@@ -109,7 +190,7 @@ final class OrderedMap implements KeyValueSink {
     return group == null || group.expired;
   }
 
-  private static long estimateSize(byte[] key, byte @Nullable [] value) {
+  static long estimateSize(byte[] key, byte @Nullable [] value) {
     // Insertions in random order leave a third of a leaf's key array unused.
     return value == null ? 0 : ENTRY_OVERHEAD_BYTES + key.length * 3L / 2 + value.length;
   }
@@ -121,18 +202,19 @@ final class OrderedMap implements KeyValueSink {
   }
 
   private static final class View implements SortedView {
-    private final TreeNode root;
+    /** Null once the snapshot is aborted. */
+    private volatile @Nullable TreeNode root;
+
     private @Nullable SnapshotGroup group;
     private boolean expired;
 
-    View(TreeNode root) {
+    View(@Nullable TreeNode root) {
       this.root = root;
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      requireUnexpired();
-      return root.get(key);
+      return requireRoot().get(key);
     }
 
     @Override
@@ -145,14 +227,14 @@ final class OrderedMap implements KeyValueSink {
 
             @Override
             public @Nullable Entry get() {
-              requireUnexpired();
+              TreeNode tree = requireRoot();
               if (leaf == null || index < 0 || index == leaf.size()) {
                 // Leaves have no sibling links, which copying one would invalidate.
                 byte[] bound =
                     lastKey == null
                         ? (descending ? to : from)
                         : descending ? lastKey : Keyspace.computeSuccessor(lastKey);
-                leaf = root.findLeaf(bound, descending);
+                leaf = tree.findLeaf(bound, descending);
                 if (leaf == null) {
                   return null;
                 }
@@ -170,10 +252,17 @@ final class OrderedMap implements KeyValueSink {
           });
     }
 
-    private void requireUnexpired() {
+    private TreeNode requireRoot() {
+      TreeNode tree = root;
+      if (tree == null) {
+        throw new SqlException(
+            SqlError.OVERLOADED,
+            "The snapshot was aborted because the server has no memory for the rows that changed since; retry, or raise server_heap");
+      }
       if (expired || (group != null && group.expired)) {
         throw new IllegalStateException("the map was written after this view was taken");
       }
+      return tree;
     }
   }
 }

@@ -9,6 +9,9 @@ import java.util.Arrays;
 sealed class PackedKeys permits TreeNode {
   static final int CAPACITY = 32;
 
+  /** Beyond this, the unused part of the array is at most half of the used part. */
+  private static final int MAX_FREE_SLACK_BYTES = 512;
+
   /** Key {@code i} occupies {@link #bytes} from {@code offsets[i]} to {@code offsets[i + 1]}. */
   private final int[] offsets = new int[CAPACITY + 1];
 
@@ -58,7 +61,12 @@ sealed class PackedKeys permits TreeNode {
     int requiredBytes = offsets[size] + key.length;
     if (requiredBytes > bytes.length) {
       int fullBytes = Math.ceilDiv(requiredBytes, size + 1) * CAPACITY;
-      bytes = Arrays.copyOf(bytes, Math.min(fullBytes, 2 * requiredBytes));
+      bytes =
+          Arrays.copyOf(
+              bytes,
+              Math.min(
+                  Math.min(fullBytes, 2 * requiredBytes),
+                  requiredBytes + getMaxSlackBytes(requiredBytes)));
     }
     int start = offsets[index];
     System.arraycopy(bytes, start, bytes, start + key.length, offsets[size] - start);
@@ -76,9 +84,26 @@ sealed class PackedKeys permits TreeNode {
       offsets[later] = offsets[later + 1] - length;
     }
     size--;
+    trimSlack();
   }
 
   final void truncateKeys(int newSize) {
     size = newSize;
+    trimSlack();
+  }
+
+  final int getKeyCapacityBytes() {
+    return bytes.length;
+  }
+
+  final void trimSlack() {
+    int usedBytes = offsets[size];
+    if (bytes.length - usedBytes > getMaxSlackBytes(usedBytes)) {
+      bytes = Arrays.copyOf(bytes, usedBytes + getMaxSlackBytes(usedBytes) / 2);
+    }
+  }
+
+  private static int getMaxSlackBytes(int usedBytes) {
+    return Math.max(MAX_FREE_SLACK_BYTES, usedBytes / 2);
   }
 }

@@ -7,10 +7,12 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.server.memory.MemoryLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +23,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Owned by the event loop, except that the background thread may fill a new store.
  */
 public final class RowStore {
-  private final OrderedMap map = new OrderedMap();
+  /** A row leaves room for its key, so that deleting it stays within the limit of a statement. */
+  private static final int ROW_KEY_ALLOWANCE_BYTES = 32 << 10;
+
+  private final OrderedMap map;
+  private final StorageBudget budget;
+  private final int maxRowBytes;
   private final Map<String, StoredTable> tables = new HashMap<>();
   private final ConverterCache converters = new ConverterCache();
   private final EventLoop loop;
   private final SliceScheduler slices;
   private long layoutEpoch;
 
-  public RowStore(EventLoop loop, SliceScheduler slices) {
+  public RowStore(EventLoop loop, SliceScheduler slices, MemoryLimits limits) {
+    this.map = new OrderedMap(limits);
+    this.budget = new StorageBudget(map, loop, slices, limits);
+    this.maxRowBytes = limits.statementBytes() - ROW_KEY_ALLOWANCE_BYTES;
     this.loop = loop;
     this.slices = slices;
   }
@@ -44,6 +54,24 @@ public final class RowStore {
   /** Returns an estimate of the heap that rows and indexes occupy. */
   public long sizeBytes() {
     return map.sizeBytes();
+  }
+
+  public StorageBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns the heap of replaced rows that open snapshots retain. */
+  public long getSnapshotBytes() {
+    return map.getRetainedBytes();
+  }
+
+  /** Frees all rows, for a store that is about to be replaced. Every later read throws. */
+  public void discardRows() {
+    map.discard();
+  }
+
+  public boolean isDiscarded() {
+    return map.isDiscarded();
   }
 
   /** Returns a number that grows whenever a table gets a new layout. */
@@ -63,6 +91,11 @@ public final class RowStore {
     return map.takeSnapshot();
   }
 
+  /** Returns a snapshot that is never aborted: applying entries waits for it instead. */
+  public StoreSnapshot takeCheckpointSnapshot() {
+    return map.takeUnabortableSnapshot();
+  }
+
   /** Returns every table of {@code snapshot}, which was just taken, in no particular order. */
   public List<Map.Entry<String, TableView>> captureTables(StoreSnapshot snapshot) {
     List<Map.Entry<String, TableView>> views = new ArrayList<>(tables.size());
@@ -79,6 +112,7 @@ public final class RowStore {
     StoredTable table =
         new StoredTable(
             map,
+            budget,
             new TableLayout(
                 version, ++layoutEpoch, map.createKeyspace(), new RowFormats(), indexes, null));
     tables.put(name, table);
@@ -91,12 +125,30 @@ public final class RowStore {
    */
   public @Nullable Validation startValidation(StoredTable table, TableChange.Alter alter) {
     AlterPlan plan = planAlter(table, alter);
-    if (!Validation.isNeeded(plan)) {
+    if (!Validation.isNeeded(table, plan, maxRowBytes)) {
       return null;
     }
-    Validation validation = new Validation(map, table, alter, plan, this::reclaim);
+    Validation validation = new Validation(map, table, alter, plan, budget, maxRowBytes);
     table.setValidation(validation);
     return validation;
+  }
+
+  /**
+   * Returns what {@code alter} will add to the store, beyond the indexes that its validation has
+   * built. New writes to {@code table} must be held.
+   */
+  public long computeGrowthBytes(StoredTable table, TableChange.Alter alter) {
+    Validation validation = table.validation();
+    OptionalLong measured =
+        validation == null ? OptionalLong.empty() : validation.findGrowthBytes();
+    return measured.orElseGet(() ->
+        (table.getRowCount() + budget.getReservedRowCount())
+            * planAlter(table, alter).computeFillBytes());
+  }
+
+  /** Rewrites the table's rows in its current definition, in the background. */
+  public void startCompaction(StoredTable table) {
+    slices.addMaintenance(table::runCompactionStep);
   }
 
   /**
@@ -143,7 +195,8 @@ public final class RowStore {
     }
     for (StoredTable dropped : detached.values()) {
       stopTasks(dropped);
-      dropped.layout().getKeyspaces().forEach(this::reclaim);
+      dropped.recordDropped();
+      dropped.layout().getKeyspaces().forEach(budget::reclaim);
     }
   }
 
@@ -157,7 +210,8 @@ public final class RowStore {
     return new AlterPlan(
         table.layout(),
         alter.definition(),
-        converters.getConverter(table.version().definition(), alter));
+        converters.getConverter(table.version().definition(), alter),
+        alter.fillValues());
   }
 
   private void alterTable(StoredTable table, TableChange.Alter alter, TableVersion version) {
@@ -198,8 +252,9 @@ public final class RowStore {
             source.formats().evolve(plan.converter(), converters),
             indexes,
             rekeying));
+    table.recordConversion(plan);
     if (needsBuild) {
-      TableBuild build = new TableBuild(map, slices, table, () -> finishBuild(table));
+      TableBuild build = new TableBuild(map, budget, slices, table, () -> finishBuild(table));
       table.setBuild(build);
       slices.startMaintenance(build);
     }
@@ -223,7 +278,7 @@ public final class RowStore {
     List<Keyspace> unused = table.layout().getKeyspaces();
     unused.removeAll(layout.getKeyspaces());
     table.setLayout(layout);
-    unused.forEach(this::reclaim);
+    unused.forEach(budget::reclaim);
   }
 
   private void stopTasks(StoredTable table) {
@@ -235,9 +290,5 @@ public final class RowStore {
     if (validation != null) {
       validation.close();
     }
-  }
-
-  private void reclaim(Keyspace keyspace) {
-    slices.startMaintenance(map.createReclamation(keyspace));
   }
 }

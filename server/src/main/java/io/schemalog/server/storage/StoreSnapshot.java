@@ -1,20 +1,18 @@
 package io.schemalog.server.storage;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 /**
  * Keeps a view readable across writes, by any thread, until it is closed. While a snapshot is open,
- * writes copy what they change. One that is never closed ends when its view is garbage collected.
+ * writes copy what they change. If the replaced rows outgrow the memory budget, the oldest snapshot
+ * is aborted: its reads then throw error 9004, and its owner still closes it.
  */
 public final class StoreSnapshot implements AutoCloseable {
   private final SortedView view;
-  private final AtomicInteger openCount;
+  private final Runnable onClosed;
   private boolean closed;
 
-  StoreSnapshot(SortedView view, AtomicInteger openCount) {
+  StoreSnapshot(SortedView view, Runnable onClosed) {
     this.view = view;
-    this.openCount = openCount;
-    openCount.incrementAndGet();
+    this.onClosed = onClosed;
   }
 
   public SortedView view() {
@@ -26,7 +24,7 @@ public final class StoreSnapshot implements AutoCloseable {
   public void close() {
     if (!closed) {
       closed = true;
-      openCount.decrementAndGet();
+      onClosed.run();
     }
   }
 }

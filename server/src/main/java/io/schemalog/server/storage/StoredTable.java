@@ -5,18 +5,39 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.protocol.change.RowImages;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One table's rows, under whatever name it has. Owned by the event loop. */
 public final class StoredTable {
   private final OrderedMap map;
+  private final StorageBudget budget;
   private TableLayout layout;
   private long highestAutoIncrement;
   private @Nullable TableBuild build;
   private @Nullable Validation validation;
 
-  StoredTable(OrderedMap map, TableLayout layout) {
+  private long rowCount;
+
+  /** An upper bound on the size of any row in the current definition, unless unmeasured. */
+  private long maxRowBytes;
+
+  /** An upper bound on what the rows gain in the current definition, unless unmeasured. */
+  private long deferredBytes;
+
+  /** The next row of the compaction; null if no change since the last one has affected the rows. */
+  private byte @Nullable [] compactionKey;
+
+  /** The growth of the rows that this compaction had no room to rewrite. */
+  private long skippedBytes;
+
+  /** Whether a type change may have enlarged the rows since the last compaction. */
+  private boolean unmeasured;
+
+  StoredTable(OrderedMap map, StorageBudget budget, TableLayout layout) {
     this.map = map;
+    this.budget = budget;
     this.layout = layout;
   }
 
@@ -64,17 +85,117 @@ public final class StoredTable {
     }
   }
 
-  void writeRow(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
-    RowFormats formats = layout.formats();
-    byte[] value = after == null ? null : formats.encode(after);
-    byte[] previous = map.replace(layout.getStorageKey(key), value);
-    formats.countRow(previous, -1);
-    formats.countRow(value, 1);
+  private void writeRow(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
+    byte[] previous =
+        replaceValue(
+            layout.getStorageKey(key), after == null ? null : layout.formats().encode(after));
+    if (previous != null && before != null && deferredBytes > 0) {
+      // A stored value has a header of at least one byte.
+      setDeferredBytes(deferredBytes - Math.max(0, before.length + 1 - previous.length));
+    }
     // While the table is rekeyed, a row that has not moved has no index entries to keep.
     layout.updateIndexes(key, previous == null ? null : before, after, map);
     if (after != null) {
+      maxRowBytes = Math.max(maxRowBytes, after.length);
       observeAutoIncrement(after);
     }
+  }
+
+  /** Moves a row to its new primary key in the format that it has, so that it does not grow. */
+  void moveRow(SortedView.Entry entry, TableLayout.Rekeying rekeying) {
+    byte[] row = layout.formats().decode(entry.value());
+    byte[] key = layout.encodePrimaryKey(row);
+    if (map.getCurrentView().get(rekeying.superseded().addPrefix(key)) == null) {
+      var _ = replaceValue(layout.getStorageKey(key), entry.value());
+      layout.updateIndexes(key, null, row, map);
+      observeAutoIncrement(row);
+    }
+    var _ = replaceValue(entry.key(), null);
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  long getMaxRowBytes() {
+    return maxRowBytes;
+  }
+
+  /** Accounts for a change that has just been applied and has left the stored rows as they are. */
+  void recordConversion(AlterPlan plan) {
+    if (rowCount > 0 && !plan.converter().isIdentity()) {
+      long fillBytes = plan.computeFillBytes();
+      setDeferredBytes(deferredBytes + rowCount * fillBytes);
+      maxRowBytes += fillBytes;
+      unmeasured |= plan.changesEncoding();
+      compactionKey = Keyspace.EMPTY;
+      skippedBytes = 0;
+      publishState();
+    }
+  }
+
+  void recordDropped() {
+    finishCompaction(0);
+  }
+
+  /**
+   * Rewrites some rows in the current definition, which frees dropped columns and makes the table's
+   * size exact. Returns whether none are left, or none can be rewritten before a rekeying has
+   * ended.
+   */
+  boolean runCompactionStep() {
+    if (compactionKey == null || layout.isRekeying()) {
+      return true;
+    } else if (map.retainsTooMuch()) {
+      return false;
+    }
+    List<SortedView.Entry> entries = map.readStep(layout.rows(), compactionKey);
+    entries.forEach(this::compactRow);
+    if (entries.size() < SliceScheduler.ROWS_PER_STEP) {
+      finishCompaction(skippedBytes);
+      return true;
+    }
+    compactionKey = Keyspace.computeSuccessor(Keyspace.removePrefix(entries.getLast().key()));
+    return false;
+  }
+
+  private void compactRow(SortedView.Entry entry) {
+    byte[] row = layout.formats().decode(entry.value());
+    byte[] value = layout.formats().encode(row);
+    int growthBytes = value.length - entry.value().length;
+    maxRowBytes = Math.max(maxRowBytes, row.length);
+    if (!budget.hasPhysicalRoom(growthBytes)) {
+      skippedBytes += growthBytes;
+    } else if (!Arrays.equals(value, entry.value())) {
+      var _ = replaceValue(entry.key(), value);
+      setDeferredBytes(deferredBytes - Math.max(0, growthBytes));
+    }
+  }
+
+  private void finishCompaction(long remainingDeferredBytes) {
+    setDeferredBytes(remainingDeferredBytes);
+    compactionKey = null;
+    unmeasured = false;
+    publishState();
+  }
+
+  private byte @Nullable [] replaceValue(byte[] storageKey, byte @Nullable [] value) {
+    byte[] previous = map.replace(storageKey, value);
+    layout.formats().countRow(previous, -1);
+    layout.formats().countRow(value, 1);
+    rowCount += (value == null ? 0 : 1) - (previous == null ? 0 : 1);
+    return previous;
+  }
+
+  private void setDeferredBytes(long byteCount) {
+    long newDeferredBytes = rowCount == 0 ? 0 : Math.max(0, byteCount);
+    budget.addDeferredBytes(newDeferredBytes - deferredBytes);
+    deferredBytes = newDeferredBytes;
+  }
+
+  private void publishState() {
+    budget.setTableState(
+        this, compactionKey != null && !layout.isRekeying(), unmeasured || build != null);
   }
 
   private void observeAutoIncrement(byte[] row) {
@@ -89,6 +210,7 @@ public final class StoredTable {
 
   void setLayout(TableLayout layout) {
     this.layout = layout;
+    publishState();
   }
 
   @Nullable TableBuild build() {
@@ -97,6 +219,7 @@ public final class StoredTable {
 
   void setBuild(@Nullable TableBuild build) {
     this.build = build;
+    publishState();
   }
 
   @Nullable Validation validation() {

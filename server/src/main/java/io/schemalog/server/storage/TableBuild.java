@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
  */
 final class TableBuild implements SliceScheduler.Task {
   private final OrderedMap map;
+  private final StorageBudget budget;
   private final SliceScheduler slices;
   private final StoredTable table;
   private final Runnable onFinished;
@@ -21,8 +22,14 @@ final class TableBuild implements SliceScheduler.Task {
   private byte[] nextKey = Keyspace.EMPTY;
   private boolean ended;
 
-  TableBuild(OrderedMap map, SliceScheduler slices, StoredTable table, Runnable onFinished) {
+  TableBuild(
+      OrderedMap map,
+      StorageBudget budget,
+      SliceScheduler slices,
+      StoredTable table,
+      Runnable onFinished) {
     this.map = map;
+    this.budget = budget;
     this.slices = slices;
     this.table = table;
     this.onFinished = onFinished;
@@ -48,6 +55,8 @@ final class TableBuild implements SliceScheduler.Task {
   public boolean runStep() {
     if (ended) {
       return true;
+    } else if (budget.yieldIfExhausted()) {
+      return false;
     }
     TableLayout layout = table.layout();
     TableLayout.Rekeying rekeying = layout.rekeying();
@@ -57,13 +66,7 @@ final class TableBuild implements SliceScheduler.Task {
       if (rekeying == null) {
         indexRow(layout, entry);
       } else {
-        byte[] row = layout.formats().decode(entry.value());
-        map.write(entry.key(), null);
-        layout.formats().countRow(entry.value(), -1);
-        byte[] newKey = layout.encodePrimaryKey(row);
-        if (map.getCurrentView().get(rekeying.superseded().addPrefix(newKey)) == null) {
-          table.writeRow(newKey, null, row);
-        }
+        table.moveRow(entry, rekeying);
       }
     }
     if (entries.size() < SliceScheduler.ROWS_PER_STEP) {

@@ -7,6 +7,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.ValueText;
 import java.util.ArrayList;
@@ -14,13 +15,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks, on the primary and before a change is logged, that every row of a table satisfies the new
  * definition. It scans in slices, and checks each write that is applied behind the scan. The new
- * indexes that it builds on the way are taken over if the change is applied.
+ * indexes that it builds on the way are taken over if the change is applied. It also measures what
+ * the change will add to the store.
  *
  * <p>The result holds only while no write to the table is logged but unapplied.
  */
@@ -29,7 +31,16 @@ public final class Validation {
   private final StoredTable table;
   private final TableChange.Alter alter;
   private final AlterPlan plan;
-  private final Consumer<Keyspace> reclaimer;
+  private final StorageBudget budget;
+  private final int maxRowBytes;
+  private final boolean measuresRows;
+
+  /** Null if the rows keep their keys. */
+  private final @Nullable KeyCodec newPrimaryKey;
+
+  /** The indexes that a rekeying will build. They serve only to measure their entries. */
+  private final List<SecondaryIndex> rebuiltIndexes = new ArrayList<>();
+
   private final List<SecondaryIndex> indexes = new ArrayList<>();
   private final RowCursor cursor = new RowCursor();
   private final IndexLoader loader;
@@ -41,29 +52,52 @@ public final class Validation {
   private byte @Nullable [] nextKey = Keyspace.EMPTY;
 
   private @Nullable SqlException violation;
+  private long growthBytes;
 
   Validation(
       OrderedMap map,
       StoredTable table,
       TableChange.Alter alter,
       AlterPlan plan,
-      Consumer<Keyspace> reclaimer) {
+      StorageBudget budget,
+      int maxRowBytes) {
     this.map = map;
     this.table = table;
     this.alter = alter;
     this.plan = plan;
-    this.reclaimer = reclaimer;
+    this.budget = budget;
+    this.maxRowBytes = maxRowBytes;
+    this.measuresRows = needsMeasurement(table, plan, maxRowBytes);
+    if (plan.changesPrimaryKey()) {
+      for (IndexDefinition index : TableLayout.getSecondaryIndexes(plan.target())) {
+        rebuiltIndexes.add(SecondaryIndex.create(plan.target(), index, plan.source().rows(), true));
+      }
+    }
+    this.newPrimaryKey =
+        plan.changesPrimaryKey()
+            ? KeyCodec.of(plan.target(), requireNonNull(plan.target().findPrimaryKey()))
+            : null;
     for (IndexDefinition index : findIndexesToBuild(plan)) {
       indexes.add(SecondaryIndex.create(plan.target(), index, map.createKeyspace(), true));
     }
     this.loader = new IndexLoader(map);
     this.needsConvertedRows =
-        indexes.stream()
-            .anyMatch(index -> index.definition().isUnique() || !plan.converter().isIdentity());
+        measuresRows
+            || indexes.stream()
+                .anyMatch(index -> index.definition().isUnique() || !plan.converter().isIdentity());
   }
 
-  static boolean isNeeded(AlterPlan plan) {
-    return plan.converter().canFail() || !findIndexesToBuild(plan).isEmpty();
+  static boolean isNeeded(StoredTable table, AlterPlan plan, int maxRowBytes) {
+    return plan.converter().canFail()
+        || !findIndexesToBuild(plan).isEmpty()
+        || needsMeasurement(table, plan, maxRowBytes);
+  }
+
+  private static boolean needsMeasurement(StoredTable table, AlterPlan plan, int maxRowBytes) {
+    long fillBytes = plan.computeFillBytes();
+    return plan.changesPrimaryKey()
+        || plan.changesEncoding()
+        || (fillBytes > 0 && table.getMaxRowBytes() + fillBytes > maxRowBytes);
   }
 
   private static List<IndexDefinition> findIndexesToBuild(AlterPlan plan) {
@@ -81,14 +115,28 @@ public final class Validation {
   public boolean runStep() {
     byte[] from = nextKey;
     if (from != null && violation == null) {
+      boolean needsRoom = table.getRowCount() > 0 && (growthBytes > 0 || !indexes.isEmpty());
+      if (needsRoom && !budget.hasRoomForRewrite(growthBytes)) {
+        violation = budget.runMaintenanceStep() ? null : budget.createFullError(alter.name());
+        return violation != null;
+      } else if (needsRoom && map.retainsTooMuch()) {
+        return false;
+      }
+      long sizeBytes = map.sizeBytes();
       List<SortedView.Entry> entries = map.readStep(plan.source().rows(), from);
       entries.forEach(this::checkStoredRow);
+      budget.recordAdmission(map.sizeBytes() - sizeBytes);
       nextKey =
           entries.size() < SliceScheduler.ROWS_PER_STEP
               ? null
               : Keyspace.computeSuccessor(Keyspace.removePrefix(entries.getLast().key()));
     }
     return nextKey == null || violation != null;
+  }
+
+  /** Returns what the change adds to the rows and indexes so far, if the scan measures that. */
+  OptionalLong findGrowthBytes() {
+    return measuresRows ? OptionalLong.of(growthBytes) : OptionalLong.empty();
   }
 
   /** Returns the first violation so far. */
@@ -101,7 +149,7 @@ public final class Validation {
     if (equals(table.validation())) {
       table.setValidation(null);
     }
-    indexes.forEach(index -> reclaimer.accept(index.keyspace()));
+    indexes.forEach(index -> budget.reclaim(index.keyspace()));
     indexes.clear();
   }
 
@@ -148,6 +196,9 @@ public final class Validation {
     try {
       byte[] oldRow = before == null ? null : plan.converter().convert(before);
       byte[] newRow = after == null ? null : plan.converter().convert(after);
+      if (measuresRows) {
+        growthBytes += measureGrowth(key, after, newRow) - measureGrowth(key, before, oldRow);
+      }
       for (SecondaryIndex index : indexes) {
         index.update(key, oldRow, newRow, map);
         if (newRow != null
@@ -159,6 +210,28 @@ public final class Validation {
     } catch (SqlException e) {
       violation = e;
     }
+  }
+
+  /** A rekeying's old indexes are not deducted, since they are freed only while it runs. */
+  private long measureGrowth(byte[] key, byte @Nullable [] row, byte @Nullable [] converted) {
+    if (row == null || converted == null) {
+      return 0;
+    } else if (converted.length > Math.max(row.length, maxRowBytes)) {
+      throw new SqlException(
+          SqlError.LIMIT_EXCEEDED,
+          "A row of table '%s' would have %d bytes, and the limit is %d"
+              .formatted(alter.name(), converted.length, maxRowBytes));
+    }
+    long byteCount = Math.max(0, converted.length - row.length);
+    if (newPrimaryKey != null) {
+      byte[] newKey = newPrimaryKey.encode(converted);
+      byteCount +=
+          Math.max(0, OrderedMap.estimateSize(newKey, row) - OrderedMap.estimateSize(key, row));
+      for (SecondaryIndex index : rebuiltIndexes) {
+        byteCount += OrderedMap.estimateSize(index.encodeEntry(newKey, converted), Keyspace.EMPTY);
+      }
+    }
+    return byteCount;
   }
 
   private SqlException createDuplicateError(IndexDefinition index, byte[] row) {

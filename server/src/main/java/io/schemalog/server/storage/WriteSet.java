@@ -1,5 +1,6 @@
 package io.schemalog.server.storage;
 
+import io.schemalog.plan.StatementMemory;
 import io.schemalog.server.execution.RowChange;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,7 +16,10 @@ import org.pcollections.TreePMap;
  */
 public final class WriteSet {
   public static final WriteSet EMPTY =
-      new WriteSet(TreePMap.<byte[], Write>empty(Arrays::compareUnsigned));
+      new WriteSet(TreePMap.<byte[], Write>empty(Arrays::compareUnsigned), StorageGrowth.NONE);
+
+  /** A tree node, a {@link Write} and two array headers. */
+  private static final int WRITE_OVERHEAD_BYTES = 96;
 
   /** A value, or a removal. Its identity tells one write of a key from a later one. */
   private static final class Write {
@@ -28,38 +32,62 @@ public final class WriteSet {
 
   private final TreePMap<byte[], Write> writes;
 
-  private WriteSet(TreePMap<byte[], Write> writes) {
+  private final StorageGrowth growth;
+
+  private WriteSet(TreePMap<byte[], Write> writes, StorageGrowth growth) {
     this.writes = writes;
+    this.growth = growth;
+  }
+
+  /** Returns what these writes add to the store, if {@link #plusChanges} alone made them. */
+  public StorageGrowth getGrowth() {
+    return growth;
   }
 
   public boolean isEmpty() {
     return writes.isEmpty();
   }
 
-  /** Returns these writes followed by those that {@code changes} make to rows and indexes. */
-  public WriteSet plusChanges(TableLayout layout, List<RowChange> changes) {
+  /**
+   * Returns these writes followed by those that {@code changes} make to rows and indexes.
+   *
+   * @param memory is charged for each write, and throws if it has no room
+   */
+  public WriteSet plusChanges(TableLayout layout, List<RowChange> changes, StatementMemory memory) {
     var sink =
         new KeyValueSink() {
           TreePMap<byte[], Write> result = writes;
+          long growthBytes;
 
           @Override
           public void write(byte[] key, byte @Nullable [] value) {
+            putWrite(key, value);
+            growthBytes += (value == null ? -1 : 1) * OrderedMap.estimateSize(key, Keyspace.EMPTY);
+          }
+
+          void putWrite(byte[] key, byte @Nullable [] value) {
+            memory.reserve(
+                WRITE_OVERHEAD_BYTES + (long) key.length + (value == null ? 0 : value.length));
             result = result.plus(key, new Write(value));
           }
         };
+    long addedRowCount = 0;
     for (RowChange change : changes) {
       byte[] after = change.after();
-      sink.write(
-          layout.getStorageKey(change.key()),
-          after == null ? null : layout.formats().encode(after));
+      byte[] key = layout.getStorageKey(change.key());
+      sink.putWrite(key, after == null ? null : layout.formats().encode(after));
+      sink.growthBytes +=
+          OrderedMap.estimateSize(key, after) - OrderedMap.estimateSize(key, change.before());
+      addedRowCount += (after == null ? 0 : 1) - (change.before() == null ? 0 : 1);
       layout.updateIndexes(change.key(), change.before(), after, sink);
     }
-    return new WriteSet(sink.result);
+    return new WriteSet(
+        sink.result, growth.plus(new StorageGrowth(sink.growthBytes, addedRowCount)));
   }
 
   /** Returns these writes followed by {@code later}. */
   public WriteSet plus(WriteSet later) {
-    return isEmpty() ? later : new WriteSet(writes.plusAll(later.writes));
+    return isEmpty() ? later : new WriteSet(writes.plusAll(later.writes), StorageGrowth.NONE);
   }
 
   /** Returns these writes without those of {@code earlier} that no later write has replaced. */
@@ -74,7 +102,7 @@ public final class WriteSet {
         result = result.minus(entry.getKey());
       }
     }
-    return new WriteSet(result);
+    return new WriteSet(result, StorageGrowth.NONE);
   }
 
   public boolean containsKey(byte[] storageKey) {

@@ -3,6 +3,7 @@ package io.schemalog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.server.memory.MemoryLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +20,7 @@ class OrderedMapTest {
   @Property(tries = 20)
   void mapAndItsSnapshotsMatchModelWhileItGrowsAndShrinks(@ForAll long seed) {
     Random random = new Random(seed);
-    OrderedMap map = new OrderedMap();
+    OrderedMap map = new OrderedMap(MemoryLimits.forHeap(1 << 30));
     NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
     List<Snapshot> snapshots = new ArrayList<>();
     for (int round = 0; round < 20; round++) {
@@ -47,7 +48,7 @@ class OrderedMapTest {
   @Property(tries = 20)
   void ascendingRowsAndEmptyValuesInAdjacentKeyspacesMatchModel(@ForAll long seed) {
     Random random = new Random(seed);
-    OrderedMap map = new OrderedMap();
+    OrderedMap map = new OrderedMap(MemoryLimits.forHeap(1 << 30));
     NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
     List<Snapshot> snapshots = new ArrayList<>();
     for (int sequence = 1; sequence <= 10_000; sequence++) {
@@ -81,7 +82,7 @@ class OrderedMapTest {
   @Property(tries = 20)
   void openSnapshotsMatchModelWhileOthersAreClosed(@ForAll long seed) {
     Random random = new Random(seed);
-    OrderedMap map = new OrderedMap();
+    OrderedMap map = new OrderedMap(MemoryLimits.forHeap(1 << 30));
     NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
     List<Runnable> checks = new ArrayList<>();
     for (int round = 0; round < 200; round++) {
@@ -109,7 +110,7 @@ class OrderedMapTest {
 
   @Test
   void writesReuseArraysOfClosedSnapshotWhichThenRefusesReads() {
-    OrderedMap map = new OrderedMap();
+    OrderedMap map = new OrderedMap(MemoryLimits.forHeap(1 << 30));
     byte[] key = {0};
     map.write(key, new byte[] {1});
     StoreSnapshot snapshot = map.takeSnapshot();
@@ -123,7 +124,7 @@ class OrderedMapTest {
 
   @Test
   void viewThatIsNoSnapshotRefusesReadsAfterWrite() {
-    OrderedMap map = new OrderedMap();
+    OrderedMap map = new OrderedMap(MemoryLimits.forHeap(1 << 30));
     SortedView view = map.getCurrentView();
     map.write(new byte[1], new byte[1]);
     assertThatThrownBy(() -> view.get(new byte[1])).isInstanceOf(IllegalStateException.class);
