@@ -30,12 +30,12 @@ public record ColumnLineage(int legacyId, List<Name> formerNames, int generation
       text = text.toLowerCase(Locale.ROOT);
     }
 
-    private void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer) {
       writer.writeString(text);
       writer.writeVarInt(generation);
     }
 
-    private static Name decode(ByteReader reader) {
+    public static Name decode(ByteReader reader) {
       return new Name(reader.readString(), reader.readVarInt());
     }
   }

@@ -4,8 +4,11 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -29,6 +32,10 @@ public final class ClusterView {
   private final Map<Fingerprint, TableDefinition> definitions;
   private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger loadedShardCount = new AtomicInteger();
+
+  /** Replaced after every change of a view, so that no entry outlives the views that gave it. */
+  private volatile Map<String, List<TableDefinition>> definitionsByTable =
+      new ConcurrentHashMap<>();
 
   ClusterView(
       int shardCount, Map<Fingerprint, TableDefinition> definitions, LongSupplier nanoClock) {
@@ -69,6 +76,28 @@ public final class ClusterView {
         && connectedUntilNanos.get(shard) - nanoClock.getAsLong() > 0;
   }
 
+  /** Returns the distinct definitions that the views have for {@code table}, from a cache. */
+  public List<TableDefinition> listDefinitions(String table) {
+    Map<String, List<TableDefinition>> cache = definitionsByTable;
+    List<TableDefinition> cached = cache.get(table);
+    if (cached != null) {
+      return cached;
+    }
+    Set<TableDefinition> distinct = new LinkedHashSet<>();
+    for (int shard = 0; shard < views.length(); shard++) {
+      ShardView view = views.get(shard);
+      TableDefinition definition = view == null ? null : view.findTable(table);
+      if (definition != null) {
+        distinct.add(definition);
+      }
+    }
+    List<TableDefinition> found = List.copyOf(distinct);
+    if (!found.isEmpty()) {
+      cache.put(table, found);
+    }
+    return found;
+  }
+
   /** Returns a definition that a view has, recently had, or that was fetched by itself. */
   public @Nullable TableDefinition findDefinition(Fingerprint fingerprint) {
     return definitions.get(fingerprint);
@@ -86,6 +115,7 @@ public final class ClusterView {
     if (views.getAndSet(shard, view) == null) {
       loadedShardCount.incrementAndGet();
     }
+    definitionsByTable = new ConcurrentHashMap<>();
     notifyListeners(shard);
   }
 

@@ -62,7 +62,8 @@ public final class ShardView {
 
   /**
    * Returns an index after which, up to this view, the table has not been created, dropped, renamed
-   * or truncated. On a server that has applied it, the name means the same rows and column ids.
+   * or truncated, and no conversion has altered its values. On a server that has applied it, the
+   * name means the same rows and column ids.
    */
   public long getLastReplacedIndex(String name) {
     return replacedIndexes.getUpperBound(name);

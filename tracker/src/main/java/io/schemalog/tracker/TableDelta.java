@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The net effect of one or more changes on one table name.
  *
  * @param fingerprint the name's definition afterwards, or null if it no longer exists
- * @param replacedIndex the last of these changes that replaced the table, or 0 if all altered it
+ * @param replacedIndex the last of these changes that replaced the table or converted its values,
+ *     or 0
  */
 public record TableDelta(
     String name, @Nullable Fingerprint fingerprint, long changedIndex, long replacedIndex) {

@@ -1,11 +1,9 @@
 package io.schemalog.tracker;
 
-import static java.util.function.Predicate.not;
-
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
-import io.schemalog.catalog.history.ColumnName;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
@@ -16,67 +14,100 @@ import java.util.Set;
 
 /**
  * What one table name has been on one shard, as far as its history is retained. When another shard
- * has a table or column that this one lacks, it distinguishes "dropped here" from "not yet received
- * here".
+ * has a table or column that this one lacks, it distinguishes "removed here" from "not yet received
+ * here". Only evidence of a removal makes the absence final, so pruning can only turn a final error
+ * into a retryable one.
  *
  * @param removalCount how often the name was dropped or renamed away
- * @param lastInitialColumnId a column with a higher id was added within this lineage, so {@code
- *     columns} has all of its names. Another column may have had more, in history that release
- *     0.1.0 has pruned.
- * @param columns each name once for every run of consecutive versions that have it
+ * @param isComplete whether {@code namings} covers every version that the name has had
+ * @param namings each naming once for every run of consecutive versions that have it
  */
-public record TableLineage(int removalCount, int lastInitialColumnId, List<ColumnName> columns) {
+public record TableLineage(int removalCount, boolean isComplete, List<Naming> namings) {
   /** Only the newest versions count: an older one is not part of a rollout that is under way. */
   private static final int MAX_VERSION_COUNT = 64;
 
-  static TableLineage of(SchemaHistory history, String table) {
-    List<TableVersion> versions =
-        history.getVersions(table).stream().limit(MAX_VERSION_COUNT).toList();
-    List<TableDefinition> definitions = versions.stream().map(TableVersion::definition).toList();
-    List<ColumnName> formerNames =
-        versions.isEmpty()
-            ? List.of()
-            : history.listFormerColumnNames(table, versions.getLast().index());
-    return new TableLineage(
-        history.countRemovals(table),
-        definitions.stream()
-            .mapToInt(
-                definition -> definition.columns().stream().mapToInt(Column::id).max().orElse(0))
-            .min()
-            .orElse(0),
-        listColumnNames(definitions, formerNames));
-  }
-
-  private static List<ColumnName> listColumnNames(
-      List<TableDefinition> definitions, List<ColumnName> formerNames) {
-    List<ColumnName> names = new ArrayList<>(formerNames);
-    Set<ColumnName> adjacentNames = Set.of();
-    for (TableDefinition definition : definitions) {
-      List<ColumnName> versionNames = definition.columns().stream().map(ColumnName::of).toList();
-      versionNames.stream().filter(not(adjacentNames::contains)).forEach(names::add);
-      adjacentNames = Set.copyOf(versionNames);
+  /** A column under one of its names. */
+  public record Naming(int columnId, ColumnLineage.Name name) {
+    static Naming of(Column column) {
+      return new Naming(
+          column.id(), new ColumnLineage.Name(column.name(), column.lineage().generation()));
     }
-    return List.copyOf(names);
+
+    private void encode(ByteWriter writer) {
+      writer.writeVarInt(columnId);
+      name.encode(writer);
+    }
+
+    private static Naming decode(ByteReader reader) {
+      return new Naming(reader.readVarInt(), ColumnLineage.Name.decode(reader));
+    }
   }
 
-  /** Returns whether the table has or had a column with this id and name on this shard. */
-  public boolean hadColumn(Column column) {
-    return columns.contains(ColumnName.of(column));
+  /** What a shard's own lineage says about a column name that it lacks and another shard has. */
+  public enum Absence {
+    /** Nothing shows that this shard has had the column under that name. */
+    PENDING,
+    /** This shard has dropped the column. */
+    DROPPED,
+    /** This shard has renamed the column, but the other may have renamed it back since. */
+    RENAMED
   }
 
-  /** Returns how often a column with this id was given this name on this shard. */
-  public int countNamings(Column column) {
-    return Collections.frequency(columns, ColumnName.of(column));
+  public static TableLineage of(SchemaHistory history, String table) {
+    List<TableVersion> versions = history.getVersions(table, MAX_VERSION_COUNT);
+    List<Naming> namings = new ArrayList<>();
+    Set<Naming> adjacentNamings = Set.of();
+    for (TableVersion version : versions) {
+      List<Naming> versionNamings =
+          version.definition().columns().stream().map(Naming::of).toList();
+      for (Naming naming : versionNamings) {
+        if (!adjacentNamings.contains(naming)) {
+          namings.add(naming);
+        }
+      }
+      adjacentNamings = Set.copyOf(versionNamings);
+    }
+    boolean isComplete =
+        !versions.isEmpty()
+            && versions.size() < MAX_VERSION_COUNT
+            && history.findChange(versions.getLast().index()) != null;
+    return new TableLineage(history.countRemovals(table), isComplete, List.copyOf(namings));
+  }
+
+  /**
+   * Explains why {@code here}, this shard's current definition, lacks the name of {@code column},
+   * which belongs to another shard's definition {@code elsewhere}.
+   */
+  public Absence explainAbsence(Column column, TableDefinition here, TableDefinition elsewhere) {
+    if (!namings.contains(Naming.of(column))) {
+      return Absence.PENDING;
+    }
+    Column renamed = here.findColumnById(column.id());
+    if (renamed == null) {
+      return Absence.DROPPED;
+    }
+    // A shard that has the new name as well may have made the same rename and reused the old name.
+    return elsewhere.findColumn(renamed.name()) == null ? Absence.RENAMED : Absence.PENDING;
+  }
+
+  /**
+   * Returns whether the shard with the lineage {@code other} has certainly not renamed {@code
+   * column} back to its name since it made the rename that this shard has made.
+   */
+  public boolean isAheadOf(TableLineage other, Column column) {
+    Naming naming = Naming.of(column);
+    return other.isComplete
+        && Collections.frequency(other.namings, naming) <= Collections.frequency(namings, naming);
   }
 
   void encode(ByteWriter writer) {
     writer.writeVarInt(removalCount);
-    writer.writeVarInt(lastInitialColumnId);
-    writer.writeList(columns, ColumnName::encode);
+    writer.writeBoolean(isComplete);
+    writer.writeList(namings, Naming::encode);
   }
 
   static TableLineage decode(ByteReader reader) {
     return new TableLineage(
-        reader.readVarInt(), reader.readVarInt(), reader.readList(ColumnName::decode));
+        reader.readVarInt(), reader.readBoolean(), reader.readList(Naming::decode));
   }
 }

@@ -48,7 +48,7 @@ final class UpdateBuilder {
       for (TableTransition table : change.tables()) {
         TableDelta earlier = tables.get(table.name());
         long replacedIndex =
-            table.isReplacement() ? change.index() : earlier == null ? 0 : earlier.replacedIndex();
+            table.replacesValues() ? change.index() : earlier == null ? 0 : earlier.replacedIndex();
         TableVersion after = table.after();
         tables.put(
             table.name(),

@@ -3,9 +3,9 @@ package io.schemalog.tracker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.history.ColumnName;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.control.ServerRole;
@@ -253,7 +253,12 @@ class NotificationFaultTest {
             new TrackerMessage.Fetch(1, List.of(catalog.hash()), List.of()),
             new Fetched(1, List.of(catalog.toManifest()), List.of(definition)),
             new TrackerMessage.Confirmed(
-                1, 2, new TableLineage(1, 1, List.of(new ColumnName(1, "id")))));
+                1,
+                2,
+                new TableLineage(
+                    1,
+                    true,
+                    List.of(new TableLineage.Naming(1, new ColumnLineage.Name("id", 0))))));
     TrackerMessage message = messages.get(random.nextInt(messages.size()));
     Codec<TrackerMessage> codec = TrackerMessage.PROTOCOL.codec();
     byte[] bytes = codec.toBytes(message);

@@ -61,8 +61,9 @@ class SchemaSubscriberTest {
     assertThat(await(router.confirmTable(0, "table1")).lineage().removalCount()).isEqualTo(1);
     assertThat(await(router.confirmTable(0, "table9")).lineage().removalCount()).isZero();
     TableLineage lineage = await(router.confirmTable(0, "table2")).lineage();
-    assertThat(lineage.hadColumn(Column.of(2, "COLUMN2", ColumnType.INT, true))).isTrue();
-    assertThat(lineage.hadColumn(Column.of(3, "column2", ColumnType.INT, true))).isFalse();
+    assertThat(lineage.namings())
+        .contains(TableLineage.Naming.of(Column.of(2, "COLUMN2", ColumnType.INT, true)))
+        .doesNotContain(TableLineage.Naming.of(Column.of(3, "column2", ColumnType.INT, true)));
   }
 
   @Test

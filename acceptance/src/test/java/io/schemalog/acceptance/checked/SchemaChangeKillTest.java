@@ -44,7 +44,8 @@ final class SchemaChangeKillTest {
         Files.createFile(directory.resolve(step.name()));
         boolean acknowledged =
             new SchemaDriver(run)
-                .applyToShard(round, 0, SchemaChangeKind.EXPAND.buildStatement(table, round));
+                .applyToShard(
+                    round, 0, SchemaChangeKind.EXPAND_REORDER.buildStatement(table, round));
         TestCluster.waitUntil(primary + " halts after " + step, () -> !process.isAlive());
         assertThat(acknowledged)
             .as("the router completes a change whose primary halts after %s", step)

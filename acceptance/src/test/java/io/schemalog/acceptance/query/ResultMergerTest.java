@@ -76,7 +76,7 @@ class ResultMergerTest {
     cluster.run("CREATE TABLE t (id INT PRIMARY KEY, v INT)");
     cluster.changeSchema(1, "ALTER TABLE t RENAME COLUMN v TO old_v, ADD v INT");
     assertThatThrownBy(() -> cluster.run("SELECT * FROM t"))
-        .hasMessageContaining("'old_v' is named 'v'");
+        .hasMessageContaining("'v' is named 'old_v'");
   }
 
   @Test

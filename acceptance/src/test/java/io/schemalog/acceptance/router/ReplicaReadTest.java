@@ -92,6 +92,24 @@ class ReplicaReadTest {
     assertThat(queryRows(reader, "SELECT b FROM renewed")).containsExactly("null");
   }
 
+  @Test
+  void aColumnConvertedAndConvertedBackIsNotReadFromBeforeTheConversion() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE rounded (id INT PRIMARY KEY, price DECIMAL(6,2))",
+        "INSERT INTO rounded VALUES (1, 2.55)");
+    waitUntilReplicasAreCurrent();
+    setDelay(replicas, DELAY);
+    cluster.execute(
+        "orders",
+        "ALTER TABLE rounded MODIFY price DECIMAL(6,1)",
+        "ALTER TABLE rounded MODIFY price DECIMAL(6,2)");
+    assertThat(queryRows(reader, "SELECT price FROM rounded")).containsExactly("2.60");
+
+    cluster.execute("orders", "ALTER TABLE rounded ADD note INT");
+    assertThat(queryRows(reader, "SELECT price FROM rounded")).containsExactly("2.60");
+  }
+
   /** The shapes are equal, so that no fingerprint tells the two tables apart. */
   @Test
   void aSwappedTableIsNeverMissingAndNeverGoesBack() throws Exception {
@@ -139,6 +157,10 @@ class ReplicaReadTest {
         "orders",
         "CREATE TABLE " + table + " (id INT PRIMARY KEY, state CHAR(3), a INT, b INT)",
         "INSERT INTO " + table + " VALUES (1, 'old', 2, 3)");
+    waitUntilReplicasAreCurrent();
+  }
+
+  private static void waitUntilReplicasAreCurrent() {
     waitUntil(
         "all servers have applied the same entries",
         () ->

@@ -2,16 +2,15 @@ package io.schemalog.catalog.history;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
-import java.util.List;
 import java.util.Map;
 
 /**
  * The state that remains of everything at or before {@code index} once that is pruned.
  *
  * @param schemaPosition the last change at or before {@code index}
- * @param lastReplacedIndex no table was replaced after this index and at or before {@code index}
+ * @param lastReplacedIndex no table's values were replaced after this index and at or before {@code
+ *     index}
  * @param changePositions the positions of the most recently pruned changes, by change id
- * @param formerColumnNames by table name, for the tables that have a renamed column
  */
 record HistoryBaseline(
     long index,
@@ -19,5 +18,4 @@ record HistoryBaseline(
     long lastReplacedIndex,
     long nextTableId,
     Map<String, TableVersion> versions,
-    Map<String, LogPosition> changePositions,
-    Map<String, List<ColumnName>> formerColumnNames) {}
+    Map<String, LogPosition> changePositions) {}

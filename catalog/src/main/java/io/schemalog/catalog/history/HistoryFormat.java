@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryFormat {
   private static final int FORMAT_VERSION = 1;
 
-  /** Adds former column names. Written only if there are any, so that older peers read the rest. */
+  /** Written by release 0.2.0, with former column names after the baseline, which are skipped. */
   private static final int FORMER_NAMES_FORMAT_VERSION = 2;
 
   private final Map<TableDefinition, Integer> numbers = new HashMap<>();
@@ -31,19 +31,8 @@ final class HistoryFormat {
 
   static void encode(SchemaHistory history, ByteWriter writer, Runnable afterElement) {
     HistoryFormat format = new HistoryFormat();
-    HistoryBaseline baseline = history.computeBaseline(history.oldestIndex());
-    boolean hasFormerNames = !baseline.formerColumnNames().isEmpty();
-    writer.writeByte(hasFormerNames ? FORMER_NAMES_FORMAT_VERSION : FORMAT_VERSION);
-    format.writeBaseline(baseline, writer, afterElement);
-    if (hasFormerNames) {
-      writer.writeList(
-          baseline.formerColumnNames().entrySet(),
-          (entry, output) -> {
-            output.writeString(entry.getKey());
-            output.writeList(entry.getValue(), ColumnName::encode);
-            afterElement.run();
-          });
-    }
+    writer.writeByte(FORMAT_VERSION);
+    format.writeBaseline(history.computeBaseline(history.oldestIndex()), writer, afterElement);
     writer.writeList(
         history.getChangesAfter(history.oldestIndex()),
         (change, output) -> {
@@ -59,7 +48,11 @@ final class HistoryFormat {
       throw new MalformedDataException("unsupported schema history format " + version);
     }
     HistoryFormat format = new HistoryFormat();
-    SchemaHistory history = SchemaHistory.restore(format.readBaseline(reader, version));
+    SchemaHistory history = SchemaHistory.restore(format.readBaseline(reader));
+    if (version == FORMER_NAMES_FORMAT_VERSION) {
+      readMap(
+          reader, table -> table.readList(name -> Map.entry(name.readVarInt(), name.readString())));
+    }
     for (int remaining = reader.readLength(); remaining > 0; remaining--) {
       history = history.append(format.readChange(history, reader));
     }
@@ -87,17 +80,14 @@ final class HistoryFormat {
         });
   }
 
-  private HistoryBaseline readBaseline(ByteReader reader, int formatVersion) {
+  private HistoryBaseline readBaseline(ByteReader reader) {
     return new HistoryBaseline(
         reader.readVarLong(),
         LogPosition.decode(reader),
         reader.readVarLong(),
         reader.readVarLong(),
         readMap(reader, input -> readVersion(LogPosition.decode(input), input)),
-        readMap(reader, LogPosition::decode),
-        formatVersion == FORMAT_VERSION
-            ? Map.of()
-            : readMap(reader, input -> input.readList(ColumnName::decode)));
+        readMap(reader, LogPosition::decode));
   }
 
   private static <V> Map<String, V> readMap(

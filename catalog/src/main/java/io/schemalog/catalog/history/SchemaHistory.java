@@ -42,8 +42,7 @@ public final class SchemaHistory {
       PMap<String, Revision> revisions,
       PSortedMap<Long, SavedChange> changes,
       PMap<String, LogPosition> changePositions,
-      PMap<Fingerprint, TableDefinition> definitions,
-      Map<String, List<ColumnName>> prunedColumnNames) {}
+      PMap<Fingerprint, TableDefinition> definitions) {}
 
   private final State state;
   private final long oldestIndex;
@@ -59,8 +58,7 @@ public final class SchemaHistory {
   }
 
   public static SchemaHistory empty(int shard) {
-    return restore(
-        new HistoryBaseline(0, LogPosition.startOf(shard), 0, 1, Map.of(), Map.of(), Map.of()));
+    return restore(new HistoryBaseline(0, LogPosition.startOf(shard), 0, 1, Map.of(), Map.of()));
   }
 
   public Catalog catalog() {
@@ -72,7 +70,7 @@ public final class SchemaHistory {
     return state.schemaPosition();
   }
 
-  /** Returns the index of the last change that created, dropped, renamed or truncated any table. */
+  /** Returns the index of the last change that {@link TableTransition#replacesValues}. */
   public long lastReplacedIndex() {
     return state.lastReplacedIndex();
   }
@@ -123,9 +121,14 @@ public final class SchemaHistory {
 
   /** Returns the retained versions that the name has had, newest first. */
   public List<TableVersion> getVersions(String table) {
+    return getVersions(table, Integer.MAX_VALUE);
+  }
+
+  /** Returns the first {@code maxCount} of {@link #getVersions(String)}. */
+  public List<TableVersion> getVersions(String table, int maxCount) {
     List<TableVersion> versions = new ArrayList<>();
     for (Revision revision = state.revisions().get(table);
-        revision != null;
+        revision != null && versions.size() < maxCount;
         revision = revision.previous) {
       if (revision.version != null) {
         versions.add(revision.version);
@@ -134,28 +137,10 @@ public final class SchemaHistory {
     return versions;
   }
 
-  /**
-   * Returns the names that the table's columns at {@code index} had before, one for each rename,
-   * newest first. Pruning keeps them, since only they identify a renamed column whose id differs
-   * between shards.
-   */
-  public List<ColumnName> listFormerColumnNames(String table, long index) {
-    Revision revision = state.revisions().get(table);
-    return revision == null
-        ? List.of()
-        : revision.listFormerColumnNames(
-            index, state.prunedColumnNames().getOrDefault(table, List.of()));
-  }
-
   /** Returns how often, in the retained history, the name was dropped or renamed away. */
   public int countRemovals(String table) {
-    int count = 0;
-    for (Revision revision = state.revisions().get(table);
-        revision != null;
-        revision = revision.previous) {
-      count += revision.version == null ? 1 : 0;
-    }
-    return count;
+    Revision revision = state.revisions().get(table);
+    return revision == null ? 0 : revision.removalCount;
   }
 
   /** Returns all tables at {@code index}, from {@link #oldestIndex} to {@link #knownIndex}. */
@@ -273,22 +258,13 @@ public final class SchemaHistory {
         .limit(PRUNED_CHANGE_ID_COUNT)
         .forEach(entry -> changePositions.put(entry.getKey(), entry.getValue()));
     LogPosition position = lastChange == null ? baselinePosition : lastChange.getValue().position();
-    Map<String, TableVersion> versions = getVersionsAt(index);
-    Map<String, List<ColumnName>> formerColumnNames = new TreeMap<>();
-    for (String table : versions.keySet()) {
-      List<ColumnName> names = listFormerColumnNames(table, index);
-      if (!names.isEmpty()) {
-        formerColumnNames.put(table, names);
-      }
-    }
     return new HistoryBaseline(
         index,
         position,
         Math.min(state.lastReplacedIndex(), position.index()),
         state.nextTableId(),
-        versions,
-        changePositions,
-        formerColumnNames);
+        getVersionsAt(index),
+        changePositions);
   }
 
   static SchemaHistory restore(HistoryBaseline baseline) {
@@ -310,8 +286,7 @@ public final class SchemaHistory {
             revisions,
             TreePMap.empty(),
             HashTreePMap.from(baseline.changePositions()),
-            definitions,
-            baseline.formerColumnNames());
+            definitions);
     return new SchemaHistory(state, baseline.index(), baseline.schemaPosition(), baseline.index());
   }
 
@@ -327,7 +302,7 @@ public final class SchemaHistory {
       revisions =
           revisions.plus(
               table.name(), new Revision(change.index(), after, revisions.get(table.name())));
-      if (table.isReplacement()) {
+      if (table.replacesValues()) {
         lastReplacedIndex = change.index();
       }
       if (after != null) {
@@ -344,8 +319,7 @@ public final class SchemaHistory {
             revisions,
             state.changes().plus(change.index(), change),
             state.changePositions().plus(change.changeId(), change.position()),
-            definitions,
-            state.prunedColumnNames());
+            definitions);
     return new SchemaHistory(next, oldestIndex, baselinePosition, change.index());
   }
 

@@ -1,7 +1,9 @@
 package io.schemalog.catalog.history;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.value.TypeConversion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,5 +28,23 @@ public record TableTransition(
   /** Returns whether the name now means other rows, or none: anything but an ALTER. */
   public boolean isReplacement() {
     return !name.equals(sourceName);
+  }
+
+  /**
+   * Returns whether a server that has yet to apply this change may hold values that the name no
+   * longer has: after a replacement, or a conversion that can alter a value. No later definition
+   * shows that, since a column can return to its earlier type.
+   */
+  public boolean replacesValues() {
+    if (isReplacement() || before == null || after == null) {
+      return true;
+    }
+    for (Column column : after.definition().columns()) {
+      Column old = before.definition().findColumnById(column.id());
+      if (old != null && !TypeConversion.isWidening(old.type(), column.type())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

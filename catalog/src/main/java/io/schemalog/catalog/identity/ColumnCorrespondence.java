@@ -131,8 +131,12 @@ public final class ColumnCorrespondence {
     // A rollout that added and renamed a column can have been under way during the upgrade.
     return (isLegacy || isOtherLegacy)
         && getOriginalId(column) == getOriginalId(other)
-        && second.findColumn(column.name()) == null
-        && first.findColumn(other.name()) == null;
+        && hasLegacyColumn(first)
+        && hasLegacyColumn(second);
+  }
+
+  private static boolean hasLegacyColumn(TableDefinition definition) {
+    return definition.columns().stream().anyMatch(column -> column.lineage().isLegacy());
   }
 
   private static boolean haveSameOrigin(Column column, Column other) {

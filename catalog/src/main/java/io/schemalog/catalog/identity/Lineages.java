@@ -23,7 +23,8 @@ public final class Lineages {
 
   /**
    * Returns {@code columns}, which succeed those of {@code old} by id, with their lineages. A
-   * rename appends the previous name, and a rename back to that name removes it again.
+   * rename appends the previous name, and a rename back to that name removes it again. A column
+   * that one statement drops and adds keeps its lineage.
    *
    * @param resetIds the columns that start a new lineage although they keep their values
    */
@@ -32,7 +33,8 @@ public final class Lineages {
     List<Draft> drafts = new ArrayList<>();
     Map<String, Integer> nextGenerations = new HashMap<>();
     for (Column column : columns) {
-      Column predecessor = resetIds.contains(column.id()) ? null : old.findColumnById(column.id());
+      Column predecessor =
+          resetIds.contains(column.id()) ? null : findPredecessor(column, old, columns);
       Draft draft =
           predecessor == null
               ? new Draft(0, List.of(), null)
@@ -67,6 +69,18 @@ public final class Lineages {
     column.lineage().formerNames().forEach(name -> names.add(name.text()));
     names.add(getCurrentName(column).text());
     return names;
+  }
+
+  private static @Nullable Column findPredecessor(
+      Column column, TableDefinition old, List<Column> columns) {
+    Column sameId = old.findColumnById(column.id());
+    if (sameId != null) {
+      return sameId;
+    }
+    Column sameName = old.findColumn(column.name());
+    boolean isDropped =
+        sameName != null && columns.stream().noneMatch(other -> other.id() == sameName.id());
+    return isDropped ? sameName : null;
   }
 
   private static Name getCurrentName(Column column) {

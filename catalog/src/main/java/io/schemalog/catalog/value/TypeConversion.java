@@ -40,6 +40,30 @@ public final class TypeConversion {
   }
 
   /**
+   * Returns whether {@code target} holds every value of {@code source}, and reads it back as that
+   * value.
+   */
+  public static boolean isWidening(ColumnType source, ColumnType target) {
+    if (preservesEncoding(source, target)) {
+      return true;
+    }
+    boolean isExact =
+        source.family() == TypeKind.Family.INTEGER || source.kind() == TypeKind.DECIMAL;
+    boolean signFits = source.unsigned() || !target.unsigned();
+    if (isExact && target.kind() == TypeKind.DECIMAL) {
+      return signFits
+          && target.scale() >= source.scale()
+          && target.integerDigitCount() >= source.integerDigitCount();
+    }
+    return switch (source.kind()) {
+      case FLOAT -> signFits && target.kind() == TypeKind.DOUBLE && target.length() == 0;
+      case DATE -> target.kind() == TypeKind.DATETIME;
+      case SET -> target.kind() == TypeKind.SET && target.labels().containsAll(source.labels());
+      default -> false;
+    };
+  }
+
+  /**
    * Returns whether every value of {@code source} is valid and has the same bytes in {@code
    * target}.
    */

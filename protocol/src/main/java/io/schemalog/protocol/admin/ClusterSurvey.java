@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
@@ -13,6 +14,7 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -103,7 +105,7 @@ public record ClusterSurvey(
         && now.schemaPosition().equals(requireNonNull(statuses.get(server)).schemaPosition());
   }
 
-  /** Returns the names of the tables that are not the same on all shards that answered. */
+  /** Returns the names of the tables that are not equivalent on all shards that answered. */
   public List<String> listDifferingTables() {
     Set<Map<String, TableDefinition>> catalogs = Collections.newSetFromMap(new IdentityHashMap<>());
     catalogs.addAll(tablesByShard.values());
@@ -111,20 +113,57 @@ public record ClusterSurvey(
         .flatMap(tables -> tables.keySet().stream())
         .distinct()
         .filter(table ->
-            catalogs.stream().map(tables -> tables.get(table)).distinct().limit(2).count() > 1)
+            groupEquivalent(
+                        catalogs.stream()
+                            .map(tables -> Optional.ofNullable(tables.get(table)))
+                            .distinct()
+                            .toList())
+                    .size()
+                > 1)
         .sorted()
         .toList();
   }
 
-  /** Groups the shards by their definition of {@code table}, in the order of their first shards. */
+  /**
+   * Groups the shards whose definitions of {@code table} are all equivalent, in the order of their
+   * first shards. A variant has the definition of its first shard.
+   */
   public List<Variant> listVariants(String table) {
     Map<Optional<TableDefinition>, List<Integer>> shardsByDefinition = new LinkedHashMap<>();
     tablesByShard.forEach((shard, tables) ->
         shardsByDefinition
             .computeIfAbsent(Optional.ofNullable(tables.get(table)), _ -> new ArrayList<>())
             .add(shard));
-    return shardsByDefinition.entrySet().stream()
-        .map(entry -> new Variant(entry.getKey().orElse(null), entry.getValue()))
+    return groupEquivalent(shardsByDefinition.keySet()).stream()
+        .map(group ->
+            new Variant(
+                group.getFirst().orElse(null),
+                group.stream()
+                    .flatMap(member -> requireNonNull(shardsByDefinition.get(member)).stream())
+                    .sorted()
+                    .toList()))
         .toList();
+  }
+
+  /** Equivalence is not transitive, so a definition joins a group only if it fits every member. */
+  private static List<List<Optional<TableDefinition>>> groupEquivalent(
+      Collection<Optional<TableDefinition>> definitions) {
+    List<List<Optional<TableDefinition>>> groups = new ArrayList<>();
+    for (Optional<TableDefinition> definition : definitions) {
+      groups.stream()
+          .filter(group -> group.stream().allMatch(member -> areEquivalent(member, definition)))
+          .findFirst()
+          .ifPresentOrElse(
+              group -> group.add(definition),
+              () -> groups.add(new ArrayList<>(List.of(definition))));
+    }
+    return groups;
+  }
+
+  private static boolean areEquivalent(
+      Optional<TableDefinition> first, Optional<TableDefinition> second) {
+    return first.isPresent()
+        && second.isPresent()
+        && TableEquivalence.areEquivalent(first.get(), second.get());
   }
 }

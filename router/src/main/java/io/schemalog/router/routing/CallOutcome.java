@@ -10,6 +10,9 @@ sealed interface CallOutcome permits Outcome, CallOutcome.Unplannable, CallOutco
   record Unplannable(Query query, SqlException error, ConfirmedTable table)
       implements CallOutcome {}
 
-  /** The shard's sharding column differs from the one that chose this shard. Nothing ran. */
-  record Misrouted() implements CallOutcome {}
+  /**
+   * The views show that the statement's meaning depends on the shard that it is routed to: the
+   * sharding column or the order of inserted values differs. Nothing ran.
+   */
+  record Misrouted(SqlException error) implements CallOutcome {}
 }

@@ -6,12 +6,13 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.tracker.ConfirmedTable;
 import io.schemalog.tracker.TableLineage;
+import io.schemalog.tracker.TableLineage.Absence;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a table or column that a shard is yet to receive from one that it will never have. */
@@ -44,7 +45,9 @@ final class PendingChanges {
           listener.accept(error);
           return;
         }
-        explanations.put(elsewhere, here == null || !listMissingColumns(here, elsewhere).isEmpty());
+        explanations.put(
+            elsewhere,
+            here == null || !listMissingColumns(here, elsewhere, Absence.RENAMED).isEmpty());
       }
       if (explanations.getOrDefault(elsewhere, false)) {
         candidates.add(other);
@@ -64,7 +67,7 @@ final class PendingChanges {
     if (here == null) {
       return lineage.removalCount() == 0 ? createTableError(other) : null;
     }
-    return findColumnError(here, elsewhere, other, column -> !lineage.hadColumn(column));
+    return findColumnError(listMissingColumns(here, elsewhere, Absence.PENDING).stream(), other);
   }
 
   /** Names recur, so this shard is behind if another has had the name more often. */
@@ -100,12 +103,11 @@ final class PendingChanges {
         }
         continue;
       }
-      SqlException error =
-          findColumnError(
-              here,
-              elsewhere,
-              other,
-              column -> answer.lineage().countNamings(column) > lineage.countNamings(column));
+      Stream<Column> renamedBack =
+          listMissingColumns(here, elsewhere, Absence.RENAMED).stream()
+              .filter(column -> !lineage.isAheadOf(answer.lineage(), column));
+      Stream<Column> pending = listMissingColumns(here, elsewhere, Absence.PENDING).stream();
+      SqlException error = findColumnError(Stream.concat(pending, renamedBack), other);
       if (error != null) {
         return error;
       }
@@ -113,18 +115,20 @@ final class PendingChanges {
     return null;
   }
 
-  private @Nullable SqlException findColumnError(
-      TableDefinition here, TableDefinition elsewhere, int other, Predicate<Column> isPending) {
-    return listMissingColumns(here, elsewhere).stream()
-        .filter(isPending)
+  private @Nullable SqlException findColumnError(Stream<Column> pendingColumns, int other) {
+    return pendingColumns
         .findFirst()
         .map(
             column -> createError("column '" + column.name() + "' of table '" + table + "'", other))
         .orElse(null);
   }
 
-  /** Returns the columns of {@code elsewhere} whose absence {@code here} explains the failure. */
-  private List<Column> listMissingColumns(TableDefinition here, TableDefinition elsewhere) {
+  /**
+   * Returns the columns of {@code elsewhere} whose absence {@code here} explains the failure, and
+   * is of the kind {@code absence}.
+   */
+  private List<Column> listMissingColumns(
+      TableDefinition here, TableDefinition elsewhere, Absence absence) {
     String unknownColumn = failure.query().findUnknownColumn(here);
     return elsewhere.columns().stream()
         .filter(column ->
@@ -132,6 +136,8 @@ final class PendingChanges {
                 ? failure.error().error() == SqlError.WRONG_VALUE_COUNT
                     && here.findColumn(column.name()) == null
                 : column.name().equalsIgnoreCase(unknownColumn))
+        .filter(
+            column -> failure.table().lineage().explainAbsence(column, here, elsewhere) == absence)
         .toList();
   }
 

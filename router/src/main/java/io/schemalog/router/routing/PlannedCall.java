@@ -11,6 +11,7 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.RequestId;
 import io.schemalog.sql.query.PlanCache;
+import io.schemalog.sql.query.PositionalInserts;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.tracker.ConfirmedTable;
@@ -55,9 +56,9 @@ abstract class PlannedCall extends ShardCall {
       confirmError(RoutingErrors.createNoSuchTable(query.tableName()), view);
       return false;
     }
-    TableDefinition routedWith = part.routedWith();
-    if (routedWith != null && !query.routesAlike(routedWith, definition)) {
-      finish(new CallOutcome.Misrouted());
+    SqlException mismatch = findRoutingMismatch(definition);
+    if (mismatch != null) {
+      finish(new CallOutcome.Misrouted(mismatch));
       return false;
     }
     PlanCache plans = shard.getContext().plans();
@@ -74,6 +75,24 @@ abstract class PlannedCall extends ShardCall {
     viewSchemaIndex = view.position().index();
     minimumSchemaIndex = view.getLastReplacedIndex(query.tableName());
     return true;
+  }
+
+  /** A session that targets one shard has chosen that shard's structure, and is not checked. */
+  private @Nullable SqlException findRoutingMismatch(TableDefinition definition) {
+    Query query = part.query();
+    TableDefinition routedWith = part.routedWith();
+    if (routedWith == null) {
+      return null;
+    }
+    if (!query.routesAlike(routedWith, definition)) {
+      return new SqlException(
+          SqlError.SCHEMA_MISMATCH,
+          "The primary key of table '" + query.tableName() + "' differs between shards");
+    }
+    return PositionalInserts.isPositional(query, definition)
+        ? PositionalInserts.findOrderMismatch(
+            definition, shard.getContext().view().listDefinitions(query.tableName()))
+        : null;
   }
 
   final QueryPlan getPlan() {

@@ -1,15 +1,12 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.ResultMerger;
 import io.schemalog.sql.query.Route;
 import io.schemalog.sql.query.ShardResult;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadGatherer {
   private final RoutingContext context;
   private final Query query;
-  private final List<Route.Part> parts;
   private final ShardResult[] results;
   private final List<ShardCall> calls = new ArrayList<>();
   private final Consumer<CallOutcome> listener;
@@ -35,7 +31,6 @@ final class ReadGatherer {
       boolean inTransaction,
       Consumer<CallOutcome> listener) {
     this.context = context;
-    this.parts = parts;
     this.inTransaction = inTransaction;
     this.query = query;
     this.results = new ShardResult[parts.size()];
@@ -82,29 +77,12 @@ final class ReadGatherer {
     merge.whenCompleteAsync(
         (merged, error) -> {
           if (error == null) {
-            checkRenames(merged);
+            finish(new Outcome.MergedRows(merged));
           } else {
             finish(new Outcome.Failed(RoutingErrors.toSqlException(error)));
           }
         },
         context.loop());
-  }
-
-  private void checkRenames(MergedResult merged) {
-    if (!merged.mayHideRename()) {
-      finish(new Outcome.MergedRows(merged));
-      return;
-    }
-    Map<TableDefinition, Integer> shardsByDefinition = new HashMap<>();
-    for (int index = 0; index < results.length; index++) {
-      shardsByDefinition.put(results[index].partialPlan().definition(), parts.get(index).shard());
-    }
-    RenameCheck.start(
-        context,
-        query.tableName(),
-        shardsByDefinition,
-        error ->
-            finish(error == null ? new Outcome.MergedRows(merged) : new Outcome.Failed(error)));
   }
 
   private void finish(CallOutcome outcome) {

@@ -65,11 +65,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     switch (outcome) {
       case Outcome result -> finish(result);
       case CallOutcome.Unplannable failure -> explainFailure(failure);
-      case CallOutcome.Misrouted _ ->
-          failAfterRefresh(
-              new SqlException(
-                  SqlError.SCHEMA_MISMATCH,
-                  "The primary key of table '" + query.tableName() + "' differs between shards"));
+      case CallOutcome.Misrouted(SqlException error) -> failAfterRefresh(error);
     }
   }
 

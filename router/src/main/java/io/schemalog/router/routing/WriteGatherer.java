@@ -80,7 +80,8 @@ final class WriteGatherer {
     return switch (failure) {
       case Outcome.Failed failed -> failed.error().getMessage();
       case CallOutcome.Unplannable unplannable -> unplannable.error().getMessage();
-      default -> "the table's primary key differs between shards";
+      case CallOutcome.Misrouted misrouted -> misrouted.error().getMessage();
+      default -> throw new IllegalArgumentException("not a failure: " + failure);
     };
   }
 }

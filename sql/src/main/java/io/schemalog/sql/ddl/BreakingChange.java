@@ -6,6 +6,7 @@ public record BreakingChange(Kind kind, String description) {
   public enum Kind {
     DROP,
     RENAME,
+    REORDER,
     NARROWING,
     REQUIRED_COLUMN,
     TRUNCATE

@@ -9,7 +9,6 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
-import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.sql.ddl.BreakingChange.Kind;
 import java.util.ArrayList;
@@ -68,23 +67,7 @@ public final class BreakingChanges {
    * Whether {@code target} holds every value of {@code source}, and reads it back as that value.
    */
   static boolean isWidening(ColumnType source, ColumnType target) {
-    if (TypeConversion.preservesEncoding(source, target)) {
-      return true;
-    }
-    boolean isExact =
-        source.family() == TypeKind.Family.INTEGER || source.kind() == TypeKind.DECIMAL;
-    boolean signFits = source.unsigned() || !target.unsigned();
-    if (isExact && target.kind() == TypeKind.DECIMAL) {
-      return signFits
-          && target.scale() >= source.scale()
-          && target.integerDigitCount() >= source.integerDigitCount();
-    }
-    return switch (source.kind()) {
-      case FLOAT -> signFits && target.kind() == TypeKind.DOUBLE && target.length() == 0;
-      case DATE -> target.kind() == TypeKind.DATETIME;
-      case SET -> target.kind() == TypeKind.SET && target.labels().containsAll(source.labels());
-      default -> false;
-    };
+    return TypeConversion.isWidening(source, target);
   }
 
   private static void compareDefinitions(
@@ -98,6 +81,7 @@ public final class BreakingChanges {
         compareColumns(name, oldColumn, column, found);
       }
     }
+    findReorder(table, old, current, found);
     for (Column column : current.columns()) {
       if (isRequired(column) && old.findColumnById(column.id()) == null) {
         String description =
@@ -105,6 +89,26 @@ public final class BreakingChanges {
                 .formatted(table, column.name());
         found.add(new BreakingChange(Kind.REQUIRED_COLUMN, description));
       }
+    }
+  }
+
+  /** An INSERT without a column list, and a client that reads by position, rely on the order. */
+  private static void findReorder(
+      String table, TableDefinition old, TableDefinition current, List<BreakingChange> found) {
+    Column previous = null;
+    for (Column column : current.columns()) {
+      int oldOrdinal = old.findOrdinalById(column.id());
+      if (oldOrdinal < 0) {
+        continue;
+      }
+      if (previous != null && oldOrdinal < old.findOrdinalById(previous.id())) {
+        String description =
+            "reorders the columns of table %s: %s moves before %s"
+                .formatted(table, previous.name(), column.name());
+        found.add(new BreakingChange(Kind.REORDER, description));
+        return;
+      }
+      previous = column;
     }
   }
 

@@ -7,6 +7,8 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.ColumnConflict;
+import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Plan;
 import java.util.ArrayList;
@@ -17,7 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * The columns of a multi-shard result, and where each plan's rows have them. Columns are matched by
- * name, never by position, since the shards' definitions differ while a change rolls out.
+ * name, never by position, since the shards' definitions differ while a change rolls out. A name
+ * that means different columns on different shards is refused: see {@link ColumnCorrespondence}.
  */
 final class MergedLayout {
   private final Statement.Select select;
@@ -31,6 +34,7 @@ final class MergedLayout {
   MergedLayout(Statement.Select select, List<QueryPlan> plans) {
     this.select = select;
     this.plans = plans;
+    checkReadColumns();
     int[] nextIndexes = new int[plans.size()];
     for (Statement.Item item : select.items()) {
       boolean isStar = item.expression() == null;
@@ -47,23 +51,6 @@ final class MergedLayout {
 
   List<ResultColumn> getColumns() {
     return columns;
-  }
-
-  /**
-   * Returns whether {@code *} omits a column that another definition may have under another id, or
-   * covers columns that may have swapped names.
-   */
-  boolean mayHideRename() {
-    if (plans.size() == 1 || select.items().stream().allMatch(item -> item.expression() != null)) {
-      return false;
-    }
-    return plans.stream()
-        .anyMatch(first ->
-            plans.stream()
-                .anyMatch(second ->
-                    hasOwnColumn(first, second)
-                        ? hasUnmatchedColumn(second, first)
-                        : hasIdWithAnotherName(first, second)));
   }
 
   /** Returns, for each merged column, its ordinal in the rows of {@code plan}. */
@@ -101,29 +88,32 @@ final class MergedLayout {
     return keys;
   }
 
-  private void addCommonColumns(int[] firstIndexes) {
-    for (int plan = 0; plan < plans.size(); plan++) {
-      for (Column column : getDefinition(plan).columns()) {
-        int[] ordinals =
-            plans.stream()
-                .mapToInt(other -> other.definition().findOrdinal(column.name()))
-                .toArray();
-        if (Arrays.stream(ordinals).anyMatch(ordinal -> ordinal < 0)) {
-          checkNotRenamed(column);
-        } else if (plan == 0) {
-          Arrays.setAll(ordinals, other -> ordinals[other] + firstIndexes[other]);
-          addColumn(ordinals);
+  /** For {@code *} this covers the omitted columns too, since each plan reads all of its own. */
+  private void checkReadColumns() {
+    for (QueryPlan plan : plans) {
+      for (QueryPlan other : plans) {
+        if (plan.definition().equals(other.definition())) {
+          continue;
+        }
+        ColumnCorrespondence correspondence =
+            ColumnCorrespondence.between(plan.definition(), other.definition());
+        for (Column column : plan.readColumns()) {
+          ColumnConflict conflict = correspondence.findConflict(column);
+          if (conflict != null) {
+            throw createMismatch(conflict.describe());
+          }
         }
       }
     }
   }
 
-  /** Leaving out a column that every shard has, under one name or another, would be wrong. */
-  private void checkNotRenamed(Column omitted) {
-    for (QueryPlan plan : plans) {
-      Column other = plan.definition().findColumnById(omitted.id());
-      if (other != null && !other.name().equalsIgnoreCase(omitted.name())) {
-        throw ResultMerger.createRenameError(omitted.name(), other.name());
+  private void addCommonColumns(int[] firstIndexes) {
+    for (Column column : getDefinition(0).columns()) {
+      int[] ordinals =
+          plans.stream().mapToInt(plan -> plan.definition().findOrdinal(column.name())).toArray();
+      if (Arrays.stream(ordinals).allMatch(ordinal -> ordinal >= 0)) {
+        Arrays.setAll(ordinals, plan -> ordinals[plan] + firstIndexes[plan]);
+        addColumn(ordinals);
       }
     }
   }
@@ -166,27 +156,6 @@ final class MergedLayout {
     if (!merged.labels().stream().filter(type.labels()::contains).toList().equals(type.labels())) {
       throw createMismatch("they sort a key of type " + type + " in different orders");
     }
-  }
-
-  private static boolean hasOwnColumn(QueryPlan plan, QueryPlan other) {
-    return plan.definition().columns().stream()
-        .anyMatch(column -> other.definition().findOrdinal(column.name()) < 0);
-  }
-
-  private static boolean hasIdWithAnotherName(QueryPlan plan, QueryPlan other) {
-    return plan.definition().columns().stream()
-        .anyMatch(column -> {
-          Column match = other.definition().findColumnById(column.id());
-          return match != null && !match.name().equalsIgnoreCase(column.name());
-        });
-  }
-
-  private static boolean hasUnmatchedColumn(QueryPlan plan, QueryPlan other) {
-    return plan.definition().columns().stream()
-        .anyMatch(column -> {
-          Column match = other.definition().findColumn(column.name());
-          return match == null || match.id() != column.id();
-        });
   }
 
   private TableDefinition getDefinition(int planIndex) {

@@ -84,6 +84,11 @@ public final class QueryPlan {
     return true;
   }
 
+  /** Returns the table's columns that any part of the statement reads. */
+  List<Column> readColumns() {
+    return readColumns;
+  }
+
   /**
    * Returns the types of the server's rows. Those of a partial plan are the aggregates, or else the
    * columns followed by the sort keys.

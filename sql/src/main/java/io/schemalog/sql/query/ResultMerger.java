@@ -96,12 +96,6 @@ public final class ResultMerger {
     this.neededRowCount = select.distinct() ? Long.MAX_VALUE : offset + limit;
   }
 
-  /** Returns the retryable error for {@code *} over a column that has two names. */
-  public static SqlException createRenameError(String name, String otherName) {
-    return MergedLayout.createMismatch(
-        "column '%s' is named '%s' on other shards".formatted(name, otherName));
-  }
-
   /** Returns whether {@link #mergeShards} is expected to be short enough for an event loop. */
   public boolean isShort() {
     long rowCount = 0;
@@ -130,8 +124,7 @@ public final class ResultMerger {
         }
       }
     }
-    return new MergedResult(
-        layout.getColumns(), result.rowCount(), result.toByteArray(), layout.mayHideRename());
+    return new MergedResult(layout.getColumns(), result.rowCount(), result.toByteArray());
   }
 
   /** Each shard's rows are sorted, so only the current row of each needs its keys decoded. */

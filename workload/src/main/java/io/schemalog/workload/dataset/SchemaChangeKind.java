@@ -8,8 +8,10 @@ import java.util.stream.Collectors;
  * expand-then-contract: the load never names the column that is added, renamed and dropped.
  */
 public enum SchemaChangeKind {
-  /** Adds a column before the others and exchanges two, all of one type. */
+  /** Adds a column before others of its type, which moves each of them. */
   EXPAND,
+  /** As EXPAND, and exchanges two columns of that type, which is a breaking change. */
+  EXPAND_REORDER,
   /** Widens an integer and a string column. */
   WIDEN,
   /** Drops the column that EXPAND added. */
@@ -24,12 +26,13 @@ public enum SchemaChangeKind {
     DatasetColumn added = DatasetColumn.createAdded(round);
     String name = added.getName();
     DatasetColumn moved = round % 2 == 1 ? DatasetColumn.SELLER_ID : DatasetColumn.BUYER_ID;
+    String addition =
+        "ADD COLUMN %s DEFAULT %d AFTER id"
+            .formatted(added.getDefinition(), added.computeValue(0, 0, 0));
     String clauses =
         switch (this) {
-          case EXPAND ->
-              "ADD COLUMN %s DEFAULT %d AFTER id, MODIFY %s AFTER balance"
-                  .formatted(
-                      added.getDefinition(), added.computeValue(0, 0, 0), moved.getDefinition());
+          case EXPAND -> addition;
+          case EXPAND_REORDER -> addition + ", MODIFY " + moved.getDefinition() + " AFTER balance";
           case WIDEN ->
               "MODIFY quantity BIGINT NOT NULL, MODIFY note VARCHAR(%d) NOT NULL"
                   .formatted(48 + round);

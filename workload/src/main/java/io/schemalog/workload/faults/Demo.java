@@ -104,7 +104,7 @@ public final class Demo {
   }
 
   private void rollOutChange(CheckedRun run, CompletableFuture<Void> halfway) {
-    String script = SchemaChangeKind.EXPAND.buildScript(run.getChangingTables(), 1);
+    String script = SchemaChangeKind.EXPAND_REORDER.buildScript(run.getChangingTables(), 1);
     progress.accept("rolling out:\n" + script.indent(8).stripTrailing());
     AtomicLong reportedCount = new AtomicLong();
     new SchemaDriver(run)

@@ -134,7 +134,7 @@ public final class FaultHarness {
                   driver.rollOut(
                       kind.buildScript(tables, currentRound), drawDuration(random, 0, 3), _ -> {});
       List<Runnable> steps = new ArrayList<>();
-      steps.add(rollOut.apply(SchemaChangeKind.EXPAND));
+      steps.add(rollOut.apply(SchemaChangeKind.EXPAND_REORDER));
       steps.add(() ->
           driver.cutOver(
               run.getReadOnlyTable(),

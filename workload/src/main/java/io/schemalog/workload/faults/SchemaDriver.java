@@ -90,7 +90,9 @@ public final class SchemaDriver {
             + ";\n"
             + shadow.buildCreate()
             + ";\n"
-            + (changeShape ? SchemaChangeKind.EXPAND.buildScript(List.of(shadow), round) : "");
+            + (changeShape
+                ? SchemaChangeKind.EXPAND_REORDER.buildScript(List.of(shadow), round)
+                : "");
     run.getHistory().addShadowRevision(rollOut(script, Duration.ZERO, _ -> {}), round);
     for (int shard = 0; shard < run.getDataset().getShardCount(); shard++) {
       try (BlockingSession session = run.openSession(round, shard)) {

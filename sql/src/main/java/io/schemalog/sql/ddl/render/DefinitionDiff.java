@@ -2,6 +2,8 @@ package io.schemalog.sql.ddl.render;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.ColumnConflict;
+import io.schemalog.catalog.identity.ColumnCorrespondence;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,7 +18,11 @@ public final class DefinitionDiff {
 
   /** For unrelated definitions, such as those of two shards. */
   public static List<String> describeByName(TableDefinition from, TableDefinition to) {
-    return describeDifferences(from, to, ColumnMapping.matchByName(from, to));
+    List<String> lines = describeDifferences(from, to, ColumnMapping.matchByName(from, to));
+    for (ColumnConflict conflict : ColumnCorrespondence.between(to, from).getConflicts()) {
+      lines.add("! " + conflict.describe());
+    }
+    return lines;
   }
 
   private static List<String> describeDifferences(
@@ -39,9 +45,6 @@ public final class DefinitionDiff {
     addIfDifferent("default collation", from.collation().name(), to.collation().name(), lines);
     addIfDifferent(
         "comment", SqlText.quoteString(from.comment()), SqlText.quoteString(to.comment()), lines);
-    if (lines.isEmpty() && !from.equals(to)) {
-      lines.add("~ same columns and indexes, created in a different order");
-    }
     return lines;
   }
 

@@ -1,0 +1,187 @@
+package io.schemalog.catalog.identity;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnLineage;
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * What a rollout resolves against so that shards which agree on a table, having got there by
+ * different changes, still agree afterwards. Computed once, from all of the rollout's shards.
+ *
+ * @param idFloors the least id for an added column, for each table whose shards' counters differ,
+ *     so that one ADD COLUMN gives equal tables equal fingerprints
+ * @param lineages for each table whose shards' lineages differ, the replacements
+ */
+public record ColumnAlignment(
+    Map<String, Integer> idFloors,
+    Map<String, Map<Fingerprint, Map<String, ColumnLineage>>> lineages) {
+  public static final ColumnAlignment NONE = new ColumnAlignment(Map.of(), Map.of());
+
+  /** Returns {@code tables} with their counters raised and their lineages replaced. */
+  public Map<String, TableVersion> alignTables(Map<String, TableVersion> tables) {
+    Map<String, TableVersion> aligned = new HashMap<>(tables);
+    aligned.replaceAll((table, version) ->
+        new TableVersion(
+            version.tableId(),
+            version.position(),
+            Math.max(version.nextColumnId(), idFloors.getOrDefault(table, 0)),
+            replaceLineages(table, version.definition())));
+    return aligned;
+  }
+
+  private TableDefinition replaceLineages(String table, TableDefinition definition) {
+    Map<String, ColumnLineage> replacements =
+        lineages.getOrDefault(table, Map.of()).get(definition.fingerprint());
+    return replacements == null
+        ? definition
+        : definition.withColumns(
+            definition.columns().stream()
+                .map(column ->
+                    column.withLineage(replacements.getOrDefault(column.name(), column.lineage())))
+                .toList());
+  }
+
+  public void encode(ByteWriter writer) {
+    writeMap(idFloors, (floor, output) -> output.writeVarInt(floor), writer);
+    writeMap(lineages, ColumnAlignment::writeReplacements, writer);
+  }
+
+  /** Reads to the end of {@code reader}. Releases before 0.3.0 wrote the id floors only. */
+  public static ColumnAlignment decode(ByteReader reader) {
+    Map<String, Integer> idFloors = readMap(ByteReader::readString, ByteReader::readVarInt, reader);
+    return new ColumnAlignment(
+        idFloors,
+        reader.remaining() == 0
+            ? Map.of()
+            : readMap(ByteReader::readString, ColumnAlignment::readReplacements, reader));
+  }
+
+  private static void writeReplacements(
+      Map<Fingerprint, Map<String, ColumnLineage>> replacements, ByteWriter writer) {
+    writer.writeList(
+        replacements.entrySet(),
+        (entry, output) -> {
+          entry.getKey().encode(output);
+          writeMap(entry.getValue(), ColumnLineage::encode, output);
+        });
+  }
+
+  private static Map<Fingerprint, Map<String, ColumnLineage>> readReplacements(ByteReader reader) {
+    return readMap(
+        Fingerprint::decode,
+        input -> readMap(ByteReader::readString, ColumnLineage::decode, input),
+        reader);
+  }
+
+  private static <V> void writeMap(
+      Map<String, V> map, BiConsumer<V, ByteWriter> valueEncoder, ByteWriter writer) {
+    writer.writeList(
+        new TreeMap<>(map).entrySet(),
+        (entry, output) -> {
+          output.writeString(entry.getKey());
+          valueEncoder.accept(entry.getValue(), output);
+        });
+  }
+
+  private static <K, V> Map<K, V> readMap(
+      Function<ByteReader, K> keyDecoder, Function<ByteReader, V> valueDecoder, ByteReader reader) {
+    Map<K, V> map = new HashMap<>();
+    for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+      map.put(keyDecoder.apply(reader), valueDecoder.apply(reader));
+    }
+    return map;
+  }
+
+  /** Collects the tables of all shards. Thread-safe. */
+  public static final class Builder {
+    /** The longest lineages are kept, since they rule out the most renames. */
+    private static final Comparator<TableDefinition> REFERENCE_ORDER =
+        Comparator.comparingInt((TableDefinition definition) ->
+                definition.columns().stream()
+                    .mapToInt(column -> column.lineage().formerNames().size())
+                    .sum())
+            .thenComparingLong(definition -> definition.fingerprint().high());
+
+    private final Map<String, Integer> firstCounters = new HashMap<>();
+    private final Map<String, Integer> idFloors = new HashMap<>();
+    private final Map<String, Set<TableDefinition>> definitions = new HashMap<>();
+
+    public synchronized void addShard(Map<String, TableVersion> tables) {
+      tables.forEach((table, version) -> {
+        int first = firstCounters.computeIfAbsent(table, _ -> version.nextColumnId());
+        if (version.nextColumnId() != first) {
+          idFloors.merge(table, Math.max(first, version.nextColumnId()), Math::max);
+        }
+        definitions.computeIfAbsent(table, _ -> new HashSet<>()).add(version.definition());
+      });
+    }
+
+    public synchronized ColumnAlignment build() {
+      Map<String, Map<Fingerprint, Map<String, ColumnLineage>>> lineages = new HashMap<>();
+      definitions.forEach((table, variants) -> {
+        Map<Fingerprint, Map<String, ColumnLineage>> replacements = computeReplacements(variants);
+        if (!replacements.isEmpty()) {
+          lineages.put(table, replacements);
+        }
+      });
+      return new ColumnAlignment(Map.copyOf(idFloors), lineages);
+    }
+
+    /** Replaces nothing unless every two variants agree: a conflict must not be overwritten. */
+    private static Map<Fingerprint, Map<String, ColumnLineage>> computeReplacements(
+        Set<TableDefinition> variants) {
+      for (TableDefinition first : variants) {
+        for (TableDefinition second : variants) {
+          if (!first.equals(second) && !ColumnCorrespondence.between(first, second).isOneToOne()) {
+            return Map.of();
+          }
+        }
+      }
+      if (variants.size() == 1) {
+        return Map.of();
+      }
+      TableDefinition reference = Collections.max(variants, REFERENCE_ORDER);
+      Map<Fingerprint, Map<String, ColumnLineage>> replacements = new HashMap<>();
+      for (TableDefinition variant : variants) {
+        for (Column column : variant.columns()) {
+          ColumnLineage lineage = chooseLineage(column.name(), reference, variants);
+          if (!lineage.equals(column.lineage())) {
+            replacements
+                .computeIfAbsent(variant.fingerprint(), _ -> new HashMap<>())
+                .put(column.name(), lineage);
+          }
+        }
+      }
+      return replacements;
+    }
+
+    /**
+     * With the highest generation, a later use of {@code name} equals none that a shard has now.
+     */
+    private static ColumnLineage chooseLineage(
+        String name, TableDefinition reference, Set<TableDefinition> variants) {
+      ColumnLineage lineage = requireNonNull(reference.findColumn(name)).lineage();
+      int generation = lineage.generation();
+      for (TableDefinition variant : variants) {
+        generation =
+            Math.max(generation, requireNonNull(variant.findColumn(name)).lineage().generation());
+      }
+      return new ColumnLineage(lineage.legacyId(), lineage.formerNames(), generation);
+    }
+  }
+}
