@@ -65,3 +65,22 @@ wrong, and could name other rows.
 | Shard by key modulo the shard count, and report that count as the increment | Moves stored rows, and skews keys that have a stride. Not built. |
 | Refuse multi-row inserts that generate keys | Breaks bulk loads that never read the keys. Not built. |
 | **Send insert id 0 for a multi-row insert** | Kept. Both JDBC drivers then report no keys, and `LAST_INSERT_ID()` still gives the first. |
+
+## Revisions for 0.3.0
+
+Three of the decisions above gave wrong results with clients that had not been tried.
+
+| Decision | What broke it | Now |
+|---|---|---|
+| Pin names for a list of clients | PDO (`mysqlnd`) with native prepares labelled `to` as `sender` after a reorder, and mysqli's `bind_result` before `execute` threw, since no columns were declared. | The list is inverted. Three drivers that are tested to read every execution's names are exempt, and any other client is pinned unless it sends `reads_result_metadata=1`. An unknown driver now costs a refusal, not a wrong value. |
+| Insert id 0 for a multi-row insert | Sequelize counts up from 0 as from any id. After `bulkCreate` of three rows, `update()` and `destroy()` hit the existing rows 1 and 2. | Refused unless `needs_generated_keys` is off. The check runs against the definition that the plan is built from, since a stale view might not know that the table generates keys. Reporting a stride would not help: Sequelize ignores `auto_increment_increment`. |
+| Declare parameters unsigned to Connector/J | `setObject` with the `Long` -6 matched and stored 18446744073709551610. | The prepare is refused with 1295, and the driver falls back to text, where both values are right. |
+
+For the last, the driver's bytecode shows that it maps `Long` and `BigInteger` to one type and takes the
+sign from the declaration, so no declaration separates them. Refusing every argument with its highest bit
+set would have broken correct programs. The fallback moves these statements to the text protocol; that cost was not measured.
+
+PDO's default, emulated prepares, has the same fault on MySQL 8.4 itself: a reused statement returned
+`{"s":"to","r":"from"}` after a reorder. A server sees only text, the same for a reused statement as for a new one.
+Pinning names for the connection would refuse programs that prepare each time, for as long as they stay
+connected, and serving the first-seen order would mislead those that fetch by position. Neither was built.

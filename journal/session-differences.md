@@ -29,7 +29,8 @@ MariaDB Connector/J 3.5.6 ran `UPDATE ctr SET n = n + 1` while the shard's serve
 | `sequential:`, `transactionReplay=true` | **Success; applied twice** | 25S03; once |
 
 The driver takes all of class 08 for a lost connection, and assumes an open transaction after any error. The SQLSTATE is part of
-our interface and the handshake does not show the options, so this is documented, not fixed.
+our interface and the handshake does not show the options, so 0.2.0 only documented this. Since 0.3.0 the SQLSTATE is `HY000`, and
+`WriteReplayTest` sees error 9005 through seven kinds of URL.
 
 ## Faults found by about 200 hand-written statements on three shards
 

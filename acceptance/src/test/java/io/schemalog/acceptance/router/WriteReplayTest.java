@@ -1,0 +1,90 @@
+package io.schemalog.acceptance.router;
+
+import static io.schemalog.acceptance.router.RouterFixtures.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/** Drivers with a failover mode must not take an unknown outcome for a lost connection. */
+class WriteReplayTest {
+  private static final List<String> URL_PREFIXES =
+      List.of(
+          "jdbc:mariadb:",
+          "jdbc:mariadb:sequential:",
+          "jdbc:mariadb:loadbalance:",
+          "jdbc:mariadb:failover:",
+          "jdbc:mariadb:replication:",
+          "jdbc:mysql:",
+          "jdbc:mysql:loadbalance:");
+
+  @Test
+  void aWriteWithAnUnknownOutcomeIsReportedAndNotSentAgain() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1, "query_timeout=2s");
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      cluster.execute("orders", "CREATE TABLE counter (id INT PRIMARY KEY, total INT)");
+      List<Connection> connections = new ArrayList<>();
+      for (String prefix : URL_PREFIXES) {
+        String url = cluster.getJdbcUrl(0, "orders", "transactionReplay=true");
+        Connection connection =
+            DriverManager.getConnection(
+                url.replace("jdbc:mysql:", prefix),
+                ClusterDirectory.APPLICATION_USER,
+                cluster.getPassword());
+        execute(connection, "INSERT INTO counter VALUES (" + connections.size() + ", 0)");
+        connections.add(connection);
+      }
+
+      // The requests wait in the primary's socket, and can run once it resumes.
+      NodeName.serversOf(0).forEach(cluster.getNodes()::pause);
+      List<Future<String>> outcomes = new ArrayList<>();
+      for (Connection connection : connections) {
+        int id = outcomes.size();
+        outcomes.add(executor.submit(() -> incrementCounter(connection, id)));
+      }
+      List<String> reported = new ArrayList<>();
+      for (Future<String> outcome : outcomes) {
+        reported.add(outcome.get());
+      }
+      NodeName.serversOf(0).forEach(cluster.getNodes()::resume);
+
+      assertThat(reported).isEqualTo(Collections.nCopies(URL_PREFIXES.size(), "9005 HY000"));
+      cluster.waitUntilServing();
+      TestCluster.waitUntil("the shard answers", () -> canRead(cluster));
+      for (Connection connection : connections) {
+        try (connection) {
+          assertThat(TestCluster.queryRows(connection, "SELECT id FROM counter WHERE total > 1"))
+              .isEmpty();
+        }
+      }
+    }
+  }
+
+  private static String incrementCounter(Connection connection, int id) {
+    try {
+      execute(connection, "UPDATE counter SET total = total + 1 WHERE id = " + id);
+      return "success";
+    } catch (SQLException e) {
+      return e.getErrorCode() + " " + e.getSQLState();
+    }
+  }
+
+  private static boolean canRead(TestCluster cluster) {
+    try {
+      return !cluster.queryRows("orders", "SELECT id FROM counter").isEmpty();
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+}
