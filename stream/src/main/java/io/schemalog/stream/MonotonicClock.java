@@ -26,7 +26,7 @@ final class MonotonicClock {
 
   /** Returns {@code start} if its reading is of this clock, and else a start that skips nothing. */
   static StartPoint resumeStart(StartPoint.Now start) {
-    if (start.clockId().equals(ID)) {
+    if (start.clockId().equals(ID) && System.nanoTime() - start.nanoTime() >= 0) {
       return start;
     }
     return start.serverTime() != null

@@ -3,6 +3,7 @@ package io.schemalog.stream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 
 /**
  * A lower bound of the time that one server's clock showed at a {@link StartPoint.Now}. The server
@@ -17,12 +18,15 @@ final class StartTimeEstimate {
   private static final int RATE_ERROR_DIVISOR = 1_000;
 
   private final long startNanos;
+  private final Instant latestBound;
   private long requestNanos = System.nanoTime();
   private Instant lowerBound = Instant.MIN;
   private int sampleCount;
 
   StartTimeEstimate(StartPoint.Now start) {
     startNanos = start.nanoTime();
+    // A resumed reading understates the elapsed time if the machine was suspended in between.
+    latestBound = Objects.requireNonNullElse(start.serverTime(), Instant.MAX);
   }
 
   /** Adds the server time that has just arrived, and returns whether another sample is needed. */
@@ -38,6 +42,7 @@ final class StartTimeEstimate {
 
   /** Returns the bound at the resolution of log timestamps. */
   Instant getLowerBound() {
-    return lowerBound.truncatedTo(ChronoUnit.MILLIS);
+    return (lowerBound.isAfter(latestBound) ? latestBound : lowerBound)
+        .truncatedTo(ChronoUnit.MILLIS);
   }
 }

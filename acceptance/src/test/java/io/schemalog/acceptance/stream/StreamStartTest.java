@@ -62,6 +62,18 @@ class StreamStartTest {
   }
 
   @Test
+  void nowSkipsNothingIfTheMonotonicClockStoppedBetweenTwoRuns() throws Exception {
+    InstantSource serverClock = setServerClocks(0);
+    setDown(1, true);
+    String checkpoint = readCheckpoint(options);
+    insertRows(serverClock.instant());
+    setServerClocks(-3600);
+    setDown(1, false);
+
+    assertThat(resume(checkpoint)).containsAll(getEvents(1, 1));
+  }
+
+  @Test
   void nowSkipsNothingIfNoShardHasAnswered() throws Exception {
     InstantSource serverClock = setServerClocks(50);
     insertRows(serverClock.instant().minusSeconds(1));
