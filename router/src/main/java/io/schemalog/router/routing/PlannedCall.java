@@ -6,6 +6,8 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.PlanCodec;
+import io.schemalog.plan.PlanCost;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
@@ -93,6 +95,11 @@ abstract class PlannedCall extends ShardCall {
         ? PositionalInserts.findOrderMismatch(
             definition, shard.getContext().view().listDefinitions(query.tableName()))
         : null;
+  }
+
+  @Override
+  final boolean isExpensive() {
+    return PlanCost.isExpensive(PlanCodec.decode(getPlan().encoded(), getPlan().definition()));
   }
 
   final QueryPlan getPlan() {

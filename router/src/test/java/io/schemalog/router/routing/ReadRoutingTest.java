@@ -3,9 +3,11 @@ package io.schemalog.router.routing;
 import static io.schemalog.router.routing.RoutingFixture.PRIMARY;
 import static io.schemalog.router.routing.RoutingFixture.REPLICA;
 import static io.schemalog.router.routing.RoutingFixture.assertColumns;
+import static io.schemalog.router.routing.RoutingFixture.assertFailed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
@@ -47,6 +49,20 @@ class ReadRoutingTest {
     primary.respondWithNoRows(primary.takeExecute());
     assertColumns(first, "a");
     assertThat(second).isNotDone();
+  }
+
+  @Test
+  void anExpensiveReadDoesNotFollowAFailover() {
+    String expensiveSql = "SELECT " + "MAX(a), ".repeat(99) + "MAX(a) FROM item";
+    var expensive = fixture.execute(PRIMARY, expensiveSql);
+    var ordinary = fixture.execute(PRIMARY, SELECT);
+    primary.closeQueryConnection();
+    firstReplica.promote(2);
+
+    assertFailed(expensive, SqlError.OVERLOADED);
+    assertThat(ordinary).isNotDone();
+    firstReplica.takeExecute();
+    assertThat(firstReplica.requests).isEmpty();
   }
 
   @Test
