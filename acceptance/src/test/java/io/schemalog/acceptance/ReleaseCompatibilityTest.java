@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * from each release. A failure means that an upgrade would lose data: fix the code, not the files.
  */
 class ReleaseCompatibilityTest {
-  private static final Path RELEASES =
+  static final Path RELEASES =
       Path.of(System.getProperty("schemalog.home"), "acceptance/src/test/resources/releases");
 
   @ParameterizedTest
@@ -74,7 +74,7 @@ class ReleaseCompatibilityTest {
   }
 
   /** Gives the release's cluster id, settings and data new credentials and free ports. */
-  private static ClusterDirectory restoreCluster(Path release, Path target) throws IOException {
+  static ClusterDirectory restoreCluster(Path release, Path target) throws IOException {
     ClusterConfig recorded = ClusterDirectory.open(release).config();
     ClusterDirectory created =
         ClusterInitializer.create(

@@ -2,10 +2,13 @@ package io.schemalog.acceptance.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
@@ -23,12 +26,12 @@ import java.util.TreeMap;
 final class ResolverTarget implements DdlTarget {
   private static final DdlRules RULES = DdlRules.forCluster(1);
 
-  private final InMemorySchema schema = new InMemorySchema(Map.of());
+  private SchemaHistory history = SchemaHistory.empty(0);
 
   @Override
   public void execute(String sql) throws SQLException {
     try {
-      applyStatement(schema, sql);
+      applyStatement(sql);
     } catch (SqlException failure) {
       SqlError error = failure.error();
       throw new SQLException(failure.getMessage(), error.sqlState(), error.number(), failure);
@@ -38,8 +41,7 @@ final class ResolverTarget implements DdlTarget {
   @Override
   public Map<String, TableState> readTables() {
     Map<String, TableState> tables = new TreeMap<>();
-    schema
-        .getTables()
+    getTables(history)
         .forEach((name, version) ->
             tables.put(
                 name,
@@ -50,29 +52,51 @@ final class ResolverTarget implements DdlTarget {
     return tables;
   }
 
-  private static void applyStatement(InMemorySchema schema, String sql) {
-    Map<String, TableVersion> before = Map.copyOf(schema.getTables());
+  private void applyStatement(String sql) {
+    Map<String, TableVersion> before = getTables(history);
+    long index = history.knownIndex();
+    String id = "r" + index;
     List<TableChange> changes = DdlResolver.parse(sql, RULES).resolve(before, Instant.EPOCH);
-    schema.applyChanges(changes);
-    InMemorySchema reverted = new InMemorySchema(schema.getTables());
-    List<String> statements = Revert.of(before, changes).statements();
-    try {
-      for (String statement : statements) {
-        reverted.applyChanges(
-            DdlResolver.parse(statement, RULES).resolve(reverted.getTables(), Instant.EPOCH));
-      }
-    } catch (SqlException failure) {
-      assertThat(failure)
-          .as("%s reverted by %s", sql, statements)
-          .hasMessageContaining("adding AUTO_INCREMENT");
+    history = applyChange(history, new SchemaChange(id + ".0", sql, id, changes));
+    Revert revert =
+        Revert.plan(
+            id,
+            List.copyOf(history.getChangesAfter(index)),
+            getTables(history),
+            RULES,
+            Instant.EPOCH);
+    if (!revert.conflicts().isEmpty()) {
+      assertThat(revert.conflicts())
+          .as(sql)
+          .allMatch(text -> text.contains("adding AUTO_INCREMENT"));
       return;
     }
-    assertThat(listLines(reverted.getTables()))
-        .as("%s reverted by %s", sql, statements)
-        .containsExactlyInAnyOrderEntriesOf(listLines(before));
+    SchemaHistory reverted = history;
+    InMemorySchema revertedBySql = new InMemorySchema(getTables(history));
+    for (Revert.Change change : revert.changes()) {
+      reverted = applyChange(reverted, change.toSchemaChange("revert"));
+      for (String statement : change.statements()) {
+        revertedBySql.applyChanges(
+            DdlResolver.parse(statement, RULES).resolve(revertedBySql.getTables(), Instant.EPOCH));
+      }
+    }
+    for (Map<String, TableVersion> tables :
+        List.of(getTables(reverted), revertedBySql.getTables())) {
+      assertThat(listLines(tables))
+          .as("%s reverted by %s", sql, revert)
+          .containsExactlyInAnyOrderEntriesOf(listLines(before));
+    }
   }
 
-  /** A revert restores the order of columns, but appends the indexes that it adds again. */
+  private static SchemaHistory applyChange(SchemaHistory history, SchemaChange change) {
+    return history.apply(change, new LogPosition(0, 1, history.knownIndex() + 1));
+  }
+
+  private static Map<String, TableVersion> getTables(SchemaHistory history) {
+    return history.getVersionsAt(history.knownIndex());
+  }
+
+  /** A revert's SQL restores the order of columns, but appends the indexes that it adds again. */
   private static Map<String, List<String>> listLines(Map<String, TableVersion> tables) {
     Map<String, List<String>> lines = new TreeMap<>();
     tables.forEach((name, version) ->

@@ -171,8 +171,18 @@ public final class RolloutCommand {
               defaultValue = "0s",
               description = "The time over which the shards are spread (default: 0s, all at once).")
           Duration duration,
+      @Option(
+              names = "--dry-run",
+              description = "Shows what would be undone, and what prevents it.")
+          boolean dryRun,
       @Mixin WaitOption wait) {
-    return launch(target.cluster, wait, _ -> new RouterRequest.RevertRollout(target.id, duration));
+    return launch(
+        target.cluster,
+        wait,
+        _ ->
+            dryRun
+                ? new RouterRequest.PreviewRevert(target.id)
+                : new RouterRequest.RevertRollout(target.id, duration));
   }
 
   private static Duration getDuration(@Nullable Duration given, ClusterConfig config) {

@@ -37,6 +37,11 @@ public sealed interface RouterRequest {
               reader -> new CancelRollout(reader.readString()))
           .add(8, RevertRollout.class, RevertRollout::encode, RevertRollout::decode)
           .add(9, RepeatableStart.class, RepeatableStart::encode, RepeatableStart::decode)
+          .add(
+              10,
+              PreviewRevert.class,
+              (request, writer) -> writer.writeString(request.id()),
+              reader -> new PreviewRevert(reader.readString()))
           .build();
 
   RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
@@ -96,6 +101,9 @@ public sealed interface RouterRequest {
 
   /** Answered once no further shard can save the change. */
   record CancelRollout(String id) implements RouterRequest {}
+
+  /** Gets notes on what {@link RevertRollout} would do, or its refusal. Changes nothing. */
+  record PreviewRevert(String id) implements RouterRequest {}
 
   /** Cancels the rollout, and gets a new one that undoes what it has saved. */
   record RevertRollout(String id, Duration duration) implements RouterRequest {

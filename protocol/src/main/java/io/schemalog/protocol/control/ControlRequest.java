@@ -49,6 +49,17 @@ public sealed interface ControlRequest {
               reader -> new TransferLeadership(reader.readVarInt() - 1))
           .add(13, ListTables.class, (_, _) -> {}, _ -> new ListTables())
           .add(14, WriteRecords.class, WriteRecords::encode, WriteRecords::decode)
+          .add(
+              20,
+              GetRolloutChanges.class,
+              (request, writer) -> writer.writeString(request.rolloutId()),
+              reader -> new GetRolloutChanges(reader.readString()))
+          .add(21, ListArchivedRollouts.class, (_, _) -> {}, _ -> new ListArchivedRollouts())
+          .add(
+              22,
+              ReleaseRollouts.class,
+              (request, writer) -> writer.writeStrings(request.rolloutIds()),
+              reader -> new ReleaseRollouts(reader.readStrings()))
           .build();
 
   RpcProtocol<ControlRequest, ControlResponse> PROTOCOL =
@@ -127,6 +138,15 @@ public sealed interface ControlRequest {
       return new FenceRollout(reader.readString(), reader.readVarLong());
     }
   }
+
+  /** Primary. Gets {@link ControlResponse.RolloutChanges}. */
+  record GetRolloutChanges(String rolloutId) implements ControlRequest {}
+
+  /** Primary. Gets the {@link ControlResponse.RolloutIds} whose pruned changes the shard keeps. */
+  record ListArchivedRollouts() implements ControlRequest {}
+
+  /** Primary. Discards the rollouts' pruned changes. Gets {@link ControlResponse.Done}. */
+  record ReleaseRollouts(List<String> rolloutIds) implements ControlRequest {}
 
   /** Primary. Gets {@link ControlResponse.Records}, in key order. */
   record ReadRecords(String keyPrefix) implements ControlRequest {}

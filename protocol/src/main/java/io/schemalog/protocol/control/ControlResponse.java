@@ -1,9 +1,15 @@
 package io.schemalog.protocol.control;
 
+import io.schemalog.catalog.DefinitionDictionary;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.RolloutArchive;
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.SavedChangeFormat;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
@@ -60,6 +66,12 @@ public sealed interface ControlResponse {
               ForeignPosition.class,
               (response, writer) -> writer.writeString(response.reason()),
               reader -> new ForeignPosition(reader.readString()))
+          .add(20, RolloutChanges.class, RolloutChanges::encode, RolloutChanges::decode)
+          .add(
+              21,
+              RolloutIds.class,
+              (response, writer) -> writer.writeStrings(response.ids()),
+              reader -> new RolloutIds(reader.readStrings()))
           .build();
 
   /** The request took effect. */
@@ -86,6 +98,18 @@ public sealed interface ControlResponse {
 
   /** Table versions by name, as of {@code position}. Each distinct definition is sent once. */
   record Tables(LogPosition position, Map<String, TableVersion> tables) implements ControlResponse {
+    /** Returns the current versions of those of {@code names} that exist. */
+    public static Tables of(SchemaHistory history, List<String> names, LogPosition position) {
+      Map<String, TableVersion> tables = new LinkedHashMap<>();
+      for (String name : names) {
+        TableVersion version = history.findCurrent(name);
+        if (version != null) {
+          tables.put(name, version);
+        }
+      }
+      return new Tables(position, tables);
+    }
+
     private void encode(ByteWriter writer) {
       position.encode(writer);
       DefinitionDictionary dictionary = new DefinitionDictionary();
@@ -109,6 +133,42 @@ public sealed interface ControlResponse {
 
   /** One outcome for each change or change id of the request, in its order. */
   record ChangeOutcomes(List<ChangeOutcome> outcomes) implements ControlResponse {}
+
+  /**
+   * What a rollout did to one shard, and what has happened to its tables since.
+   *
+   * @param changes its changes and the later ones of the same table names, oldest first
+   * @param current the tables that now have the names in {@code changes}
+   * @param hasPruned whether the shard has pruned any schema change
+   */
+  record RolloutChanges(List<SavedChange> changes, Tables current, boolean hasPruned)
+      implements ControlResponse {
+    /** Returns the response of a shard that has applied the entries through {@code position}. */
+    public static RolloutChanges of(
+        String rolloutId, SchemaHistory history, RolloutArchive archive, LogPosition position) {
+      List<SavedChange> changes = archive.listChangesSince(history, rolloutId);
+      List<String> names =
+          changes.stream()
+              .flatMap(change -> change.tables().stream())
+              .map(TableTransition::name)
+              .toList();
+      return new RolloutChanges(
+          changes, Tables.of(history, names, position), !history.retainsChangesAfter(0));
+    }
+
+    private void encode(ByteWriter writer) {
+      SavedChangeFormat.encode(changes, writer);
+      current.encode(writer);
+      writer.writeBoolean(hasPruned);
+    }
+
+    private static RolloutChanges decode(ByteReader reader) {
+      return new RolloutChanges(
+          SavedChangeFormat.decode(reader), Tables.decode(reader), reader.readBoolean());
+    }
+  }
+
+  record RolloutIds(List<String> ids) implements ControlResponse {}
 
   /** The system records with the requested prefix. */
   record Records(List<SystemRecord> records) implements ControlResponse {}

@@ -28,7 +28,7 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches) {
 
     /** Returns the same id on every shard and in every attempt, which makes the step idempotent. */
     String getChangeId(String prefix) {
-      return formatChangeId(prefix, index);
+      return prefix + "." + index;
     }
 
     SqlException addLineTo(SqlException failure) {
@@ -36,11 +36,11 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches) {
     }
   }
 
-  static String formatChangeId(String prefix, int index) {
-    return prefix + "." + index;
+  List<String> listChangeIds(String prefix) {
+    return steps.stream().map(step -> step.getChangeId(prefix)).toList();
   }
 
-  static ParsedScript parse(List<RolloutSpec.Statement> statements, int shardCount) {
+  static ParsedScript parse(List<RolloutSpec.Statement> statements, DdlRules rules) {
     List<Step> steps = new ArrayList<>();
     List<List<Step>> batches = new ArrayList<>();
     Set<String> batchTables = new HashSet<>();
@@ -48,11 +48,7 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches) {
     for (RolloutSpec.Statement statement : statements) {
       Step step;
       try {
-        step =
-            new Step(
-                steps.size(),
-                statement,
-                DdlResolver.parse(statement.sql(), DdlRules.forCluster(shardCount)));
+        step = new Step(steps.size(), statement, DdlResolver.parse(statement.sql(), rules));
       } catch (SqlException e) {
         throw addLine(statement, e);
       }

@@ -2,7 +2,6 @@ package io.schemalog.router.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
@@ -13,24 +12,25 @@ import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What operators and sessions can do to rollouts. Every method blocks. */
 final class RolloutCommands {
-  private final ControlClient control;
+  private final RolloutContext context;
   private final RolloutStore store;
   private final RolloutController controller;
   private final int shardCount;
 
-  RolloutCommands(
-      ControlClient control, RolloutStore store, RolloutController controller, int shardCount) {
-    this.control = control;
+  RolloutCommands(RolloutContext context, RolloutStore store, RolloutController controller) {
+    this.context = context;
     this.store = store;
     this.controller = controller;
-    this.shardCount = shardCount;
+    this.shardCount = context.shardCount();
   }
 
   RouterResponse.Rollouts start(RouterRequest.StartRollout request, @Nullable Long requestId) {
@@ -46,16 +46,17 @@ final class RolloutCommands {
                     script.statements().size() > 1 ? statement.line() : 0, statement.sql()))
             .toList();
     RolloutPlan plan =
-        createPlan(
+        RolloutPlan.create(
             RolloutSpec.Origin.COMMAND,
             statements,
             request.duration(),
             request.pauseAfter(),
-            request.allowBreaking());
+            request.allowBreaking(),
+            shardCount);
     List<String> notes = new ArrayList<>();
     script.describeSkippedStatements().ifPresent(skipped -> notes.add("not run: " + skipped));
     if (request.dryRun()) {
-      notes.addAll(RolloutCheck.run(control, plan).notes());
+      notes.addAll(RolloutCheck.run(context, plan).notes());
       notes.add(
           ddl.size()
               + " statement(s) on "
@@ -69,22 +70,22 @@ final class RolloutCommands {
         controller.submit(
             plan,
             (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql(),
-            null,
             requestId);
     notes.addAll(submitted.notes());
     return new RouterResponse.Rollouts(submitted.rollouts(), notes);
   }
 
   /** Runs a session's statement on all shards; throws a {@link SqlException} unless all save it. */
-  void runStatement(String sql) {
+  void runStatement(String sql, BooleanSupplier isDisconnected) {
     RolloutPlan plan =
-        createPlan(
+        RolloutPlan.create(
             RolloutSpec.Origin.SESSION,
             List.of(new RolloutSpec.Statement(0, sql)),
             Duration.ZERO,
             0,
-            true);
-    Rollout rollout = controller.run(plan, sql);
+            true,
+            shardCount);
+    Rollout rollout = controller.run(plan, sql, isDisconnected);
     String id = rollout.id();
     if (rollout.status() == RolloutStatus.DONE) {
       return;
@@ -127,6 +128,7 @@ final class RolloutCommands {
   }
 
   Rollout resume(String id) {
+    store.requireNotReverted(id);
     return controller.changeStatus(
         id,
         rollout ->
@@ -152,13 +154,7 @@ final class RolloutCommands {
 
   /** Pauses first and cancels last, so that no queued rollout starts in between. */
   RouterResponse.Rollouts revert(String id, Duration duration) {
-    store.requireNotReverted(id);
-    new RolloutQueue(store, store.getSpec(id).tables())
-        .findStarted(id)
-        .ifPresent(other -> {
-          throw new RolloutException(
-              "rollout " + other.id() + " is changing the same table; cancel or revert it first");
-        });
+    RolloutPlan plan = loadRevertiblePlan(id);
     controller.changeStatus(
         id,
         rollout ->
@@ -166,44 +162,81 @@ final class RolloutCommands {
                 ? RolloutStatus.PAUSING
                 : rollout.status());
     Rollout stopped = controller.waitUntil(id, status -> !status.needsDriver());
-    RevertScripts revert =
-        RevertScripts.create(
-            control, stopped, stopped.started() ? store.getUndoScripts(id) : List.of());
+    RevertCheck check = checkRevert(stopped, plan);
+    requireNoConflicts(stopped, check, List.of());
     List<Rollout> started = List.of();
-    List<String> notes = new ArrayList<>(revert.notes());
-    if (revert.scripts().isEmpty()) {
-      notes.add("rollout " + id + " has changed no shard, so there is nothing to revert");
-    } else {
+    if (!check.listChangedShards().isEmpty()) {
       started =
           controller
               .submit(
-                  RolloutPlan.create(
-                      RolloutSpec.Origin.REVERT, revert.scripts(), duration, 0, true, shardCount),
+                  plan.createRevert(id, check.listChangedShards(), duration, shardCount),
                   "revert of " + id + ": " + stopped.summary(),
-                  id,
                   null)
               .rollouts();
     }
     if (!stopped.status().isFinal()) {
       cancel(id);
     }
-    return new RouterResponse.Rollouts(started, notes);
+    return new RouterResponse.Rollouts(started, listRevertNotes(id, check));
   }
 
-  private RolloutPlan createPlan(
-      RolloutSpec.Origin origin,
-      List<RolloutSpec.Statement> statements,
-      Duration duration,
-      int pauseAfter,
-      boolean allowBreaking) {
-    List<Integer> allShards = IntStream.range(0, shardCount).boxed().toList();
-    return RolloutPlan.create(
-        origin,
-        List.of(new RolloutSpec.Script(allShards, statements)),
-        duration,
-        pauseAfter,
-        allowBreaking,
-        shardCount);
+  /** Describes what {@link #revert} would do now, or throws its refusal. Stops nothing. */
+  RouterResponse.Rollouts previewRevert(String id) {
+    RolloutPlan plan = loadRevertiblePlan(id);
+    Rollout rollout = store.get(id).rollout();
+    RevertCheck check = checkRevert(rollout, plan);
+    List<String> lines = new ArrayList<>(check.listStatements());
+    lines.addAll(check.listConflicts().isEmpty() ? listRevertNotes(id, check) : check.listNotes());
+    requireNoConflicts(rollout, check, lines);
+    lines.add("rows were not checked and nothing was changed");
+    return new RouterResponse.Rollouts(List.of(), lines);
+  }
+
+  private RolloutPlan loadRevertiblePlan(String id) {
+    store.requireNotReverted(id);
+    RolloutPlan plan = controller.loadPlan(id);
+    new RolloutQueue(store, plan.spec().tables())
+        .findStarted(id)
+        .ifPresent(other -> {
+          throw new RolloutException(
+              "rollout " + other.id() + " is changing the same table; cancel or revert it first");
+        });
+    return plan;
+  }
+
+  private RevertCheck checkRevert(Rollout rollout, RolloutPlan plan) {
+    Set<Integer> revertedShards = new HashSet<>();
+    store
+        .findRevert(rollout.id())
+        .ifPresent(cancelled -> {
+          store.requireNotReverted(cancelled.id());
+          cancelled.shards().stream()
+              .filter(progress -> progress.state() == ShardProgress.State.SAVED)
+              .forEach(progress -> revertedShards.add(progress.shard()));
+        });
+    return RevertCheck.run(
+        context, rollout, plan, store.predatesArchive(rollout.id()), revertedShards);
+  }
+
+  private static void requireNoConflicts(Rollout rollout, RevertCheck check, List<String> preview) {
+    if (!check.listConflicts().isEmpty()) {
+      throw new RolloutException(
+          "cannot revert rollout %s, which stays %s:\n  %s%s"
+              .formatted(
+                  rollout.id(),
+                  rollout.status().getLabel(),
+                  String.join("\n  ", check.listConflicts()),
+                  preview.isEmpty() ? "" : "\notherwise:\n  " + String.join("\n  ", preview)));
+    }
+  }
+
+  private static List<String> listRevertNotes(String id, RevertCheck check) {
+    List<String> notes = new ArrayList<>(check.listNotes());
+    if (check.listChangedShards().isEmpty()) {
+      notes.add(
+          "rollout " + id + " has left no change on any shard, so there is nothing to revert");
+    }
+    return notes;
   }
 
   private static RolloutException createRefusal(String command, Rollout rollout) {

@@ -2,24 +2,20 @@ package io.schemalog.router.rollout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
-import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.protocol.transport.HandshakeException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,25 +25,32 @@ import org.slf4j.LoggerFactory;
 /** Starts this router's drivers: for new rollouts, for commands, and for expired leases. */
 final class RolloutController {
   private static final Logger LOG = LoggerFactory.getLogger(RolloutController.class);
-  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int CLEANUP_PERIOD = 32;
   private static final int SUMMARY_LENGTH = 120;
 
-  private record Observation(long version, long nanoTime) {}
-
-  private final ControlClient control;
+  private final RolloutContext context;
+  private final Scheduler scheduler;
   private final RolloutStore store;
   private final String routerName;
-  private final int shardCount;
   private final Map<String, RolloutDriver> drivers = new ConcurrentHashMap<>();
+
+  /** For the statements of this router's sessions, whether the client has disconnected. */
+  private final Map<String, BooleanSupplier> disconnections = new ConcurrentHashMap<>();
+
   private final AtomicLong createdCount = new AtomicLong();
 
-  RolloutController(ControlClient control, RolloutStore store, NodeName router, int shardCount) {
-    this.control = control;
+  RolloutController(RolloutContext context, RolloutStore store, NodeName router) {
+    this.context = context;
+    this.scheduler = context.scheduler();
     this.store = store;
     this.routerName = router.toString();
-    this.shardCount = shardCount;
+  }
+
+  /** Starts to take over the rollouts that lose their driver. */
+  void startWatchingLeases() {
+    scheduler.startThread(
+        "rollout-leases", new LeaseWatcher(scheduler, store, this::handleExpiredLease));
   }
 
   /**
@@ -56,9 +59,8 @@ final class RolloutController {
    * @param requestId if it has already created a rollout, that one is returned
    * @throws SqlException if it is rejected, which leaves nothing behind
    */
-  RouterResponse.Rollouts submit(
-      RolloutPlan plan, String description, @Nullable String revertedId, @Nullable Long requestId) {
-    RolloutStore.Creation creation = createRollout(plan, description, revertedId, requestId);
+  RouterResponse.Rollouts submit(RolloutPlan plan, String description, @Nullable Long requestId) {
+    RolloutStore.Creation creation = createRollout(plan, description, requestId);
     if (!creation.isRepeated()) {
       return admit(startDriver(creation.stored(), plan));
     }
@@ -73,18 +75,35 @@ final class RolloutController {
                 .formatted(existing.id(), existing.status().getLabel())));
   }
 
-  /** Like {@link #submit}, but returns the state in which the rollout ends or fails. */
-  Rollout run(RolloutPlan plan, String description) {
-    RolloutDriver driver = startDriver(createRollout(plan, description, null, null).stored(), plan);
-    String id = admit(driver).rollouts().getFirst().id();
-    Rollout last = Futures.await(driver.getExit());
-    return last.status().isFinal()
-        ? last
-        : waitUntil(id, status -> status.isFinal() || status == RolloutStatus.FAILED);
+  /**
+   * Like {@link #submit}, but returns the state in which the rollout ends or fails. If it has to
+   * wait and its client disconnects, it never starts.
+   */
+  Rollout run(RolloutPlan plan, String description, BooleanSupplier isDisconnected) {
+    RolloutStore.Stored created = createRollout(plan, description, null).stored();
+    String id = created.rollout().id();
+    disconnections.put(id, isDisconnected);
+    try {
+      RolloutDriver driver = startDriver(created, plan);
+      admit(driver);
+      Rollout rollout = scheduler.await(driver.getExit());
+      // After a command or a takeover, the rollout has another driver or none.
+      while (!rollout.status().isFinal() && rollout.status() != RolloutStatus.FAILED) {
+        scheduler.sleep(POLL_INTERVAL);
+        RolloutStore.Stored stored = store.get(id);
+        rollout = stored.rollout();
+        if (!rollout.started() && !rollout.status().isFinal() && isDisconnected.getAsBoolean()) {
+          reject(stored, "the client disconnected while its statement was queued");
+        }
+      }
+      return rollout;
+    } finally {
+      disconnections.remove(id);
+    }
   }
 
   private RolloutStore.Creation createRollout(
-      RolloutPlan plan, String description, @Nullable String revertedId, @Nullable Long requestId) {
+      RolloutPlan plan, String description, @Nullable Long requestId) {
     List<ShardProgress> shards =
         plan.scriptsByShard().keySet().stream()
             .map(shard -> new ShardProgress(shard, ShardProgress.State.QUEUED, 0, null, null))
@@ -102,10 +121,9 @@ final class RolloutController {
                     shards,
                     null),
             plan.spec(),
-            revertedId,
             requestId);
     if (createdCount.getAndIncrement() % CLEANUP_PERIOD == 0) {
-      Thread.ofVirtual().start(store::deleteOldRollouts);
+      scheduler.startThread("rollout-cleanup", new RolloutCleanup(context, store));
     }
     return creation;
   }
@@ -113,7 +131,7 @@ final class RolloutController {
   private RouterResponse.Rollouts admit(RolloutDriver driver) {
     Rollout created = driver.getInitialState();
     try {
-      return new RouterResponse.Rollouts(List.of(created), Futures.await(driver.getAdmission()));
+      return new RouterResponse.Rollouts(List.of(created), scheduler.await(driver.getAdmission()));
     } catch (SqlException e) {
       store.delete(created.id());
       throw e;
@@ -150,47 +168,36 @@ final class RolloutController {
         return rollout;
       }
       if (driver == null) {
-        Futures.sleep(POLL_INTERVAL);
+        scheduler.sleep(POLL_INTERVAL);
       } else {
-        Futures.awaitCompletion(driver.getExit(), POLL_INTERVAL);
+        scheduler.awaitCompletion(driver.getExit(), POLL_INTERVAL);
       }
     }
   }
 
-  /** Takes over every rollout whose state stops changing. Runs until the thread is interrupted. */
-  void watchLeases() {
-    Map<String, Observation> observations = new HashMap<>();
-    while (true) {
-      Futures.sleep(WATCH_INTERVAL);
-      try {
-        List<String> activeIds =
-            store.listQueue().stream().map(RolloutStore.QueueEntry::id).toList();
-        observations.keySet().retainAll(activeIds);
-        activeIds.forEach(id -> checkLease(id, observations));
-      } catch (UncheckedIOException | HandshakeException | RolloutException | SqlException e) {
-        LOG.warn("cannot read the rollouts in shard 0: {}", e.getMessage());
-      }
+  private void handleExpiredLease(RolloutStore.Stored stored) {
+    Rollout rollout = stored.rollout();
+    RolloutPlan plan = loadPlan(rollout.id());
+    if (plan.spec().origin() == RolloutSpec.Origin.SESSION
+        && !rollout.started()
+        && !disconnections.containsKey(rollout.id())) {
+      reject(stored, rollout.driver() + " stopped responding before the statement started");
+    } else {
+      takeOver(stored, rollout, plan)
+          .ifPresent(_ -> LOG.info("took over rollout {} from {}", rollout.id(), rollout.driver()));
     }
   }
 
-  private void checkLease(String id, Map<String, Observation> observations) {
-    RolloutStore.Stored stored = store.find(id).orElse(null);
-    if (stored == null) {
-      return;
-    }
-    Observation last = observations.get(id);
-    if (last == null || last.version() != stored.version()) {
-      observations.put(id, new Observation(stored.version(), System.nanoTime()));
-    } else if (stored.rollout().status().needsDriver()
-        && System.nanoTime() - last.nanoTime() > RolloutLease.EXPIRY.toNanos()) {
-      takeOver(stored, stored.rollout(), loadPlan(id))
-          .ifPresent(_ -> LOG.info("took over rollout {} from {}", id, stored.rollout().driver()));
-    }
+  /** Ends a rollout that has not started, unless its state has changed since it was read. */
+  private void reject(RolloutStore.Stored stored, String reason) {
+    SqlException error = new SqlException(SqlError.ROLLOUT_STOPPED, reason);
+    store.update(
+        stored, stored.rollout().withStatus(RolloutStatus.REJECTED, error).withDriver(routerName));
   }
 
   /** Precedes a takeover, since parsing a long script could outlast the new lease. */
-  private RolloutPlan loadPlan(String id) {
-    return RolloutPlan.parse(store.getSpec(id), shardCount);
+  RolloutPlan loadPlan(String id) {
+    return RolloutPlan.parse(store.getSpec(id), context.shardCount());
   }
 
   private Optional<Rollout> takeOver(RolloutStore.Stored expected, Rollout next, RolloutPlan plan) {
@@ -204,7 +211,9 @@ final class RolloutController {
 
   private RolloutDriver startDriver(RolloutStore.Stored stored, RolloutPlan plan) {
     String id = stored.rollout().id();
-    RolloutDriver driver = new RolloutDriver(control, store, stored, plan);
+    RolloutDriver driver =
+        new RolloutDriver(
+            context, store, stored, plan, disconnections.getOrDefault(id, () -> false));
     drivers.put(id, driver);
     driver.getExit().thenRun(() -> drivers.remove(id, driver));
     driver.start();

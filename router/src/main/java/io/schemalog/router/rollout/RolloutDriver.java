@@ -2,11 +2,9 @@ package io.schemalog.router.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
-import io.schemalog.protocol.rpc.Futures;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,24 +25,33 @@ final class RolloutDriver {
   private static final Duration SHARD_RETRY_DELAY = Duration.ofSeconds(1);
   private static final long FIRST_EPOCH = 1;
 
-  private final ControlClient control;
+  private final RolloutContext context;
+  private final Scheduler scheduler;
   private final RolloutStore store;
   private final RolloutLease lease;
   private final RolloutPlan plan;
   private final Rollout initialState;
   private final String id;
   private final long epoch;
+  private final BooleanSupplier isAbandoned;
   private final CompletableFuture<List<String>> admission = new CompletableFuture<>();
   private final CompletableFuture<Rollout> exit = new CompletableFuture<>();
 
   /** Set by the driver's thread before it starts to migrate shards. */
   private ColumnIdFloors columnIdFloors = ColumnIdFloors.NONE;
 
+  /** {@code isAbandoned} says whether the client that waits for the rollout has disconnected. */
   RolloutDriver(
-      ControlClient control, RolloutStore store, RolloutStore.Stored stored, RolloutPlan plan) {
-    this.control = control;
+      RolloutContext context,
+      RolloutStore store,
+      RolloutStore.Stored stored,
+      RolloutPlan plan,
+      BooleanSupplier isAbandoned) {
+    this.context = context;
+    this.scheduler = context.scheduler();
+    this.isAbandoned = isAbandoned;
     this.store = store;
-    this.lease = new RolloutLease(store, stored);
+    this.lease = new RolloutLease(scheduler, store, stored);
     this.plan = plan;
     this.initialState = stored.rollout();
     this.id = stored.rollout().id();
@@ -65,10 +73,10 @@ final class RolloutDriver {
   }
 
   void start() {
-    Thread.ofVirtual()
-        .name("rollout-" + id)
-        .start(() -> {
-          Thread.startVirtualThread(this::renewLease);
+    scheduler.startThread(
+        "rollout-" + id,
+        () -> {
+          scheduler.startThread("rollout-lease-" + id, this::renewLease);
           try {
             drive();
           } catch (SupersededException | CancellationException e) {
@@ -83,14 +91,20 @@ final class RolloutDriver {
         });
   }
 
+  /** A failed renewal is repeated: only a later epoch ends the lease. */
   private void renewLease() {
-    try {
-      while (true) {
+    while (true) {
+      try {
         lease.sleep(RolloutLease.RENEWAL_INTERVAL);
         lease.renew();
+      } catch (SupersededException | CancellationException _) {
+        lease.release();
+        return;
+      } catch (UncheckedIOException e) {
+        LOG.warn("cannot renew the lease of rollout {}: {}", id, e.getMessage());
+      } catch (RuntimeException e) {
+        LOG.error("cannot renew the lease of rollout {}", id, e);
       }
-    } catch (RuntimeException e) {
-      lease.release();
     }
   }
 
@@ -108,8 +122,11 @@ final class RolloutDriver {
 
   private void admit() {
     try {
-      waitForTurn();
-      RolloutCheck check = RolloutCheck.run(control, plan);
+      boolean hasWaited = waitForTurn();
+      RolloutCheck check = RolloutCheck.run(context, plan);
+      if (hasWaited) {
+        requireClient();
+      }
       columnIdFloors = check.columnIdFloors();
       lease.start(check);
       admission.complete(check.notes());
@@ -119,13 +136,24 @@ final class RolloutDriver {
     }
   }
 
-  private void waitForTurn() {
+  private void requireClient() {
+    if (isAbandoned.getAsBoolean()) {
+      throw new SqlException(
+          SqlError.ROLLOUT_STOPPED, "the client disconnected while its statement was queued");
+    }
+  }
+
+  /** Returns whether the rollout had to wait, in this epoch or possibly in an earlier one. */
+  private boolean waitForTurn() {
+    boolean hasWaited = epoch > FIRST_EPOCH;
     RolloutQueue queue = new RolloutQueue(store, plan.spec().tables());
     while (plan.spec().origin() != RolloutSpec.Origin.REVERT) {
       Rollout blocker = queue.findBlocker(id).orElse(null);
       if (blocker == null) {
-        return;
+        break;
       }
+      hasWaited = true;
+      requireClient();
       if (plan.spec().origin() == RolloutSpec.Origin.SESSION
           && blocker.status() == RolloutStatus.FAILED) {
         throw new SqlException(
@@ -141,10 +169,21 @@ final class RolloutDriver {
                   + ", which changes the same table; it is checked when its turn comes"));
       lease.sleep(QUEUE_POLL_INTERVAL);
     }
+    return hasWaited;
   }
 
   /** Migrates up to the end of the canary or of the rollout. */
   private void migrateShards() {
+    if (plan.spec().isRevertByName()) {
+      lease.setStatus(
+          RolloutStatus.FAILED,
+          new SqlException(
+              SqlError.ROLLOUT_STOPPED,
+              "a revert stored before release 0.3.0 cannot check for later changes; cancel "
+                  + id
+                  + " and repeat 'rollout revert' on the original rollout"));
+      return;
+    }
     if (epoch > FIRST_EPOCH) {
       columnIdFloors = store.getColumnIdFloors(id);
     }
@@ -156,13 +195,13 @@ final class RolloutDriver {
     boolean isPaced = !plan.spec().duration().isZero();
     Duration interval = plan.spec().duration().dividedBy(shards.size());
     AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
-    long start = System.nanoTime();
-    Futures.forEachConcurrently(
+    long start = scheduler.nanoTime();
+    scheduler.forEachConcurrently(
         IntStream.range(0, targets.size()).boxed().toList(),
         isPaced ? 1 : RolloutPlan.MAX_CONCURRENT_SHARDS,
         index -> {
           if (failure.get() == null) {
-            lease.sleep(interval.multipliedBy(index).minusNanos(System.nanoTime() - start));
+            lease.sleep(interval.multipliedBy(index).minusNanos(scheduler.nanoTime() - start));
             migrateShard(targets.get(index), isPaced, endIndex)
                 .ifPresent(error -> failure.compareAndSet(null, error));
           }
@@ -181,7 +220,7 @@ final class RolloutDriver {
   private Optional<SqlException> migrateShard(
       ShardProgress known, boolean storesProgress, int endIndex) {
     int shard = known.shard();
-    ShardMigration migration = new ShardMigration(control, shard, plan.getScript(shard), id, epoch);
+    ShardTask task = createTask(shard);
     lease.setProgress(known.withState(ShardProgress.State.PENDING));
     if (storesProgress) {
       lease.renew();
@@ -189,22 +228,21 @@ final class RolloutDriver {
     try {
       retryWhileUnreachable(() -> {
         if (epoch > FIRST_EPOCH) {
-          migration.recover(known);
+          task.recover(known);
         }
-        migration.apply(columnIdFloors);
+        task.apply(columnIdFloors);
       });
     } catch (SqlException e) {
       lease.setProgress(
           new ShardProgress(
               shard,
               ShardProgress.State.FAILED,
-              migration.getProgress().completedStatements(),
+              task.getProgress().completedStatements(),
               null,
               e.getMessage()));
       return Optional.of(RolloutPlan.addShard(shard, e));
     }
-    lease.updateRollout(
-        rollout -> stopIfSaved(rollout.withProgress(migration.getProgress()), endIndex));
+    lease.updateRollout(rollout -> stopIfSaved(rollout.withProgress(task.getProgress()), endIndex));
     return Optional.empty();
   }
 
@@ -224,19 +262,25 @@ final class RolloutDriver {
   /** Fences every unfinished shard, and only then reports the rollout as stopped. */
   private void halt(RolloutStatus status) {
     Rollout rollout = lease.getRollout();
-    Futures.forEachConcurrently(
+    scheduler.forEachConcurrently(
         rollout.started() ? listUnsaved(rollout.shards()) : List.<ShardProgress>of(),
         RolloutPlan.MAX_CONCURRENT_SHARDS,
         known -> {
-          ShardMigration migration =
-              new ShardMigration(control, known.shard(), plan.getScript(known.shard()), id, epoch);
-          retryWhileUnreachable(() -> migration.recover(known));
+          ShardTask task = createTask(known.shard());
+          retryWhileUnreachable(() -> task.recover(known));
           if (known.state() != ShardProgress.State.FAILED) {
-            lease.setProgress(migration.getProgress());
+            lease.setProgress(task.getProgress());
           }
         });
     lease.setStatus(
         listUnsaved(lease.getRollout().shards()).isEmpty() ? RolloutStatus.DONE : status, null);
+  }
+
+  private ShardTask createTask(int shard) {
+    String revertedId = plan.spec().revertedId();
+    return revertedId != null
+        ? new ShardRevert(context, shard, revertedId, id, epoch)
+        : new ShardMigration(context, shard, plan.getScript(shard), id, epoch);
   }
 
   private void retryWhileUnreachable(Runnable action) {

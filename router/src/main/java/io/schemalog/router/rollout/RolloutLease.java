@@ -6,11 +6,9 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
-import io.schemalog.protocol.rpc.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +20,16 @@ final class RolloutLease {
   static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
   static final Duration EXPIRY = Duration.ofSeconds(4);
 
+  private final Scheduler scheduler;
   private final RolloutStore store;
   private final AtomicReference<Rollout> rollout;
-  private final ReentrantLock writeLock = new ReentrantLock();
+  private final Mutex writeLock;
   private final CompletableFuture<Void> release = new CompletableFuture<>();
   private volatile RolloutStore.Stored stored;
 
-  RolloutLease(RolloutStore store, RolloutStore.Stored stored) {
+  RolloutLease(Scheduler scheduler, RolloutStore store, RolloutStore.Stored stored) {
+    this.scheduler = scheduler;
+    this.writeLock = new Mutex(scheduler);
     this.store = store;
     this.stored = stored;
     this.rollout = new AtomicReference<>(stored.rollout());
@@ -54,16 +55,14 @@ final class RolloutLease {
 
   /** Stores the status RUNNING together with the results of {@code check}. */
   void start(RolloutCheck check) {
-    writeLock.lock();
-    try {
+    writeLock.callExclusively(() -> {
       stored =
           store
               .start(stored, getRollout().withStatus(RolloutStatus.RUNNING, null), check)
               .orElseThrow(this::createSupersededError);
       rollout.set(stored.rollout());
-    } finally {
-      writeLock.unlock();
-    }
+      return stored;
+    });
   }
 
   /** Gives the lease up, which ends every {@link #sleep}. */
@@ -73,7 +72,7 @@ final class RolloutLease {
 
   /** Sleeps, and throws {@link SupersededException} as soon as the lease is released. */
   void sleep(Duration duration) {
-    if (Futures.awaitCompletion(release, duration)) {
+    if (scheduler.awaitCompletion(release, duration)) {
       throw createSupersededError();
     }
   }
@@ -89,13 +88,11 @@ final class RolloutLease {
 
   /** Stores the state, or throws {@link SupersededException} if a later epoch has begun. */
   void renew() {
-    writeLock.lock();
-    try {
+    writeLock.callExclusively(() -> {
       if (stored.rollout().status().needsDriver()) {
         stored = store.update(stored, getRollout()).orElseThrow(this::createSupersededError);
       }
-    } finally {
-      writeLock.unlock();
-    }
+      return stored;
+    });
   }
 }

@@ -3,45 +3,75 @@ package io.schemalog.router.rollout;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** A {@link RolloutSpec} with the parsed script of each shard. */
 record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scriptsByShard) {
   /** How many shards one router talks to at once. */
   static final int MAX_CONCURRENT_SHARDS = 64;
 
+  /** Bounds the heap that the shards' responses take together. */
+  private static final int MAX_CONCURRENT_TABLES = 20_000;
+
+  /** Returns the plan that runs {@code statements} on every shard. */
   static RolloutPlan create(
       RolloutSpec.Origin origin,
-      List<RolloutSpec.Script> scripts,
+      List<RolloutSpec.Statement> statements,
       Duration duration,
       int pauseAfter,
       boolean allowBreaking,
       int shardCount) {
+    DdlRules rules = DdlRules.forCluster(shardCount);
+    ParsedScript parsed = ParsedScript.parse(statements, rules);
+    List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
-    Set<String> tables = new LinkedHashSet<>();
-    for (RolloutSpec.Script script : scripts) {
-      ParsedScript parsed = ParsedScript.parse(script.statements(), shardCount);
-      script.shards().forEach(shard -> scriptsByShard.put(shard, parsed));
-      tables.addAll(ParsedScript.listTableNames(parsed.steps()));
-    }
+    shards.forEach(shard -> scriptsByShard.put(shard, parsed));
     return new RolloutPlan(
-        new RolloutSpec(origin, scripts, List.copyOf(tables), duration, pauseAfter, allowBreaking),
+        new RolloutSpec(
+            origin,
+            List.of(new RolloutSpec.Script(shards, statements)),
+            ParsedScript.listTableNames(parsed.steps()),
+            duration,
+            pauseAfter,
+            allowBreaking,
+            rules.databaseCollation(),
+            null),
         scriptsByShard);
   }
 
   static RolloutPlan parse(RolloutSpec spec, int shardCount) {
-    return create(
-        spec.origin(),
-        spec.scripts(),
-        spec.duration(),
-        spec.pauseAfter(),
-        spec.allowBreaking(),
+    DdlRules rules = DdlRules.forCluster(shardCount, spec.defaultCollation());
+    NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
+    for (RolloutSpec.Script script : spec.scripts()) {
+      ParsedScript parsed = ParsedScript.parse(script.statements(), rules);
+      script.shards().forEach(shard -> scriptsByShard.put(shard, parsed));
+    }
+    return new RolloutPlan(spec, scriptsByShard);
+  }
+
+  /** Returns the plan that undoes this one, which is rollout {@code id}, on {@code shards}. */
+  RolloutPlan createRevert(String id, List<Integer> shards, Duration duration, int shardCount) {
+    return parse(
+        new RolloutSpec(
+            RolloutSpec.Origin.REVERT,
+            List.of(new RolloutSpec.Script(shards, List.of())),
+            spec.tables(),
+            duration,
+            0,
+            true,
+            spec.defaultCollation(),
+            id),
         shardCount);
+  }
+
+  /** Returns how many shards can be asked at once for all of the plan's tables. */
+  int getInspectionConcurrency() {
+    return Math.clamp(MAX_CONCURRENT_TABLES / spec.tables().size(), 2, MAX_CONCURRENT_SHARDS);
   }
 
   ParsedScript getScript(int shard) {

@@ -11,11 +11,13 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.sql.ddl.DdlRules;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,19 +28,22 @@ public final class RolloutService implements SchemaChangeService {
   private static final Executor THREADS = Thread::startVirtualThread;
 
   private final EventLoop loop;
-  private final int shardCount;
-  private final ControlClient control;
+  private final RolloutContext context;
   private final RolloutStore store;
   private final RolloutController controller;
   private final RolloutCommands commands;
 
   public RolloutService(NettyEventLoop controlLoop, NodeName router) {
     loop = controlLoop;
-    shardCount = controlLoop.getDirectory().config().shardCount();
-    control = new ControlClient(controlLoop);
-    store = new RolloutStore(control);
-    controller = new RolloutController(control, store, router, shardCount);
-    commands = new RolloutCommands(control, store, controller, shardCount);
+    ControlClient control = new ControlClient(controlLoop);
+    context =
+        new RolloutContext(
+            control::callPrimary,
+            new VirtualThreadScheduler(),
+            controlLoop.getDirectory().config().shardCount());
+    store = new RolloutStore(context);
+    controller = new RolloutController(context, store, router);
+    commands = new RolloutCommands(context, store, controller);
   }
 
   /** Offers the {@link RouterRequest}s; {@code healthProblem} is called on the control loop. */
@@ -59,7 +64,7 @@ public final class RolloutService implements SchemaChangeService {
 
   /** Starts to watch for rollouts that have lost their driver. */
   public void start() {
-    Thread.ofVirtual().name("rollout-leases").start(controller::watchLeases);
+    controller.startWatchingLeases();
   }
 
   /** Returns the unfinished and the recent rollouts, oldest first. Blocks. */
@@ -71,8 +76,10 @@ public final class RolloutService implements SchemaChangeService {
   public CompletableFuture<Void> applyToShard(int shard, String sql) {
     return runStatement(() -> {
       ParsedScript script =
-          ParsedScript.parse(List.of(new RolloutSpec.Statement(0, sql)), shardCount);
-      ShardMigration migration = new ShardMigration(control, shard, script, null, 0);
+          ParsedScript.parse(
+              List.of(new RolloutSpec.Statement(0, sql)),
+              DdlRules.forCluster(context.shardCount()));
+      ShardMigration migration = new ShardMigration(context, shard, script, null, 0);
       try {
         migration.apply(ColumnIdFloors.NONE);
       } catch (UncheckedIOException e) {
@@ -84,8 +91,8 @@ public final class RolloutService implements SchemaChangeService {
   }
 
   @Override
-  public CompletableFuture<Void> applyToAllShards(String sql) {
-    return runStatement(() -> commands.runStatement(sql));
+  public CompletableFuture<Void> applyToAllShards(String sql, BooleanSupplier isDisconnected) {
+    return runStatement(() -> commands.runStatement(sql, isDisconnected));
   }
 
   private static CompletableFuture<Void> runStatement(Runnable statement) {
@@ -120,6 +127,7 @@ public final class RolloutService implements SchemaChangeService {
         case RouterRequest.ResumeRollout resume -> describe(commands.resume(resume.id()));
         case RouterRequest.CancelRollout cancel -> describe(commands.cancel(cancel.id()));
         case RouterRequest.RevertRollout revert -> commands.revert(revert.id(), revert.duration());
+        case RouterRequest.PreviewRevert preview -> commands.previewRevert(preview.id());
         case RouterRequest.GetStatus _ -> throw new AssertionError("answered on the loop");
       };
     } catch (RolloutException | SqlException | UncheckedIOException e) {

@@ -1,15 +1,19 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a rollout does. Stored once and never changed.
  *
  * @param tables every table name that its statements touch
  * @param pauseAfter the number of canary shards, or 0
+ * @param defaultCollation the collation of a new table that declares none
+ * @param revertedId the rollout that it undoes. Such a revert has shards, but no statements.
  */
 record RolloutSpec(
     Origin origin,
@@ -17,7 +21,11 @@ record RolloutSpec(
     List<String> tables,
     Duration duration,
     int pauseAfter,
-    boolean allowBreaking) {
+    boolean allowBreaking,
+    Collation defaultCollation,
+    @Nullable String revertedId) {
+  private static final Collation FORMAT_1_COLLATION = new Collation("utf8mb4_0900_bin");
+
   /** Who started the rollout. */
   enum Origin {
     COMMAND,
@@ -30,7 +38,7 @@ record RolloutSpec(
   /** One DDL statement; {@code line} is 0 unless it comes from a script of several. */
   record Statement(int line, String sql) {}
 
-  /** The statements for some shards. Only a revert has different ones for different shards. */
+  /** The statements for some shards. Only a revert of format 1 has more than one script. */
   record Script(List<Integer> shards, List<Statement> statements) {
     private void encode(ByteWriter writer) {
       writer.writeList(shards, (shard, output) -> output.writeVarInt(shard));
@@ -49,6 +57,11 @@ record RolloutSpec(
     }
   }
 
+  /** Returns whether this is a revert of format 1, whose statements name tables and columns. */
+  boolean isRevertByName() {
+    return origin == Origin.REVERT && revertedId == null;
+  }
+
   void encode(ByteWriter writer) {
     writer.writeString(origin.name());
     writer.writeList(scripts, Script::encode);
@@ -56,15 +69,19 @@ record RolloutSpec(
     writer.writeVarLong(duration.toMillis());
     writer.writeVarInt(pauseAfter);
     writer.writeBoolean(allowBreaking);
+    writer.writeString(defaultCollation.name());
+    writer.writeNullableString(revertedId);
   }
 
-  static RolloutSpec decode(ByteReader reader) {
+  static RolloutSpec decode(ByteReader reader, int formatVersion) {
     return new RolloutSpec(
         Origin.valueOf(reader.readString()),
         reader.readList(Script::decode),
         reader.readStrings(),
         Duration.ofMillis(reader.readVarLong()),
         reader.readVarInt(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        formatVersion == 1 ? FORMAT_1_COLLATION : new Collation(reader.readString()),
+        formatVersion == 1 ? null : reader.readNullableString());
   }
 }

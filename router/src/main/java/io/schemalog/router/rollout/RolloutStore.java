@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
-import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -29,13 +28,13 @@ import org.jspecify.annotations.Nullable;
  * The records of all rollouts, in shard 0's log. Each step of a rollout is one log entry: a
  * compare-and-set, with the other records that depend on it.
  *
- * <p>A rollout has a {@code spec}, a {@code state}, an {@code undo} record once it has started, and
- * an {@code active} record until it is final. The versions of the {@code active} records are log
- * indexes, so they order the queue. Thread-safe.
+ * <p>A rollout has a {@code spec}, a {@code state}, a {@code floors} record once it has started,
+ * and an {@code active} record until it is final. The versions of the {@code active} records are
+ * log indexes, so they order the queue. Thread-safe.
  */
 final class RolloutStore {
   private static final int SHARD = 0;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int RETAINED_FINAL_ROLLOUTS = 200;
   private static final int MAX_QUEUE_ENTRY_TABLES = 16;
   private static final String COUNTER_KEY = "rollout/counter";
@@ -45,6 +44,7 @@ final class RolloutStore {
   private enum Kind {
     ACTIVE,
     SPEC,
+    /** Written only in format 1, as SQL. It marks a rollout that started in that format. */
     UNDO,
     FLOORS,
     REVERTED,
@@ -75,30 +75,25 @@ final class RolloutStore {
    */
   record QueueEntry(String id, List<String> tables) {}
 
-  private final ControlClient control;
+  private final PrimaryCaller control;
 
   /** Guards {@link #knownCounter}: concurrent creations would only conflict with each other. */
-  private final ReentrantLock creationLock = new ReentrantLock(true);
+  private final Mutex creationLock;
 
   private SystemRecord knownCounter =
       new SystemRecord(COUNTER_KEY, SystemRecord.ABSENT, encode(writer -> writer.writeVarLong(0)));
 
-  RolloutStore(ControlClient control) {
-    this.control = control;
+  RolloutStore(RolloutContext context) {
+    this.control = context.control();
+    this.creationLock = new Mutex(context.scheduler());
   }
 
   /**
    * Stores and queues a new rollout, under an id that no rollout has had. Creations are serialized
    * by the counter, so at most one revert of a rollout is created, and at most one rollout for a
    * {@code requestId}.
-   *
-   * @param revertedId the rollout that the new one reverts, or null
    */
-  Creation create(
-      Function<String, Rollout> factory,
-      RolloutSpec spec,
-      @Nullable String revertedId,
-      @Nullable Long requestId) {
+  Creation create(Function<String, Rollout> factory, RolloutSpec spec, @Nullable Long requestId) {
     // The random suffix tells this creation from another router's with the same statements.
     byte[] specValue =
         encode(writer -> {
@@ -108,8 +103,8 @@ final class RolloutStore {
     List<String> queueTables =
         spec.tables().size() <= MAX_QUEUE_ENTRY_TABLES ? spec.tables() : List.of();
     byte[] queueValue = encode(writer -> writer.writeStrings(queueTables));
-    creationLock.lock();
-    try {
+    String revertedId = spec.revertedId();
+    return creationLock.callExclusively(() -> {
       while (true) {
         long number = decode(knownCounter, ByteReader::readVarLong) + 1;
         String id = "r" + number;
@@ -152,9 +147,7 @@ final class RolloutStore {
           return new Creation(new Stored(rollout, existing.version()), false);
         }
       }
-    } finally {
-      creationLock.unlock();
-    }
+    });
   }
 
   /** Returns the latest requests that created a rollout, newest first. */
@@ -191,12 +184,7 @@ final class RolloutStore {
     return update(
         expected,
         rollout,
-        List.of(
-            createUpdate(
-                Kind.UNDO,
-                rollout.id(),
-                encode(writer -> writer.writeList(check.undoScripts(), UndoScript::encode))),
-            createUpdate(Kind.FLOORS, rollout.id(), encode(check.columnIdFloors()::encode))));
+        List.of(createUpdate(Kind.FLOORS, rollout.id(), encode(check.columnIdFloors()::encode))));
   }
 
   private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> updates) {
@@ -226,7 +214,7 @@ final class RolloutStore {
   }
 
   Optional<RolloutSpec> findSpec(String id) {
-    return findRecord(Kind.SPEC, id).map(record -> decode(record, RolloutSpec::decode));
+    return findRecord(Kind.SPEC, id).map(record -> decodeVersioned(record, RolloutSpec::decode));
   }
 
   /** Returns the rollouts that are not final, in queue order. */
@@ -247,10 +235,9 @@ final class RolloutStore {
         .toList();
   }
 
-  List<UndoScript> getUndoScripts(String id) {
-    return decode(
-        findRecord(Kind.UNDO, id).orElseThrow(() -> createUnknownError(id)),
-        reader -> reader.readList(UndoScript::decode));
+  /** Returns whether rollout {@code id} started when pruning still discarded its changes. */
+  boolean predatesArchive(String id) {
+    return findRecord(Kind.UNDO, id).isPresent();
   }
 
   ColumnIdFloors getColumnIdFloors(String id) {
@@ -259,12 +246,18 @@ final class RolloutStore {
         .orElse(ColumnIdFloors.NONE);
   }
 
-  /** Throws a {@link RolloutException} if rollout {@code id} has a revert that was not rejected. */
-  void requireNotReverted(String id) {
-    findRecord(Kind.REVERTED, id)
+  /** Returns the latest revert of rollout {@code id}. */
+  Optional<Rollout> findRevert(String id) {
+    return findRecord(Kind.REVERTED, id)
         .flatMap(record -> find(decode(record, ByteReader::readString)))
-        .map(Stored::rollout)
-        .filter(revert -> revert.status() != RolloutStatus.REJECTED)
+        .map(Stored::rollout);
+  }
+
+  /** Throws a {@link RolloutException} if rollout {@code id} has a revert that was not given up. */
+  void requireNotReverted(String id) {
+    findRevert(id)
+        .filter(revert ->
+            revert.status() != RolloutStatus.REJECTED && revert.status() != RolloutStatus.CANCELLED)
         .ifPresent(revert -> {
           throw new RolloutException("rollout " + id + " is already reverted by " + revert.id());
         });
@@ -352,16 +345,21 @@ final class RolloutStore {
   }
 
   private static <T> T decode(SystemRecord record, Function<ByteReader, T> decoder) {
+    return decodeVersioned(record, (reader, _) -> decoder.apply(reader));
+  }
+
+  private static <T> T decodeVersioned(
+      SystemRecord record, BiFunction<ByteReader, Integer, T> decoder) {
     ByteReader reader = new ByteReader(record.value());
     int version = reader.readVarInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new RolloutException(
           record.key()
               + " has format version "
               + version
-              + "; this router reads "
+              + "; this router reads 1 to "
               + FORMAT_VERSION);
     }
-    return decoder.apply(reader);
+    return decoder.apply(reader, version);
   }
 }

@@ -9,38 +9,29 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.RowConverter;
-import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.router.rollout.ParsedScript.Step;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Applies a script to one shard, each statement exactly once. The shard's history is the record of
- * progress, so any router can continue where another stopped.
- */
-final class ShardMigration {
+/** Applies a script to one shard, each statement exactly once. */
+final class ShardMigration implements ShardTask {
   private static final Duration PENDING_POLL_INTERVAL = Duration.ofMillis(50);
-
-  /** Lets all migrations together use one core for resolving, and leaves the others to queries. */
-  private static final ReentrantLock RESOLUTION_LOCK = new ReentrantLock(true);
 
   /** A step in the form in which it is sent, which is much smaller than its resolved change. */
   private record ResolvedStep(Step step, byte[] encodedChange, boolean needsValidation) {}
 
-  private final ControlClient control;
+  private final RolloutContext context;
+  private final PrimaryCaller control;
   private final int shard;
   private final ParsedScript script;
   private final String changeIdPrefix;
@@ -52,12 +43,13 @@ final class ShardMigration {
 
   /** Creates the migration of a rollout, or of a direct change if {@code rolloutId} is null. */
   ShardMigration(
-      ControlClient control,
+      RolloutContext context,
       int shard,
       ParsedScript script,
       @Nullable String rolloutId,
       long epoch) {
-    this.control = control;
+    this.context = context;
+    this.control = context.control();
     this.shard = shard;
     this.script = script;
     this.changeIdPrefix = rolloutId != null ? rolloutId : UUID.randomUUID().toString();
@@ -65,20 +57,15 @@ final class ShardMigration {
     this.epoch = epoch;
   }
 
-  /** Fences earlier drivers, then learns from the shard what they have saved. */
-  void recover(ShardProgress known) {
+  @Override
+  public void recover(ShardProgress known) {
     control.callPrimary(shard, new ControlRequest.FenceRollout(changeIdPrefix, epoch));
     completed.set(0, known.completedStatements());
     refreshProgress();
   }
 
-  /**
-   * Applies the remaining statements. Can be called again after it has thrown.
-   *
-   * @throws SqlException if a statement does not resolve or a row violates it
-   * @throws UncheckedIOException if the shard has no primary
-   */
-  void apply(ColumnIdFloors floors) {
+  @Override
+  public void apply(ColumnIdFloors floors) {
     for (List<Step> batch : script.batches()) {
       while (!listRemaining(batch).isEmpty()) {
         try {
@@ -114,7 +101,7 @@ final class ShardMigration {
         return send(steps, true);
       } catch (UncheckedIOException e) {
         // A long validation outlasts the request; a shard that is down fails this call too.
-        control.findPrimary(shard);
+        control.callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
       }
     }
   }
@@ -124,7 +111,8 @@ final class ShardMigration {
     return hasSentChange;
   }
 
-  ShardProgress getProgress() {
+  @Override
+  public ShardProgress getProgress() {
     int count = completed.nextClearBit(0);
     if (count >= script.steps().size() && lastPosition != null) {
       return new ShardProgress(shard, ShardProgress.State.SAVED, count, lastPosition, null);
@@ -143,10 +131,11 @@ final class ShardMigration {
 
   /** Returns whether each change is saved or absent, once none of them is pending. */
   static List<ChangeOutcome> getSettledOutcomes(
-      ControlClient control, int shard, List<String> changeIds) {
+      RolloutContext context, int shard, List<String> changeIds) {
     while (true) {
       List<ChangeOutcome> outcomes =
-          control
+          context
+              .control()
               .callPrimary(
                   shard,
                   new ControlRequest.GetChangeStatus(changeIds),
@@ -155,14 +144,13 @@ final class ShardMigration {
       if (!outcomes.contains(new ChangeOutcome.Pending())) {
         return outcomes;
       }
-      Futures.sleep(PENDING_POLL_INTERVAL);
+      context.scheduler().sleep(PENDING_POLL_INTERVAL);
     }
   }
 
   private void refreshProgress() {
-    List<String> changeIds =
-        script.steps().stream().map(step -> step.getChangeId(changeIdPrefix)).toList();
-    List<ChangeOutcome> outcomes = getSettledOutcomes(control, shard, changeIds);
+    List<String> changeIds = script.listChangeIds(changeIdPrefix);
+    List<ChangeOutcome> outcomes = getSettledOutcomes(context, shard, changeIds);
     for (List<Step> batch : script.batches()) {
       for (Step step : batch) {
         if (outcomes.get(step.index()) instanceof ChangeOutcome.Saved saved) {
@@ -182,7 +170,9 @@ final class ShardMigration {
             new ControlRequest.DescribeTables(ParsedScript.listTableNames(batch)),
             ControlResponse.Tables.class);
     LogPosition describedPosition = tables.position();
-    List<ResolvedStep> resolved = resolvePrefix(batch, floors.raiseCounters(tables.tables()));
+    List<ResolvedStep> resolved =
+        ResolutionLock.callExclusively(
+            () -> resolvePrefix(batch, floors.raiseCounters(tables.tables())));
     if (resolved.size() > 1 && needsValidation(resolved)) {
       long passingCount =
           send(resolved, true).stream()
@@ -207,7 +197,6 @@ final class ShardMigration {
 
   private List<ResolvedStep> resolvePrefix(List<Step> batch, Map<String, TableVersion> tables) {
     List<ResolvedStep> resolved = new ArrayList<>();
-    RESOLUTION_LOCK.lock();
     try {
       for (Step step : batch) {
         resolved.add(resolve(step, tables));
@@ -216,14 +205,12 @@ final class ShardMigration {
       if (resolved.isEmpty()) {
         throw batch.getFirst().addLineTo(e);
       }
-    } finally {
-      RESOLUTION_LOCK.unlock();
     }
     return resolved;
   }
 
   private ResolvedStep resolve(Step step, Map<String, TableVersion> tables) {
-    List<TableChange> changes = step.resolve(tables, Instant.now());
+    List<TableChange> changes = step.resolve(tables, context.scheduler().now());
     return new ResolvedStep(
         step,
         ControlRequest.ApplySchemaChanges.encodeChange(

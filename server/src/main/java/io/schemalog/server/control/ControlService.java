@@ -118,6 +118,19 @@ public final class ControlService {
           write(
               responder,
               primary -> primary.fenceRollout(rolloutId, epoch, respondWhenDone(responder)));
+      case ControlRequest.GetRolloutChanges(String rolloutId) ->
+          read(
+              responder,
+              _ -> queryInBackground(queries -> queries.getRolloutChanges(rolloutId), responder));
+      case ControlRequest.ListArchivedRollouts _ ->
+          read(responder, _ -> queryInBackground(HistoryQueries::listArchivedRollouts, responder));
+      case ControlRequest.ReleaseRollouts(List<String> ids) ->
+          write(
+              responder,
+              primary ->
+                  primary
+                      .term()
+                      .propose(new LogRecord.RolloutsReleased(ids), respondWhenDone(responder)));
       case ControlRequest.WriteRecord write ->
           writeRecords(new LogRecord.RecordWrite(write), write.key(), responder);
       case ControlRequest.WriteRecords writes ->

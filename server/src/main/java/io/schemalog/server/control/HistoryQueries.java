@@ -4,6 +4,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
@@ -15,18 +16,22 @@ import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.state.ShardState;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Answers questions about the retained history. Each instance is immutable and thread-safe. */
-record HistoryQueries(SchemaHistory history, LogPosition appliedPosition, LogPosition pruneFloor) {
+record HistoryQueries(
+    SchemaHistory history,
+    RolloutArchive archive,
+    LogPosition appliedPosition,
+    LogPosition pruneFloor) {
   private static final int PAGE_ITEMS = 2_000;
   private static final int PAGE_DDL_CHARACTERS = 4 << 20;
 
   static HistoryQueries capture(ShardState state) {
-    return new HistoryQueries(state.getHistory(), state.appliedPosition(), state.pruneFloor());
+    return new HistoryQueries(
+        state.getHistory(), state.getRolloutArchive(), state.appliedPosition(), state.pruneFloor());
   }
 
   ControlResponse listTables() {
@@ -35,14 +40,15 @@ record HistoryQueries(SchemaHistory history, LogPosition appliedPosition, LogPos
   }
 
   ControlResponse describeTables(List<String> names) {
-    Map<String, TableVersion> tables = new LinkedHashMap<>();
-    for (String name : names) {
-      TableVersion version = history.findCurrent(name);
-      if (version != null) {
-        tables.put(name, version);
-      }
-    }
-    return new ControlResponse.Tables(appliedPosition, tables);
+    return ControlResponse.Tables.of(history, names, appliedPosition);
+  }
+
+  ControlResponse getRolloutChanges(String rolloutId) {
+    return ControlResponse.RolloutChanges.of(rolloutId, history, archive, appliedPosition);
+  }
+
+  ControlResponse listArchivedRollouts() {
+    return new ControlResponse.RolloutIds(archive.listRolloutIds());
   }
 
   ControlResponse getHistoryPage(ControlRequest.GetHistory request) {

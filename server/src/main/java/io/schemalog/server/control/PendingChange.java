@@ -65,7 +65,10 @@ final class PendingChange {
     if (!tryAcquire(changer.changeGates(), this::start)) {
       return;
     }
-    switch (state.getHistory().check(change)) {
+    LogPosition savedPosition = state.findChangePosition(change.changeId());
+    switch (savedPosition != null
+        ? new ChangeCheck.AlreadySaved(savedPosition)
+        : state.getHistory().check(change)) {
       case ChangeCheck.AlreadySaved(LogPosition position) ->
           finish(new ChangeOutcome.Saved(position));
       case ChangeCheck.Conflict(String table) -> finish(new ChangeOutcome.Stale(table));

@@ -87,7 +87,7 @@ final class SchemaChanger {
   }
 
   ChangeOutcome getStatus(String changeId) {
-    LogPosition position = context.state().getHistory().findChangePosition(changeId);
+    LogPosition position = context.state().findChangePosition(changeId);
     if (position != null) {
       return new ChangeOutcome.Saved(position);
     }

@@ -39,6 +39,11 @@ public sealed interface LogRecord {
               RecordWrites.class,
               (record, writer) -> record.writes().encode(writer),
               reader -> new RecordWrites(WriteRecords.decode(reader)))
+          .add(
+              10,
+              RolloutsReleased.class,
+              (record, writer) -> writer.writeStrings(record.rolloutIds()),
+              reader -> new RolloutsReleased(reader.readStrings()))
           .build();
 
   /** Decodes the payload of any entry. Thread-safe. */
@@ -107,6 +112,9 @@ public sealed interface LogRecord {
 
   /** A {@link RecordWrite} with further updates that depend on its success. */
   record RecordWrites(WriteRecords writes) implements LogRecord {}
+
+  /** The rollouts no longer exist, so the shard discards their pruned changes. */
+  record RolloutsReleased(List<String> rolloutIds) implements LogRecord {}
 
   /** From here on, changes of the rollout with an epoch below {@code epoch} are refused. */
   record RolloutFence(String rolloutId, long epoch) implements LogRecord {

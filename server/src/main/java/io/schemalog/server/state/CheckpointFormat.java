@@ -2,6 +2,7 @@ package io.schemalog.server.state;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
@@ -28,7 +29,11 @@ import java.util.Map;
  * The log adds the checksum.
  */
 final class CheckpointFormat {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Has no rollout archive. */
+  private static final int FIRST_FORMAT_VERSION = 1;
+
   private static final int ROW_BLOCK_BYTES = 32 << 10;
 
   /** Everything but the rows. */
@@ -37,6 +42,7 @@ final class CheckpointFormat {
       RequestResults requestResults,
       RolloutFences fences,
       SystemRecords systemRecords,
+      RolloutArchive rolloutArchive,
       SchemaHistory history) {}
 
   private CheckpointFormat() {}
@@ -48,11 +54,13 @@ final class CheckpointFormat {
     state.requestResults().encode(metadata);
     state.fences().encode(metadata);
     SystemRecords systemRecords = state.systemRecords();
+    RolloutArchive rolloutArchive = state.getRolloutArchive();
     SchemaHistory history = state.getHistory();
     StoreSnapshot snapshot = state.rows().takeCheckpointSnapshot();
     List<Map.Entry<String, TableView>> tables = state.rows().captureTables(snapshot);
     return output -> {
       systemRecords.encode(metadata);
+      rolloutArchive.encode(metadata);
       DataOutputStream data = new DataOutputStream(output);
       data.writeInt(FORMAT_VERSION);
       writeMetadataBlock(metadata, history.pruneThrough(pruneFloor.index()), data);
@@ -73,7 +81,7 @@ final class CheckpointFormat {
   static Metadata read(InputStream input, RowStore rows, Runnable beforeBlock) throws IOException {
     DataInputStream data = new DataInputStream(input);
     int version = data.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != FIRST_FORMAT_VERSION) {
       throw new MalformedDataException("unsupported checkpoint format " + version);
     }
     ByteReader reader = readBlock(data);
@@ -83,6 +91,7 @@ final class CheckpointFormat {
             RequestResults.decode(reader),
             RolloutFences.decode(reader),
             SystemRecords.decode(reader),
+            version == FIRST_FORMAT_VERSION ? RolloutArchive.EMPTY : RolloutArchive.decode(reader),
             SchemaHistory.decode(reader));
     reader.requireEnd();
     rows.getBudget().setHistoryBytes(HistorySize.estimateBytes(metadata.history()));

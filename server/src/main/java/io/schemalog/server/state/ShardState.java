@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +54,7 @@ public final class ShardState {
   private RequestResults requestResults = new RequestResults();
   private SystemRecords systemRecords = SystemRecords.EMPTY;
   private RolloutFences fences = new RolloutFences();
+  private RolloutArchive rolloutArchive = RolloutArchive.EMPTY;
 
   public ShardState(
       int shard, EventLoop loop, Executor background, SliceScheduler slices, MemoryLimits limits) {
@@ -108,6 +111,15 @@ public final class ShardState {
     return fences;
   }
 
+  public RolloutArchive getRolloutArchive() {
+    return rolloutArchive;
+  }
+
+  /** Returns where the change was saved. Pruning does not hide one of an existing rollout. */
+  public @Nullable LogPosition findChangePosition(String changeId) {
+    return rolloutArchive.findChangePosition(history, changeId);
+  }
+
   /** Applies the committed entry that follows the applied position. */
   public void apply(long term, long index, LogRecord record) {
     switch (record) {
@@ -126,6 +138,8 @@ public final class ShardState {
       case LogRecord.RecordWrites(var writes) ->
           systemRecords = systemRecords.apply(writes.guard(), writes.updates(), index);
       case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
+      case LogRecord.RolloutsReleased(List<String> ids) ->
+          rolloutArchive = rolloutArchive.release(ids);
     }
     appliedTerm = term;
     appliedIndex = index;
@@ -151,6 +165,7 @@ public final class ShardState {
       requestResults = metadata.requestResults();
       systemRecords = metadata.systemRecords();
       fences = metadata.fences();
+      rolloutArchive = metadata.rolloutArchive();
     };
   }
 
@@ -219,6 +234,7 @@ public final class ShardState {
       return;
     }
     pruneFloor = floor;
+    rolloutArchive = rolloutArchive.addThrough(history, floor.index());
     SchemaHistory unpruned = history;
     RowStore store = rows;
     long unprunedBytes = store.getBudget().getHistoryBytes();

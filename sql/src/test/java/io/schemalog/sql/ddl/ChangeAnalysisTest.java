@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Breaking changes, reverts and differences. */
+/** Breaking changes and differences. */
 class ChangeAnalysisTest {
   private final TestSchema schema =
       new TestSchema(
@@ -58,34 +56,6 @@ class ChangeAnalysisTest {
             change -> assertThat(change.description()).contains(description));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '~',
-      textBlock =
-          """
-          CREATE TABLE w LIKE t                               | rows written to the new table w
-          DROP TABLE t, u                                     | its rows cannot be restored
-          TRUNCATE t                                          | truncated from table t cannot be restored
-          ALTER TABLE t DROP a, ADD c INT FIRST, RENAME TO w  | dropped column t.a cannot be restored
-          ALTER TABLE t MODIFY a BIGINT FIRST                 | make the revert fail
-          ALTER TABLE t CHANGE a e INT AFTER b, CHANGE e a ENUM('x','y'), COMMENT 'x' |
-          RENAME TABLE t TO hold, u TO t, v TO u, hold TO v   |
-          RENAME TABLE t TO t_old, u TO t                     |
-          """)
-  void revertRestoresTheStructure(String sql, String note) {
-    Map<String, String> before = showCreateTables();
-    Revert revert = Revert.of(schema.getTables(), schema.resolve(sql));
-    schema.execute(sql);
-    revert.statements().forEach(schema::execute);
-    assertThat(showCreateTables()).isEqualTo(before);
-    if (note == null) {
-      assertThat(revert.notes()).isEmpty();
-    } else {
-      assertThat(revert.notes()).anyMatch(actual -> actual.contains(note));
-    }
-  }
-
   @Test
   void describesDifferences() {
     TableDefinition before = schema.getDefinition("t");
@@ -103,10 +73,5 @@ class ChangeAnalysisTest {
     assertThat(DefinitionDiff.describeByName(before, after))
         .contains("- column `a` int DEFAULT NULL", "+ column `c` bigint DEFAULT NULL FIRST");
     assertThat(DefinitionDiff.describeByName(after, after)).isEmpty();
-  }
-
-  private Map<String, String> showCreateTables() {
-    return schema.getTables().keySet().stream()
-        .collect(Collectors.toMap(name -> name, schema::showCreateTable));
   }
 }

@@ -1,8 +1,5 @@
-package io.schemalog.protocol.control;
+package io.schemalog.catalog;
 
-import io.schemalog.catalog.LogPosition;
-import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TableVersion;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
@@ -15,11 +12,11 @@ import java.util.Map;
  * Encodes or decodes a sequence of table versions in which each distinct definition appears once,
  * at its first use, and later uses name its ordinal. One instance serves one sequence.
  */
-final class DefinitionDictionary {
+public final class DefinitionDictionary {
   private final Map<TableDefinition, Integer> ordinals = new HashMap<>();
   private final List<TableDefinition> definitions = new ArrayList<>();
 
-  void encode(TableVersion version, ByteWriter writer) {
+  public void encode(TableVersion version, ByteWriter writer) {
     writer.writeVarLong(version.tableId());
     version.position().encode(writer);
     writer.writeVarInt(version.nextColumnId());
@@ -30,7 +27,7 @@ final class DefinitionDictionary {
     }
   }
 
-  TableVersion decode(ByteReader reader) {
+  public TableVersion decode(ByteReader reader) {
     return new TableVersion(
         reader.readVarLong(),
         LogPosition.decode(reader),

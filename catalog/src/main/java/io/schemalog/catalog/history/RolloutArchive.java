@@ -1,0 +1,131 @@
+package io.schemalog.catalog.history;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The changes of rollouts that one shard has pruned from its history. They stay until their rollout
+ * is released, so pruning affects neither the progress of a rollout nor its revert. Immutable.
+ */
+public final class RolloutArchive {
+  public static final RolloutArchive EMPTY =
+      new RolloutArchive(TreePMap.empty(), HashTreePMap.empty(), 0);
+
+  private static final int MAX_DDL_CHARACTERS = 160;
+
+  private final PSortedMap<Long, SavedChange> changes;
+  private final PMap<String, LogPosition> changePositions;
+  private final long floorIndex;
+
+  private RolloutArchive(
+      PSortedMap<Long, SavedChange> changes,
+      PMap<String, LogPosition> changePositions,
+      long floorIndex) {
+    this.changes = changes;
+    this.changePositions = changePositions;
+    this.floorIndex = floorIndex;
+  }
+
+  /** Adds the rollouts' changes through {@code index}. Precedes pruning {@code history} there. */
+  public RolloutArchive addThrough(SchemaHistory history, long index) {
+    return new RolloutArchive(changes, changePositions, Math.max(floorIndex, index))
+        .addAll(
+            history.getChangesAfter(floorIndex).stream()
+                .takeWhile(change -> change.index() <= index)
+                .filter(change -> change.rolloutId() != null)
+                .map(RolloutArchive::abbreviateDdl)
+                .toList());
+  }
+
+  /** Removes the changes of {@code rolloutIds}, which can no longer be resumed or reverted. */
+  public RolloutArchive release(Collection<String> rolloutIds) {
+    Set<String> released = new HashSet<>(rolloutIds);
+    return new RolloutArchive(TreePMap.empty(), HashTreePMap.empty(), floorIndex)
+        .addAll(
+            changes.values().stream()
+                .filter(change -> !released.contains(change.rolloutId()))
+                .toList());
+  }
+
+  public List<String> listRolloutIds() {
+    return changes.values().stream()
+        .map(SavedChange::rolloutId)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns where the change was saved, whether this archive or {@code history} has it. */
+  public @Nullable LogPosition findChangePosition(SchemaHistory history, String changeId) {
+    LogPosition position = history.findChangePosition(changeId);
+    return position != null ? position : changePositions.get(changeId);
+  }
+
+  /**
+   * Returns the changes of rollout {@code rolloutId} and the later changes of the table names that
+   * it touched, oldest first and with abbreviated DDL. Pruned changes of no rollout are absent.
+   */
+  public List<SavedChange> listChangesSince(SchemaHistory history, String rolloutId) {
+    List<SavedChange> known =
+        Stream.concat(changes.values().stream(), history.getChangesAfter(floorIndex).stream())
+            .dropWhile(change -> !rolloutId.equals(change.rolloutId()))
+            .toList();
+    Set<String> names =
+        known.stream()
+            .filter(change -> rolloutId.equals(change.rolloutId()))
+            .flatMap(change -> change.tables().stream())
+            .map(TableTransition::name)
+            .collect(Collectors.toSet());
+    return known.stream()
+        .filter(change -> change.tables().stream().anyMatch(table -> names.contains(table.name())))
+        .map(RolloutArchive::abbreviateDdl)
+        .toList();
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeVarLong(floorIndex);
+    SavedChangeFormat.encode(changes.values(), writer);
+  }
+
+  public static RolloutArchive decode(ByteReader reader) {
+    return new RolloutArchive(TreePMap.empty(), HashTreePMap.empty(), reader.readVarLong())
+        .addAll(SavedChangeFormat.decode(reader));
+  }
+
+  private RolloutArchive addAll(List<SavedChange> added) {
+    PSortedMap<Long, SavedChange> nextChanges = changes;
+    PMap<String, LogPosition> nextPositions = changePositions;
+    for (SavedChange change : added) {
+      nextChanges = nextChanges.plus(change.index(), change);
+      nextPositions = nextPositions.plus(change.changeId(), change.position());
+    }
+    return new RolloutArchive(nextChanges, nextPositions, floorIndex);
+  }
+
+  private static SavedChange abbreviateDdl(SavedChange change) {
+    String ddl = change.ddl();
+    if (ddl.length() <= MAX_DDL_CHARACTERS) {
+      return change;
+    }
+    int end = ddl.offsetByCodePoints(MAX_DDL_CHARACTERS - "...".length(), -1);
+    return new SavedChange(
+        change.position(),
+        change.changeId(),
+        ddl.substring(0, end) + "...",
+        change.rolloutId(),
+        change.tables());
+  }
+}

@@ -1,0 +1,71 @@
+package io.schemalog.router.rollout;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the rollouts whose state stops changing. Runs until its thread is interrupted. */
+final class LeaseWatcher implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaseWatcher.class);
+  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+
+  /** Counting reads instead of time keeps an outage of shard 0 from expiring every lease. */
+  private static final long EXPIRY_READ_COUNT = RolloutLease.EXPIRY.dividedBy(WATCH_INTERVAL);
+
+  private record Observation(long version, int unchangedReadCount) {}
+
+  private final Scheduler scheduler;
+  private final RolloutStore store;
+  private final Consumer<RolloutStore.Stored> expiryHandler;
+  private final Map<String, Observation> observations = new HashMap<>();
+
+  LeaseWatcher(
+      Scheduler scheduler, RolloutStore store, Consumer<RolloutStore.Stored> expiryHandler) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.expiryHandler = expiryHandler;
+  }
+
+  @Override
+  public void run() {
+    while (true) {
+      scheduler.sleep(WATCH_INTERVAL);
+      runLoggingFailure("the rollouts", this::checkLeases);
+    }
+  }
+
+  private void checkLeases() {
+    List<String> activeIds = store.listQueue().stream().map(RolloutStore.QueueEntry::id).toList();
+    observations.keySet().retainAll(activeIds);
+    for (String id : activeIds) {
+      runLoggingFailure("rollout " + id, () -> store.find(id).ifPresent(this::checkLease));
+    }
+  }
+
+  private void checkLease(RolloutStore.Stored stored) {
+    String id = stored.rollout().id();
+    Observation last = observations.get(id);
+    int unchangedReadCount =
+        last != null && last.version() == stored.version() ? last.unchangedReadCount() + 1 : 0;
+    observations.put(id, new Observation(stored.version(), unchangedReadCount));
+    if (unchangedReadCount >= EXPIRY_READ_COUNT && stored.rollout().status().needsDriver()) {
+      expiryHandler.accept(stored);
+    }
+  }
+
+  /** No failure may end this thread, or keep it from the other rollouts. */
+  private static void runLoggingFailure(String subject, Runnable action) {
+    try {
+      action.run();
+    } catch (UncheckedIOException e) {
+      LOG.warn("cannot check {} for an expired lease: {}", subject, e.getMessage());
+    } catch (RuntimeException | Error e) {
+      LOG.error("cannot check {} for an expired lease", subject, e);
+    }
+  }
+}

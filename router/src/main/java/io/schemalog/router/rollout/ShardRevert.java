@@ -1,0 +1,143 @@
+package io.schemalog.router.rollout;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.Revert;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Undoes a rollout on one shard. Each change expects the table versions that it was planned
+ * against, so the shard refuses it after any other change, and it is then planned again.
+ */
+final class ShardRevert implements ShardTask {
+  private static final int MAX_BATCH_CHANGES = 256;
+
+  private final RolloutContext context;
+  private final int shard;
+  private final String revertedId;
+  private final String rolloutId;
+  private final long epoch;
+  private int savedCount;
+  private @Nullable LogPosition finalPosition;
+
+  ShardRevert(RolloutContext context, int shard, String revertedId, String rolloutId, long epoch) {
+    this.context = context;
+    this.shard = shard;
+    this.revertedId = revertedId;
+    this.rolloutId = rolloutId;
+    this.epoch = epoch;
+  }
+
+  static ControlResponse.RolloutChanges fetchChanges(
+      RolloutContext context, int shard, String rolloutId) {
+    return context
+        .control()
+        .callPrimary(
+            shard,
+            new ControlRequest.GetRolloutChanges(rolloutId),
+            ControlResponse.RolloutChanges.class);
+  }
+
+  static Revert planRevert(
+      RolloutContext context,
+      String revertedId,
+      ControlResponse.RolloutChanges history,
+      ColumnIdFloors floors) {
+    return ResolutionLock.callExclusively(() ->
+        Revert.plan(
+            revertedId,
+            history.changes(),
+            floors.raiseCounters(history.current().tables()),
+            DdlRules.forCluster(context.shardCount()),
+            context.scheduler().now()));
+  }
+
+  @Override
+  public void recover(ShardProgress known) {
+    context.control().callPrimary(shard, new ControlRequest.FenceRollout(rolloutId, epoch));
+    planRemaining(ColumnIdFloors.NONE);
+  }
+
+  @Override
+  public void apply(ColumnIdFloors floors) {
+    while (true) {
+      Revert revert = planRemaining(floors);
+      if (!revert.conflicts().isEmpty()) {
+        throw new SqlException(SqlError.ROLLOUT_STOPPED, revert.conflicts().getFirst());
+      }
+      if (revert.changes().isEmpty()) {
+        return;
+      }
+      try {
+        sendChanges(revert.changes());
+      } catch (UncheckedIOException e) {
+        // A long validation outlasts the request; a shard that is down fails this call too.
+        context.control().callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
+      }
+    }
+  }
+
+  @Override
+  public ShardProgress getProgress() {
+    ShardProgress.State state =
+        finalPosition != null
+            ? ShardProgress.State.SAVED
+            : savedCount > 0 ? ShardProgress.State.PENDING : ShardProgress.State.QUEUED;
+    return new ShardProgress(shard, state, savedCount, finalPosition, null);
+  }
+
+  private Revert planRemaining(ColumnIdFloors floors) {
+    ControlResponse.RolloutChanges history = fetchChanges(context, shard, revertedId);
+    if (history.changes().isEmpty()) {
+      return new Revert(
+          List.of(),
+          List.of(),
+          List.of("the changes of " + revertedId + " are no longer retained"));
+    }
+    Revert revert = planRevert(context, revertedId, history, floors);
+    List<SavedChange> saved =
+        history.changes().stream().filter(change -> rolloutId.equals(change.rolloutId())).toList();
+    savedCount = saved.size();
+    if (revert.changes().isEmpty() && revert.conflicts().isEmpty()) {
+      finalPosition = saved.isEmpty() ? history.current().position() : saved.getLast().position();
+    }
+    return revert;
+  }
+
+  /** Returns early if a change is not saved. One that overtakes a change that it needs is stale. */
+  private void sendChanges(List<Revert.Change> changes) {
+    for (int start = 0; start < changes.size(); start += MAX_BATCH_CHANGES) {
+      ControlRequest request =
+          ControlRequest.ApplySchemaChanges.of(
+              epoch,
+              changes.subList(start, Math.min(changes.size(), start + MAX_BATCH_CHANGES)).stream()
+                  .map(change -> change.toSchemaChange(rolloutId))
+                  .toList());
+      List<ChangeOutcome> outcomes =
+          context
+              .control()
+              .callPrimary(shard, request, ControlResponse.ChangeOutcomes.class)
+              .outcomes();
+      for (ChangeOutcome outcome : outcomes) {
+        if (outcome instanceof ChangeOutcome.Rejected rejected) {
+          throw rejected.error();
+        }
+        if (outcome instanceof ChangeOutcome.Fenced) {
+          throw new SupersededException(rolloutId);
+        }
+      }
+      if (!outcomes.stream().allMatch(ChangeOutcome.Saved.class::isInstance)) {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.schemalog.router.rollout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.router.rollout.SimulatedCluster.Router;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Leases, the queue and cleanup, each under one specific fault. */
+class RolloutControllerTest {
+  private static final String ADD_COLUMN = "ALTER TABLE blue ADD note TEXT";
+  private static final Duration TAKEOVER_TIME = Duration.ofSeconds(10);
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, SimulatedShard.Defect.NONE);
+  private final AtomicBoolean disconnected = new AtomicBoolean();
+
+  @Test
+  void driverKeepsItsLeaseAfterFailedRenewal() {
+    cluster.run(() -> {
+      String id = cluster.startRouter().startRollout(ADD_COLUMN, Duration.ofMinutes(1), 0);
+      cluster.client.sleep(Duration.ofSeconds(2));
+      failRequestsForOneSecond(ControlRequest.WriteRecords.class);
+
+      assertThat(cluster.waitUntilStopped(id)).isEqualTo(RolloutStatus.DONE);
+      assertThat(cluster.getRollout(id).epoch()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void routerTakesOverAfterUnexpectedException() {
+    cluster.run(() -> {
+      cluster.startRouter();
+      Router driver = cluster.startRouter();
+      String id = driver.startRollout(ADD_COLUMN, Duration.ofMinutes(1), 0);
+      failRequestsForOneSecond(ControlRequest.ReadRecords.class);
+      failRequestsForOneSecond(ControlRequest.ReadRecords.class);
+      driver.process().kill();
+
+      assertThat(cluster.waitUntilStopped(id)).isEqualTo(RolloutStatus.DONE);
+      assertThat(cluster.getRollout(id).driver()).isEqualTo("router0");
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disconnect", "pause and disconnect", "kill", "none"})
+  void queuedStatementRunsOnlyWhileItsClientWaits(String fault) {
+    cluster.run(() -> {
+      Router operator = cluster.startRouter();
+      Router router = cluster.startRouter();
+      String blocker = operator.startRollout(ADD_COLUMN, Duration.ZERO, 1);
+      cluster.waitUntilStopped(blocker);
+      CompletableFuture<Void> statement =
+          CompletableFuture.runAsync(
+              () -> router.commands().runStatement("DROP TABLE blue", disconnected::get),
+              task -> router.process().startThread("session", task));
+      cluster.client.sleep(TAKEOVER_TIME);
+      if (fault.startsWith("pause")) {
+        operator.commands().pause("r2");
+      }
+      disconnected.set(fault.endsWith("disconnect"));
+      if (fault.equals("kill")) {
+        router.process().kill();
+      }
+
+      operator.commands().resume(blocker);
+      cluster.client.sleep(TAKEOVER_TIME);
+
+      assertThat(cluster.listRollouts()).allMatch(rollout -> rollout.status().isFinal());
+      assertThat(cluster.shards)
+          .allMatch(shard -> shard.getTables().containsKey("blue") != fault.equals("none"));
+      if (disconnected.get()) {
+        assertThat(statement.exceptionNow())
+            .isInstanceOf(SqlException.class)
+            .hasMessageContaining("disconnected");
+      }
+    });
+  }
+
+  @Test
+  void changeDuringPacedRevertFailsItsShardAndRevertCanBeRepeated() {
+    cluster.run(() -> {
+      Router router = cluster.startRouter();
+      cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
+      router.commands().revert("r1", Duration.ofMinutes(1));
+      SimulatedShard last = cluster.shards.getLast();
+      last.execute("ALTER TABLE blue RENAME COLUMN b TO note, RENAME COLUMN note TO b");
+
+      assertThat(cluster.waitUntilStopped("r2")).isEqualTo(RolloutStatus.FAILED);
+      assertThat(cluster.getRollout("r2").error()).hasMessageContaining("RENAME COLUMN b TO note");
+      assertThat(last.listSavedIds("r2")).isEmpty();
+
+      router.commands().cancel("r2");
+      assertThatThrownBy(() -> router.commands().previewRevert("r1"))
+          .hasMessageContaining("shard 2: column note");
+      last.execute("ALTER TABLE blue RENAME COLUMN b TO note, RENAME COLUMN note TO b");
+      router.commands().revert("r1", Duration.ZERO);
+
+      assertThat(cluster.waitUntilStopped("r3")).isEqualTo(RolloutStatus.DONE);
+      assertThat(cluster.shards)
+          .extracting(shard -> shard.getTables().get("blue").definition().toString())
+          .containsOnly("(id int, b int)");
+    });
+  }
+
+  @Test
+  void shardsKeepPrunedChangesOnlyOfRolloutsThatAreStillNeeded() {
+    cluster.run(() -> {
+      Router router = cluster.startRouter();
+      cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
+      router.commands().revert("r1", Duration.ofDays(1));
+      router.commands().pause("r2");
+      for (int count = 0; count < 260; count++) {
+        router.commands().runStatement("ALTER TABLE green COMMENT '" + count + "'", () -> false);
+        cluster.shards.forEach(SimulatedShard::prune);
+      }
+
+      List<String> archivedIds = cluster.shards.getLast().listArchivedIds();
+      assertThat(archivedIds).contains("r1", "r262").doesNotContain("r3").hasSizeLessThan(240);
+    });
+  }
+
+  private void failRequestsForOneSecond(Class<? extends ControlRequest> type) {
+    cluster.requestHook =
+        request -> {
+          if (type.isInstance(request)) {
+            throw new IllegalStateException("injected failure");
+          }
+        };
+    cluster.client.sleep(Duration.ofSeconds(1));
+    cluster.requestHook = _ -> {};
+  }
+}

@@ -1,0 +1,58 @@
+package io.schemalog.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Names the data that undoing a change cannot bring back, or that it discards. */
+final class RevertNotes {
+  private RevertNotes() {}
+
+  static List<String> listNotes(TableTimeline.Step step) {
+    if (step.before() == null) {
+      return List.of(
+          "rows written to the new table "
+              + requireNonNull(step.after()).name()
+              + " are discarded");
+    }
+    String table = step.before().name();
+    if (step.after() == null) {
+      return List.of("table " + table + " is recreated empty; its rows cannot be restored");
+    }
+    if (step.isTruncation()) {
+      return List.of("the rows truncated from table " + table + " cannot be restored");
+    }
+    List<String> notes = new ArrayList<>();
+    addColumnNotes(table, step.before().definition(), step.after().definition(), notes);
+    return notes;
+  }
+
+  private static void addColumnNotes(
+      String table, TableDefinition old, TableDefinition current, List<String> notes) {
+    for (Column oldColumn : old.columns()) {
+      String name = table + "." + oldColumn.name();
+      Column column = current.findColumnById(oldColumn.id());
+      if (column == null) {
+        notes.add("the values of the dropped column " + name + " cannot be restored");
+      } else if (!BreakingChanges.isWidening(oldColumn.type(), column.type())) {
+        notes.add(
+            "values of column %s that the conversion to %s changed cannot be restored"
+                .formatted(name, column.type()));
+      } else if (!BreakingChanges.isWidening(column.type(), oldColumn.type())) {
+        notes.add(
+            "newer values of column %s that do not fit %s are rounded or make the revert fail"
+                .formatted(name, oldColumn.type()));
+      }
+    }
+    for (Column column : current.columns()) {
+      if (old.findColumnById(column.id()) == null) {
+        notes.add(
+            "values written to the added column %s.%s are discarded"
+                .formatted(table, column.name()));
+      }
+    }
+  }
+}
