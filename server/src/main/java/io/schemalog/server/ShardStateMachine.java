@@ -97,6 +97,9 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
 
   @Override
   public boolean apply(LogEntry entry) {
+    if (state.rows().getBudget().waitIfExhausted(log::resumeApply)) {
+      return false;
+    }
     LogRecord record = LogRecord.decode(entry.payload());
     if (record instanceof LogRecord.SchemaChanged(SchemaChange change)
         && state.rows().waitIfRekeying(change, log::resumeApply)) {
