@@ -52,7 +52,7 @@ public final class ReferenceMySql implements AutoCloseable {
     try (Connection connection = connect("", "");
         Statement statement = connection.createStatement()) {
       statement.execute("DROP DATABASE IF EXISTS orders");
-      statement.execute("CREATE DATABASE orders COLLATE utf8mb4_0900_bin");
+      statement.execute("CREATE DATABASE orders COLLATE utf8mb4_0900_ai_ci");
     }
     return connect("orders", "");
   }

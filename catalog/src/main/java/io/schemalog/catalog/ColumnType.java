@@ -1,5 +1,6 @@
 package io.schemalog.catalog;
 
+import io.schemalog.catalog.collation.Collator;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
@@ -87,6 +88,11 @@ public record ColumnType(
 
   public TypeKind.Family family() {
     return kind.family();
+  }
+
+  /** Returns the order of a type that has a collation, if that collation is implemented. */
+  public @Nullable Collator findCollator() {
+    return collation == null ? null : collation.findCollator();
   }
 
   /** Returns the number of bits of an integer type, without the sign bit. */

@@ -1,5 +1,6 @@
 package io.schemalog.plan;
 
+import io.schemalog.catalog.Collation;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregate functions, as folds over values. Ordinals are encoded: only append constants. */
@@ -15,20 +16,22 @@ public enum AggregateFunction {
   }
 
   /** Adds one row's {@code value} to {@code state}. */
-  public @Nullable Object accumulate(@Nullable Object state, @Nullable Object value) {
-    return combine(state, this == COUNT && value != null ? Long.valueOf(1) : value);
+  public @Nullable Object accumulate(
+      @Nullable Object state, @Nullable Object value, Collation collation) {
+    return combine(state, this == COUNT && value != null ? Long.valueOf(1) : value, collation);
   }
 
-  /** Combines the values over two disjoint sets of rows. */
-  public @Nullable Object combine(@Nullable Object left, @Nullable Object right) {
+  /** Combines the values over two disjoint sets of rows, comparing strings in {@code collation}. */
+  public @Nullable Object combine(
+      @Nullable Object left, @Nullable Object right, Collation collation) {
     if (left == null || right == null) {
       return left == null ? right : left;
     }
     return switch (this) {
       case COUNT -> Long.valueOf((Long) left + (Long) right);
       case SUM -> add(Arithmetic.toOperand(left, null), Arithmetic.toOperand(right, null));
-      case MIN -> Comparisons.compare(left, null, right, null) <= 0 ? left : right;
-      case MAX -> Comparisons.compare(left, null, right, null) >= 0 ? left : right;
+      case MIN -> Comparisons.compare(left, null, right, null, collation) <= 0 ? left : right;
+      case MAX -> Comparisons.compare(left, null, right, null, collation) >= 0 ? left : right;
     };
   }
 

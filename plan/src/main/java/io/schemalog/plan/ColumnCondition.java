@@ -28,6 +28,9 @@ public record ColumnCondition(
    * rows; see {@link KeyValues#convert}.
    */
   public @Nullable List<Object> evaluateKeyValues(Evaluator evaluator, ColumnType type) {
+    if (operator != Operator.IN && !KeyValues.supportsRanges(type)) {
+      return null;
+    }
     List<Object> keyValues = new ArrayList<>(values.size());
     for (Expression value : values) {
       Object keyValue = KeyValues.convert(evaluator.evaluate(value, FieldValues.NONE), type);

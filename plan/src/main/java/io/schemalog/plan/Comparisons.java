@@ -1,5 +1,6 @@
 package io.schemalog.plan;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -9,7 +10,6 @@ import io.schemalog.catalog.value.ValueCoercion;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,24 +30,23 @@ final class Comparisons {
 
   /** Compares two values. A value's type is given if it is a field's, and is otherwise null. */
   static int compare(
-      Object left, @Nullable ColumnType leftType, Object right, @Nullable ColumnType rightType) {
+      Object left,
+      @Nullable ColumnType leftType,
+      Object right,
+      @Nullable ColumnType rightType,
+      Collation collation) {
     Object first = convert(left, leftType, findCategory(right), rightType);
     Object second = convert(right, rightType, findCategory(left), leftType);
     if (first instanceof Number one && second instanceof Number other) {
       return Numbers.compare(one, other);
-    } else if (first instanceof String one && second instanceof String other) {
-      return Strings.compare(one, other);
+    } else if (Strings.isString(first) && Strings.isString(second)) {
+      return Strings.compare(first, second, collation);
     } else if (first instanceof LocalDateTime one && second instanceof LocalDateTime other) {
       return one.compareTo(other);
     } else if (first instanceof Duration one && second instanceof Duration other) {
       return one.compareTo(other);
     }
-    byte[] firstBytes = Strings.findBytes(first);
-    byte[] secondBytes = Strings.findBytes(second);
-    if (firstBytes == null || secondBytes == null) {
-      throw createRefusal(left, right);
-    }
-    return Arrays.compareUnsigned(firstBytes, secondBytes);
+    throw createRefusal(left, right);
   }
 
   /** Returns {@code constant} as it is compared with the values of a column of {@code type}. */

@@ -1,9 +1,11 @@
 package io.schemalog.plan;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.Values;
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.MalformedDataException;
 import java.math.BigInteger;
 import java.time.LocalDateTime;
@@ -23,6 +25,8 @@ public final class Evaluator {
 
   /** The work of evaluating one node of an expression, in {@link WorkMeter}'s units. */
   private static final int WORK_PER_NODE = 16;
+
+  private static final int WORK_PER_LIKE_COMPARISON = 4;
 
   private final Parameters parameters;
   private final boolean strict;
@@ -99,6 +103,26 @@ public final class Evaluator {
     return value;
   }
 
+  /** Returns the collation by which the values of {@code expression} are sorted. */
+  public Collation getCollation(Expression expression) {
+    return resolveCollation(CollationRules.deriveCollation(expression));
+  }
+
+  /** Returns the codec that tells which rows of {@code types} DISTINCT takes for equal. */
+  public KeyCodec createDistinctCodec(List<ColumnType> types) {
+    return KeyCodec.ofAllFields(
+        types.stream()
+            .map(type ->
+                type.collation() == null
+                    ? type
+                    : type.withCollation(resolveCollation(type.collation())))
+            .toList());
+  }
+
+  private Collation resolveCollation(Collation derived) {
+    return derived.equals(CollationRules.CONNECTION) ? parameters.connectionCollation() : derived;
+  }
+
   /** Returns the value of a LIMIT or an OFFSET, at most {@link Integer#MAX_VALUE}. */
   public long evaluateRowCount(@Nullable Expression expression, long valueIfAbsent) {
     if (expression == null) {
@@ -144,13 +168,15 @@ public final class Evaluator {
       case IS_NULL -> toTruth(evaluate(operands.get(0), row) == null);
       case IS_TRUE -> toTruth(TRUE.equals(evaluateTruth(operands.get(0), row)));
       case EQUAL, NULL_SAFE_EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
-          evaluateComparison(call.operator(), evaluate(operands.get(0), row), operands, 1, row);
-      case IN -> evaluateIn(operands, row);
-      case BETWEEN -> evaluateBetween(operands, row);
+          evaluateComparison(call.operator(), evaluate(operands.get(0), row), call, 1, row);
+      case IN -> evaluateIn(call, row);
+      case BETWEEN -> evaluateBetween(call, row);
       case LIKE -> {
         Object text = evaluate(operands.get(0), row);
         Object pattern = evaluate(operands.get(1), row);
-        yield text == null || pattern == null ? null : toTruth(Strings.matchesLike(text, pattern));
+        yield text == null || pattern == null
+            ? null
+            : toTruth(matchesLike(text, pattern, call.collation()));
       }
       case NEGATE, ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO -> {
         Number result = evaluateNumber(call, row);
@@ -186,9 +212,10 @@ public final class Evaluator {
   private @Nullable Long evaluateComparison(
       Operator operator,
       @Nullable Object left,
-      List<Expression> operands,
+      Expression.Call call,
       int rightIndex,
       FieldValues row) {
+    List<Expression> operands = call.operands();
     if (left == null && operator != Operator.NULL_SAFE_EQUAL) {
       return null;
     }
@@ -198,7 +225,11 @@ public final class Evaluator {
     }
     int order =
         Comparisons.compare(
-            left, findType(operands.get(0)), right, findType(operands.get(rightIndex)));
+            left,
+            findType(operands.get(0)),
+            right,
+            findType(operands.get(rightIndex)),
+            resolveCollation(call.collation(), left, right));
     return toTruth(
         switch (operator) {
           case NOT_EQUAL -> order != 0;
@@ -210,11 +241,12 @@ public final class Evaluator {
         });
   }
 
-  private @Nullable Long evaluateIn(List<Expression> operands, FieldValues row) {
+  private @Nullable Long evaluateIn(Expression.Call call, FieldValues row) {
+    List<Expression> operands = call.operands();
     Object value = evaluate(operands.get(0), row);
     boolean unknown = false;
     for (int index = 1; index < operands.size(); index++) {
-      Long equal = evaluateComparison(Operator.EQUAL, value, operands, index, row);
+      Long equal = evaluateComparison(Operator.EQUAL, value, call, index, row);
       if (TRUE.equals(equal)) {
         return TRUE;
       }
@@ -223,14 +255,32 @@ public final class Evaluator {
     return unknown ? null : FALSE;
   }
 
-  private @Nullable Long evaluateBetween(List<Expression> operands, FieldValues row) {
-    Object value = evaluate(operands.get(0), row);
-    Long aboveLower = evaluateComparison(Operator.GREATER_OR_EQUAL, value, operands, 1, row);
-    Long belowUpper = evaluateComparison(Operator.LESS_OR_EQUAL, value, operands, 2, row);
+  private @Nullable Long evaluateBetween(Expression.Call call, FieldValues row) {
+    Object value = evaluate(call.operands().getFirst(), row);
+    Long aboveLower = evaluateComparison(Operator.GREATER_OR_EQUAL, value, call, 1, row);
+    Long belowUpper = evaluateComparison(Operator.LESS_OR_EQUAL, value, call, 2, row);
     if (FALSE.equals(aboveLower) || FALSE.equals(belowUpper)) {
       return FALSE;
     }
     return aboveLower == null || belowUpper == null ? null : TRUE;
+  }
+
+  private boolean matchesLike(Object text, Object pattern, Collation derived) {
+    return Strings.matchesLike(
+        text,
+        pattern,
+        resolveCollation(derived, text, pattern),
+        comparisonCount -> meter.addWork(WORK_PER_LIKE_COMPARISON * comparisonCount));
+  }
+
+  /** Among constants, a binary string prevails over the connection's collation. */
+  private Collation resolveCollation(Collation derived, Object left, Object right) {
+    if (!derived.equals(CollationRules.CONNECTION)) {
+      return derived;
+    }
+    return Strings.isBinary(left) || Strings.isBinary(right)
+        ? Collation.BINARY
+        : parameters.connectionCollation();
   }
 
   /** Returns an operand of {@link Arithmetic}. */

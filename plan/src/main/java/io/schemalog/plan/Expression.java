@@ -1,5 +1,6 @@
 package io.schemalog.plan;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
@@ -40,8 +41,17 @@ public sealed interface Expression {
     AGGREGATES
   }
 
-  /** An operator or a function, applied to its operands. */
-  record Call(Operator operator, List<Expression> operands) implements Expression {
+  /**
+   * An operator or a function, applied to its operands.
+   *
+   * @param collation in which it compares or returns strings; see {@link CollationRules}
+   */
+  record Call(Operator operator, List<Expression> operands, Collation collation)
+      implements Expression {
+    public Call(Operator operator, List<Expression> operands) {
+      this(operator, operands, CollationRules.deriveCollation(operator, operands));
+    }
+
     public Call {
       if (!operator.acceptsOperandCount(operands.size())) {
         throw new IllegalArgumentException(

@@ -1,9 +1,14 @@
 package io.schemalog.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.collation.Collator;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +38,8 @@ final class KeyValues {
           value instanceof Number number ? convertToExact(number, type) : null;
       case FLOAT, JSON -> null;
       case DOUBLE -> value instanceof Number number ? Double.valueOf(number.doubleValue()) : null;
-      case STRING, ENUM, SET -> convertToString(value);
+      case STRING -> Strings.findText(value, requireNonNull(type.collation()));
+      case ENUM, SET -> convertToLabels(value, type);
       case BYTES -> Strings.findBytes(value);
       case DATE -> value instanceof LocalDateTime dateTime ? convertToDate(dateTime) : null;
       case DATETIME -> value instanceof LocalDateTime ? value : null;
@@ -56,14 +62,22 @@ final class KeyValues {
     return fits ? exact : NO_MATCH;
   }
 
-  private static @Nullable Object convertToString(Object value) {
-    if (value instanceof String) {
-      return value;
+  /** Keys hold the declared spelling of a label, which another shard may have and this one lack. */
+  private static @Nullable Object convertToLabels(Object value, ColumnType type) {
+    String text = Strings.findText(value, requireNonNull(type.collation()));
+    Collator collator = type.findCollator();
+    if (text == null || collator == null || collator.equals(Collator.CODE_POINT)) {
+      return text;
     }
-    byte[] bytes = Strings.findBytes(value);
-    return bytes != null && Strings.decodeIfUtf8(bytes, 0, bytes.length) instanceof String text
-        ? text
-        : null;
+    List<String> matches =
+        type.labels().stream().filter(label -> collator.compare(label, text) == 0).toList();
+    return matches.size() == 1 ? matches.getFirst() : null;
+  }
+
+  /** Returns whether the order of the keys of {@code type} is that of comparisons. */
+  static boolean supportsRanges(ColumnType type) {
+    return (type.kind() != TypeKind.ENUM && type.kind() != TypeKind.SET)
+        || Collator.CODE_POINT.equals(type.findCollator());
   }
 
   private static Object convertToDate(LocalDateTime dateTime) {

@@ -1,6 +1,8 @@
 package io.schemalog.plan;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Values;
+import io.schemalog.catalog.value.EncodedText;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
@@ -10,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one execution adds to a plan.
  *
- * @param values as in {@link Values}, or a {@link BinaryLiteral}
+ * @param values as in {@link Values}, a {@link BinaryLiteral} or an {@link EncodedText}
  * @param rows the rows of an INSERT, whose values may also be {@link #DEFAULT}
  * @param timestampMicros the statement's time, which the router fixes so that all shards and all
  *     retries agree on it
+ * @param connectionCollation compares the strings that come from no column
  * @param countFoundRows whether the affected-row count includes matched rows that did not change
  * @param storesZeroKey whether 0 is an ordinary value of an AUTO_INCREMENT column, as under the SQL
  *     mode {@code NO_AUTO_VALUE_ON_ZERO}
@@ -22,6 +25,7 @@ public record Parameters(
     @Nullable Object[] values,
     List<@Nullable Object[]> rows,
     long timestampMicros,
+    Collation connectionCollation,
     boolean countFoundRows,
     boolean storesZeroKey) {
   /** The keyword DEFAULT in a row of an INSERT. */
@@ -30,11 +34,29 @@ public record Parameters(
   private static final int PLAIN_TAG = 0;
   private static final int BINARY_LITERAL_TAG = 1;
   private static final int DEFAULT_TAG = 2;
+  private static final int ENCODED_TEXT_TAG = 3;
 
-  /** Creates parameters with the default session settings. */
+  /** The drivers' default collations are encoded as their index here, and others by name. */
+  private static final List<Collation> COMMON_COLLATIONS =
+      List.of(
+          Collation.SERVER_DEFAULT,
+          new Collation("utf8mb4_general_ci"),
+          new Collation("utf8mb4_unicode_ci"),
+          new Collation("utf8mb3_general_ci"));
+
+  /** Creates parameters with the default flags. */
   public Parameters(
-      @Nullable Object[] values, List<@Nullable Object[]> rows, long timestampMicros) {
-    this(values, rows, timestampMicros, /* countFoundRows= */ false, /* storesZeroKey= */ false);
+      @Nullable Object[] values,
+      List<@Nullable Object[]> rows,
+      long timestampMicros,
+      Collation connectionCollation) {
+    this(
+        values,
+        rows,
+        timestampMicros,
+        connectionCollation,
+        /* countFoundRows= */ false,
+        /* storesZeroKey= */ false);
   }
 
   /** The format is covered by the version of the plan that it accompanies. */
@@ -43,6 +65,11 @@ public record Parameters(
     writer.writeBoolean(countFoundRows);
     writer.writeBoolean(storesZeroKey);
     writer.writeLong(timestampMicros);
+    int collationIndex = COMMON_COLLATIONS.indexOf(connectionCollation);
+    writer.writeByte(collationIndex < 0 ? COMMON_COLLATIONS.size() : collationIndex);
+    if (collationIndex < 0) {
+      writer.writeString(connectionCollation.name());
+    }
     encodeValues(values, writer);
     writer.writeList(rows, Parameters::encodeValues);
     return writer.toByteArray();
@@ -53,10 +80,15 @@ public record Parameters(
     boolean countFoundRows = reader.readBoolean();
     boolean storesZeroKey = reader.readBoolean();
     long timestampMicros = reader.readLong();
+    int collationIndex = reader.readByte();
+    Collation collation =
+        collationIndex < COMMON_COLLATIONS.size()
+            ? COMMON_COLLATIONS.get(collationIndex)
+            : new Collation(reader.readString());
     @Nullable Object[] values = decodeValues(reader, false);
     List<@Nullable Object[]> rows = reader.readList(input -> decodeValues(input, true));
     reader.requireEnd();
-    return new Parameters(values, rows, timestampMicros, countFoundRows, storesZeroKey);
+    return new Parameters(values, rows, timestampMicros, collation, countFoundRows, storesZeroKey);
   }
 
   private static void encodeValues(@Nullable Object[] values, ByteWriter writer) {
@@ -64,6 +96,10 @@ public record Parameters(
     for (Object value : values) {
       if (value instanceof BinaryLiteral literal) {
         writer.writeByte(BINARY_LITERAL_TAG);
+        writer.writeBytes(literal.bytes());
+      } else if (value instanceof EncodedText literal) {
+        writer.writeByte(ENCODED_TEXT_TAG);
+        writer.writeString(literal.text());
         writer.writeBytes(literal.bytes());
       } else if (DEFAULT.equals(value)) {
         writer.writeByte(DEFAULT_TAG);
@@ -82,6 +118,8 @@ public record Parameters(
         values[index] = Values.decode(reader);
       } else if (tag == BINARY_LITERAL_TAG) {
         values[index] = new BinaryLiteral(reader.readBytes());
+      } else if (tag == ENCODED_TEXT_TAG) {
+        values[index] = new EncodedText(reader.readString(), reader.readBytes());
       } else if (tag == DEFAULT_TAG && defaultAllowed) {
         values[index] = DEFAULT;
       } else {

@@ -2,6 +2,7 @@ package io.schemalog.plan;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.value.EncodedText;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -18,7 +19,7 @@ public final class Refusals {
   static String describeType(Object value) {
     return switch (value) {
       case Number _ -> "a number";
-      case String _ -> "a string";
+      case String _, EncodedText _ -> "a string";
       case LocalDate _ -> "a DATE";
       case LocalDateTime _ -> "a DATETIME";
       case Duration _ -> "a TIME";

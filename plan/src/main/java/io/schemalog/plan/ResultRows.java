@@ -3,11 +3,12 @@ package io.schemalog.plan;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.codec.ByteWriter;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +23,20 @@ public final class ResultRows {
   public static final int BUFFERED_ROW_OVERHEAD = 96;
 
   private final ByteWriter rows = new ByteWriter(0);
-  private final @Nullable Set<ByteBuffer> distinctRows;
+  private final @Nullable KeyCodec distinctCodec;
+  private final Set<ByteBuffer> distinctKeys;
   private final long limit;
   private final StatementMemory memory;
   private long remainingOffset;
   private long distinctBytes;
   private int rowCount;
 
-  public ResultRows(boolean distinct, long offset, long limit, StatementMemory memory) {
+  /** Without a {@code distinctCodec}, duplicates are kept. */
+  public ResultRows(
+      @Nullable KeyCodec distinctCodec, long offset, long limit, StatementMemory memory) {
     this.memory = memory;
-    this.distinctRows = distinct ? new HashSet<>() : null;
+    this.distinctCodec = distinctCodec;
+    this.distinctKeys = distinctCodec == null ? Set.of() : new HashSet<>();
     this.remainingOffset = offset;
     this.limit = limit;
   }
@@ -55,13 +60,15 @@ public final class ResultRows {
 
   /** Adds a copy of the row in the given range, unless it is a duplicate or outside the limit. */
   public void addRow(byte[] array, int offset, int length) {
-    if (distinctRows != null) {
-      if (!distinctRows.add(ByteBuffer.wrap(Arrays.copyOfRange(array, offset, offset + length)))) {
+    if (distinctCodec != null) {
+      ByteWriter key = new ByteWriter(length + 16);
+      distinctCodec.writeKey(new RowCursor().reset(array, offset, length), key);
+      if (!distinctKeys.add(ByteBuffer.wrap(key.toByteArray()))) {
         return;
       }
-      distinctBytes += length + BUFFERED_ROW_OVERHEAD;
+      distinctBytes += key.size() + BUFFERED_ROW_OVERHEAD;
       checkSize(distinctBytes, memory);
-      memory.reserve((long) length + BUFFERED_ROW_OVERHEAD);
+      memory.reserve((long) key.size() + BUFFERED_ROW_OVERHEAD);
     }
     if (remainingOffset > 0) {
       remainingOffset--;

@@ -8,9 +8,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The order that ORDER BY defines: NULL first, and ENUM and SET by their numbers. */
-public record SortOrder(List<Plan.SortKey> keys) implements Comparator<@Nullable Object[]> {
+public record SortOrder(List<Plan.SortKey> keys, Evaluator evaluator)
+    implements Comparator<@Nullable Object[]> {
   /** Returns the values by which {@link #compare} orders {@code row}. */
-  public @Nullable Object[] evaluateKeys(Evaluator evaluator, FieldValues row) {
+  public @Nullable Object[] evaluateKeys(FieldValues row) {
     @Nullable Object[] values = new Object[keys.size()];
     for (int index = 0; index < values.length; index++) {
       Expression expression = keys.get(index).expression();
@@ -32,7 +33,8 @@ public record SortOrder(List<Plan.SortKey> keys) implements Comparator<@Nullable
       int order =
           first == null || second == null
               ? Boolean.compare(first != null, second != null)
-              : Comparisons.compare(first, null, second, null);
+              : Comparisons.compare(
+                  first, null, second, null, evaluator.getCollation(keys.get(index).expression()));
       if (order != 0) {
         return keys.get(index).descending() ? -order : order;
       }

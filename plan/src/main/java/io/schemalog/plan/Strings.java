@@ -2,11 +2,18 @@ package io.schemalog.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.collation.Collator;
+import io.schemalog.catalog.value.CharacterSets;
+import io.schemalog.catalog.value.EncodedText;
 import io.schemalog.catalog.value.WildcardSyntax;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Operations on strings in the collation {@code utf8mb4_0900_bin}, and on binary strings. */
+/** Operations on character strings in a collation, and on binary strings. */
 public final class Strings {
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
@@ -22,15 +29,28 @@ public final class Strings {
     return Arrays.equals(text.getBytes(UTF_8), copy) ? text : copy;
   }
 
-  /** Compares by code point, which differs from {@link String#compareTo} for surrogates. */
-  static int compare(String left, String right) {
-    int commonLength = Math.min(left.length(), right.length());
-    for (int index = 0; index < commonLength; index++) {
-      if (left.charAt(index) != right.charAt(index)) {
-        return Integer.compare(left.codePointAt(index), right.codePointAt(index));
-      }
+  /** Returns whether {@code value} is a character string or a binary string. */
+  static boolean isString(Object value) {
+    return value instanceof String || value instanceof EncodedText || isBinary(value);
+  }
+
+  static boolean isBinary(Object value) {
+    return value instanceof byte[] || value instanceof BinaryLiteral;
+  }
+
+  /** Compares two values for which {@link #isString} is true. */
+  static int compare(Object left, Object right, Collation collation) {
+    Collator collator = collation.findCollator();
+    if (Collator.CODE_POINT.equals(collator)
+        && (isBinary(left) || isBinary(right) || collation.equals(Collation.BINARY))) {
+      return Arrays.compareUnsigned(findBytes(left), findBytes(right));
     }
-    return Integer.compare(left.length(), right.length());
+    String first = convertToText(left, collation);
+    String second = convertToText(right, collation);
+    // Identical strings are equal even in a collation that is not implemented.
+    return collator == null && first.equals(second)
+        ? 0
+        : getCollator(collation).compare(first, second);
   }
 
   /** Returns the bytes of a string or a binary string, or null for any other value. */
@@ -39,14 +59,56 @@ public final class Strings {
       case String text -> text.getBytes(UTF_8);
       case byte[] bytes -> bytes;
       case BinaryLiteral literal -> literal.bytes();
+      case EncodedText literal -> literal.bytes();
       default -> null;
     };
   }
 
-  static boolean matchesLike(Object textValue, Object patternValue) {
-    if (!(textValue instanceof String text && patternValue instanceof String pattern)) {
+  /** Returns {@code value} as text in the character set of {@code collation}, if it is any. */
+  static @Nullable String findText(Object value, Collation collation) {
+    if (value instanceof String || value instanceof EncodedText) {
+      String text = value.toString();
+      return collation.isUtf8mb4() || CharacterSets.canEncode(text, collation.charset())
+          ? text
+          : null;
+    }
+    byte[] bytes = findBytes(value);
+    return bytes == null ? null : CharacterSets.decode(bytes, collation.charset());
+  }
+
+  /** {@code workConsumer} is told how many characters are compared. */
+  static boolean matchesLike(
+      Object text, Object pattern, Collation collation, LongConsumer workConsumer) {
+    if (!isString(text) || !isString(pattern) || collation.equals(Collation.BINARY)) {
       throw Refusals.create("LIKE on anything but character strings");
     }
-    return WildcardSyntax.LIKE.matches(pattern, text);
+    return WildcardSyntax.LIKE.matches(
+        convertToText(pattern, collation),
+        convertToText(text, collation),
+        getCollator(collation)::foldForLike,
+        workConsumer);
+  }
+
+  private static String convertToText(Object value, Collation collation) {
+    String text = findText(value, collation);
+    if (text != null) {
+      return text;
+    }
+    throw isBinary(value)
+        ? new SqlException(
+            SqlError.CANNOT_CONVERT_STRING,
+            "Cannot convert string from binary to " + collation.charset())
+        : new SqlException(
+            SqlError.ILLEGAL_COLLATION_MIX,
+            "Illegal mix of collations: a string has characters that %s cannot represent"
+                .formatted(collation.name()));
+  }
+
+  private static Collator getCollator(Collation collation) {
+    Collator collator = collation.findCollator();
+    if (collator == null) {
+      throw Refusals.create("comparing strings in the collation " + collation.name());
+    }
+    return collator;
   }
 }

@@ -3,6 +3,7 @@ package io.schemalog.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.catalog.Collation;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class EvaluatorTest {
-  private static final Parameters NO_PARAMETERS = new Parameters(new Object[0], List.of(), 0);
+  private static final Parameters NO_PARAMETERS =
+      new Parameters(new Object[0], List.of(), 0, Collation.SERVER_DEFAULT);
 
   @ParameterizedTest
   @CsvSource({

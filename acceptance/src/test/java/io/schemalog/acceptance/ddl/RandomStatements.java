@@ -23,7 +23,7 @@ final class RandomStatements {
       splitAlternatives("INT|BIGINT|INT UNSIGNED|VARCHAR(20)|INT NOT NULL|DECIMAL(12,2)");
   private static final List<String> CHARACTER_SETS =
       splitAlternatives(
-          "latin1|utf8mb4 COLLATE utf8mb4_0900_bin|utf8mb4 COLLATE utf8mb4_0900_bin|utf8|ascii");
+          "latin1|utf8mb4|utf8mb4 COLLATE utf8mb4_0900_bin|utf8mb4 COLLATE utf8mb4_bin|utf8|ascii");
   private static final Pattern INDEX_NAME = Pattern.compile("KEY `(\\w+)`");
 
   private final Random random;

@@ -205,11 +205,11 @@ class QueryEngineTest {
       quoteCharacter = '"',
       textBlock =
           """
-          SELECT id FROM t WHERE folded = 'a'             | collation is utf8mb4_0900_ai_ci
-          SELECT id FROM t WHERE IFNULL(folded, '') > 'a' | collation is utf8mb4_0900_ai_ci
-          SELECT id FROM t ORDER BY folded                | collation is utf8mb4_0900_ai_ci
-          SELECT MAX(folded) FROM t                       | collation is utf8mb4_0900_ai_ci
-          SELECT DISTINCT folded FROM t                   | collation is utf8mb4_0900_ai_ci
+          SELECT id FROM t WHERE folded = 'a'             | collation is utf8mb4_0900_as_ci
+          SELECT id FROM t WHERE IFNULL(folded, '') > 'a' | collation is utf8mb4_0900_as_ci
+          SELECT id FROM t ORDER BY folded                | collation is utf8mb4_0900_as_ci
+          SELECT MAX(folded) FROM t                       | collation is utf8mb4_0900_as_ci
+          SELECT DISTINCT folded FROM t                   | collation is utf8mb4_0900_as_ci
           SELECT id FROM t WHERE document = '1'           | JSON column 'document'
           SELECT id FROM t WHERE name = 1                 | comparing a string with a number
           SELECT id FROM t WHERE id = '1x'                | comparing a number with a string
@@ -220,7 +220,7 @@ class QueryEngineTest {
   void refusesConversionsThatItDoesNotImplement(String sql, String cause) {
     single.run(
         "CREATE TABLE t (id INT PRIMARY KEY, name TEXT, document JSON, day DATE,"
-            + " folded TEXT COLLATE utf8mb4_0900_ai_ci)");
+            + " folded TEXT COLLATE utf8mb4_0900_as_ci)");
     single.run("INSERT INTO t VALUES (1, '1', '1', '2024-01-02', 'A')");
 
     assertThat(single.execute(sql).errorNumber()).isEqualTo(1235);

@@ -1,6 +1,7 @@
 package io.schemalog.catalog.row;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -79,7 +80,7 @@ public final class RowConverter {
       Column before = source.columns().get(ordinal);
       boolean unchanged =
           (column.nullable() || !before.nullable())
-              && TypeConversion.preservesEncoding(before.type(), column.type());
+              && preservesFieldsAndKeys(before.type(), column.type());
       return new Field(ordinal, null, unchanged ? List.of() : List.of(new Step(before, column)));
     }
     for (FillValue fill : fillValues) {
@@ -129,8 +130,13 @@ public final class RowConverter {
     return ordinal >= 0
         && fields[ordinal].fill() == null
         && fields[ordinal].steps().stream()
-            .allMatch(step ->
-                TypeConversion.preservesEncoding(step.source().type(), step.target().type()));
+            .allMatch(step -> preservesFieldsAndKeys(step.source().type(), step.target().type()));
+  }
+
+  /** Another collation gives a string another key, which can be a duplicate. */
+  private static boolean preservesFieldsAndKeys(ColumnType source, ColumnType target) {
+    return TypeConversion.preservesEncoding(source, target)
+        && KeyCodec.hasSameOrder(source, target);
   }
 
   /**

@@ -2,9 +2,11 @@ package io.schemalog.catalog.value;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -20,7 +22,7 @@ final class LabelCoercion {
   static String toEnum(Object value, CoercionTarget target) {
     List<String> labels = target.type().labels();
     if (!(value instanceof Number)) {
-      value = ValueText.stripTrailingSpaces(ValueText.format(value));
+      value = ValueText.stripTrailingSpaces(decode(value, target));
       int index = findLabel((String) value, target.type());
       if (index >= 0) {
         return labels.get(index);
@@ -36,7 +38,7 @@ final class LabelCoercion {
   static String toSet(Object value, CoercionTarget target) {
     List<String> labels = target.type().labels();
     BigInteger mask =
-        value instanceof Number ? null : findLabels(ValueText.format(value), target.type());
+        value instanceof Number ? null : findLabels(decode(value, target), target.type());
     if (mask == null) {
       mask = toNumber(value, target);
     }
@@ -47,6 +49,18 @@ final class LabelCoercion {
         .filter(mask::testBit)
         .mapToObj(labels::get)
         .collect(Collectors.joining(","));
+  }
+
+  private static String decode(Object value, CoercionTarget target) {
+    String charset = requireNonNull(target.type().collation()).charset();
+    String text =
+        value instanceof byte[] bytes
+            ? CharacterSets.decode(bytes, charset)
+            : ValueText.format(value);
+    if (text == null) {
+      throw target.createTruncatedError();
+    }
+    return text;
   }
 
   private static @Nullable BigInteger findLabels(String text, ColumnType type) {
@@ -68,11 +82,16 @@ final class LabelCoercion {
   private static int findLabel(String label, ColumnType type) {
     List<String> labels = type.labels();
     int exactIndex = labels.indexOf(label);
-    if (exactIndex >= 0 || !requireNonNull(type.collation()).name().endsWith("_ci")) {
+    if (exactIndex >= 0) {
       return exactIndex;
     }
+    Collation collation = requireNonNull(type.collation());
+    if (collation.isComparable() && !CharacterSets.canEncode(label, collation.charset())) {
+      return -1;
+    }
+    Comparator<String> order = collation.getLabelOrder();
     return IntStream.range(0, labels.size())
-        .filter(index -> labels.get(index).equalsIgnoreCase(label))
+        .filter(index -> order.compare(labels.get(index), label) == 0)
         .findFirst()
         .orElse(-1);
   }

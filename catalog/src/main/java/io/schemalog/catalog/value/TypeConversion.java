@@ -112,7 +112,7 @@ public final class TypeConversion {
     }
     String text = ValueText.format(value, source);
     return to == TypeKind.Family.BYTES && source.collation() != null
-        ? StringCoercion.encode(text, source.collation())
+        ? CharacterSets.encode(text, source.collation().charset())
         : text;
   }
 

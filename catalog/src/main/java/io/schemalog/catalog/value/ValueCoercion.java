@@ -24,11 +24,12 @@ public final class ValueCoercion {
   }
 
   /**
-   * Returns what a column of {@code type} holds after {@code value} is stored in it.
+   * Returns what a column of {@code type} holds after {@code given} is stored in it.
    *
    * @throws SqlException naming {@code columnName}, if MySQL would refuse the value
    */
-  public static Object coerce(Object value, ColumnType type, String columnName) {
+  public static Object coerce(Object given, ColumnType type, String columnName) {
+    Object value = given instanceof EncodedText literal ? literal.resolve(type.family()) : given;
     CoercionTarget target = new CoercionTarget(type, columnName);
     return switch (type.family()) {
       case INTEGER -> NumberCoercion.toInteger(value, target);

@@ -1,5 +1,8 @@
 package io.schemalog.catalog.value;
 
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
+
 /**
  * The syntaxes of patterns with two wildcards, for any sequence and for any one code point.
  * Matching backtracks only to the last sequence wildcard, so unlike a regular expression it takes
@@ -13,6 +16,7 @@ public enum WildcardSyntax {
   GLOB('*', '?');
 
   private static final int END_OF_PATTERN = -1;
+  private static final int COMPARISONS_PER_REPORT = 4096;
 
   private final char anySequence;
   private final char anyCharacter;
@@ -24,12 +28,27 @@ public enum WildcardSyntax {
 
   /** Returns whether {@code pattern} matches all of {@code text}. */
   public boolean matches(String pattern, String text) {
+    return matches(pattern, text, this::foldCase, _ -> {});
+  }
+
+  /**
+   * Like {@link #matches(String, String)}, where two code points match if {@code fold} maps them to
+   * the same value. {@code workConsumer} receives the number of comparisons as they proceed, and
+   * may throw to end the match.
+   */
+  public boolean matches(
+      String pattern, String text, IntUnaryOperator fold, LongConsumer workConsumer) {
+    int comparisonCount = 0;
     int patternIndex = 0;
     int textIndex = 0;
     // Where to resume after a mismatch: the last sequence wildcard takes one more character.
     int resumePatternIndex = -1;
     int resumeTextIndex = 0;
     while (textIndex < text.length()) {
+      if (++comparisonCount == COMPARISONS_PER_REPORT) {
+        workConsumer.accept(comparisonCount);
+        comparisonCount = 0;
+      }
       int symbol =
           patternIndex < pattern.length() ? pattern.codePointAt(patternIndex) : END_OF_PATTERN;
       boolean escaped = this != GLOB && symbol == '\\' && patternIndex + 1 < pattern.length();
@@ -39,9 +58,11 @@ public enum WildcardSyntax {
         resumePatternIndex = ++patternIndex;
         resumeTextIndex = textIndex;
         if (patternIndex == pattern.length()) {
-          return true;
+          break;
         }
-      } else if (symbol == anyCharacter || foldCase(literal) == foldCase(character)) {
+      } else if (symbol == anyCharacter
+          || literal == character
+          || (symbol != END_OF_PATTERN && fold.applyAsInt(literal) == fold.applyAsInt(character))) {
         patternIndex += (escaped ? 1 : 0) + Character.charCount(literal);
         textIndex += Character.charCount(character);
       } else if (resumePatternIndex >= 0) {
@@ -49,9 +70,11 @@ public enum WildcardSyntax {
         patternIndex = resumePatternIndex;
         textIndex = resumeTextIndex;
       } else {
+        workConsumer.accept(comparisonCount);
         return false;
       }
     }
+    workConsumer.accept(comparisonCount);
     while (patternIndex < pattern.length() && pattern.charAt(patternIndex) == anySequence) {
       patternIndex++;
     }

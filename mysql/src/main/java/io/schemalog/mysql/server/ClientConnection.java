@@ -2,6 +2,7 @@ package io.schemalog.mysql.server;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.MalformedDataException;
@@ -90,6 +91,10 @@ public final class ClientConnection {
    */
   public boolean isStatementTranscoded() {
     return statementTranscoded;
+  }
+
+  public Collation getHandshakeCollation() {
+    return HandshakeCollations.getCollation(handshake.collationId());
   }
 
   /** Returns {@code ROW_COUNT()}: the latest reply's count, or -1 if it had rows or an error. */

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,10 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
 
   /** The memory that a command needs until its reply, parsed and encoded again, per byte of it. */
   private static final int COMMAND_EXPANSION = 8;
+
+  /** Such a string stands for its bytes, which a conversion of the statement would change. */
+  private static final Pattern INTRODUCED_STRING =
+      Pattern.compile("(?i)\\b_(binary|latin1|ucs2|utf[0-9mble]{1,4})\\s*['\"]");
 
   private final Channel channel;
   private final MemoryBudget budget;
@@ -256,7 +261,13 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       return text;
     }
     connection.markStatementTranscoded();
-    byte[] utf8 = characterSet.decode(text.array(), offset, text.remaining()).getBytes(UTF_8);
+    String statement = characterSet.decode(text.array(), offset, text.remaining());
+    if (INTRODUCED_STRING.matcher(statement).find()) {
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED,
+          "Schemalog does not support a character set introducer in a non-ASCII statement on a latin1 connection; use utf8mb4");
+    }
+    byte[] utf8 = statement.getBytes(UTF_8);
     return new PacketReader(utf8, utf8.length);
   }
 }

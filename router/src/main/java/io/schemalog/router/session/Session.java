@@ -2,6 +2,7 @@ package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -50,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 final class Session implements SessionHandler {
   private final class QueryStatement implements Statement {
     private final PreparedQuery query;
+    private final Collation collation = state.getVariables().getCollation();
     private final long parsedBytes;
     private final Target defaultTarget = state.getTarget();
 
@@ -85,7 +87,7 @@ final class Session implements SessionHandler {
 
     @Override
     public void execute(@Nullable Object[] arguments) {
-      executeQuery(query.bind(arguments), defaultTarget);
+      executeQuery(query.bind(arguments, collation), defaultTarget);
     }
   }
 
@@ -125,14 +127,16 @@ final class Session implements SessionHandler {
 
   @Override
   public void execute(byte[] sql, int offset, int length) {
+    Collation collation = state.getVariables().getCollation();
     if (length <= MAX_INLINE_TEXT_BYTES) {
-      executeParsed(context.getParser().parse(sql, offset, length), sql, offset, length);
+      executeParsed(context.getParser().parse(sql, offset, length, collation), sql, offset, length);
       return;
     }
     byte[] text = Arrays.copyOfRange(sql, offset, offset + length);
     RoutingContext routing = context.getRouter().getContext();
     QueryParser parser = new QueryParser(routing.plans(), InstantSource.system());
-    CompletableFuture.supplyAsync(() -> parser.parse(text, 0, length), routing.mergeExecutor())
+    CompletableFuture.supplyAsync(
+            () -> parser.parse(text, 0, length, collation), routing.mergeExecutor())
         .thenAcceptAsync(
             query -> {
               if (closed) {

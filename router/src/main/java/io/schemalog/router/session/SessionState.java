@@ -29,7 +29,9 @@ final class SessionState {
   SessionState(QueryRouter router, ClientConnection connection) {
     this.router = router;
     this.connection = connection;
-    this.variables = SessionVariables.create(connection.getStatementCharacterSet());
+    this.variables =
+        SessionVariables.create(
+            connection.getStatementCharacterSet(), connection.getHandshakeCollation());
   }
 
   ClientConnection getConnection() {

@@ -4,6 +4,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Refusals;
 import io.schemalog.router.session.SessionStatement.Assignment;
+import io.schemalog.sql.parser.KnownCollations;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import io.schemalog.sql.parser.TokenCursor;
@@ -197,13 +198,23 @@ final class SessionStatementParser {
   }
 
   private List<Assignment> readAssignments() {
-    if (cursor.accept("NAMES") || cursor.acceptCharacterSetKeyword()) {
+    boolean setsNames = cursor.accept("NAMES");
+    if (setsNames || cursor.acceptCharacterSetKeyword()) {
       ScalarExpression name = readValue();
       List<Assignment> assignments = new ArrayList<>();
       SessionVariables.CHARACTER_SETS.forEach(
           variable -> assignments.add(new Assignment(variable, name)));
-      if (cursor.accept("COLLATE")) {
-        assignments.add(new Assignment(SessionVariables.COLLATION, readValue()));
+      if (!setsNames) {
+        // As in MySQL, SET CHARACTER SET selects the database's collation.
+        assignments.add(new Assignment(SessionVariables.COLLATION, null));
+      } else if (name != null && cursor.accept("COLLATE") && !cursor.accept("DEFAULT")) {
+        String collation = cursor.readOptionName();
+        assignments.add(
+            new Assignment(
+                SessionVariables.COLLATION,
+                scope ->
+                    KnownCollations.getCollation(collation, String.valueOf(name.evaluate(scope)))
+                        .name()));
       }
       return assignments;
     }

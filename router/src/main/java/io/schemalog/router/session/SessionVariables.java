@@ -2,10 +2,12 @@ package io.schemalog.router.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.value.ValueText;
 import io.schemalog.mysql.server.CharacterSet;
+import io.schemalog.sql.parser.KnownCollations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,10 @@ final class SessionVariables {
   static final String COLLATION = "collation_connection";
 
   private static final String STATEMENT_CHARACTER_SET = "character_set_client";
+  private static final String CONNECTION_CHARACTER_SET = "character_set_connection";
   private static final String RESULT_CHARACTER_SET = "character_set_results";
   static final List<String> CHARACTER_SETS =
-      List.of(STATEMENT_CHARACTER_SET, "character_set_connection", RESULT_CHARACTER_SET);
+      List.of(STATEMENT_CHARACTER_SET, CONNECTION_CHARACTER_SET, RESULT_CHARACTER_SET);
 
   private static final int MAX_VARIABLE_COUNT = 128;
   private static final int MAX_USER_VARIABLE_LENGTH = 1024;
@@ -40,9 +43,11 @@ final class SessionVariables {
   private final boolean needsGeneratedKeys;
   private final boolean storesZeroKey;
   private final boolean pipesConcatenate;
+  private final Collation collation;
 
   private SessionVariables(Map<String, @Nullable Object> assigned) {
     this.assigned = assigned;
+    this.collation = new Collation(String.valueOf(get(COLLATION)).intern());
     this.autocommit = getNumber(AUTOCOMMIT) == 1;
     this.readOnly = getNumber(READ_ONLY) == 1;
     this.selectLimit = getNumber(SELECT_LIMIT);
@@ -53,9 +58,10 @@ final class SessionVariables {
   }
 
   /** Returns the variables of a new connection. */
-  static SessionVariables create(CharacterSet characterSet) {
+  static SessionVariables create(CharacterSet characterSet, Collation collation) {
     Map<String, @Nullable Object> assigned = new HashMap<>();
     CHARACTER_SETS.forEach(name -> assigned.put(name, characterSet.getName()));
+    assigned.put(COLLATION, collation.name());
     return new SessionVariables(assigned);
   }
 
@@ -79,12 +85,13 @@ final class SessionVariables {
         throw new SqlException(
             SqlError.PRIVILEGE_REQUIRED, "Global variables cannot be set; edit the cluster file");
       }
-      ScalarExpression value = assignment.value();
-      updated.put(
-          name,
-          value == null
-              ? getDeclaration(name).defaultValue()
-              : normalize(name, value.evaluate(scope)));
+      ScalarExpression expression = assignment.value();
+      Object value =
+          expression == null ? getDeclaration(name).defaultValue() : expression.evaluate(scope);
+      updated.put(name, expression == null ? value : normalize(name, value));
+      if (name.equals(CONNECTION_CHARACTER_SET)) {
+        updated.put(COLLATION, KnownCollations.getDefaultCollation(String.valueOf(value)).name());
+      }
       if (updated.size() > MAX_VARIABLE_COUNT) {
         throw new SqlException(
             SqlError.LIMIT_EXCEEDED, "A session can set " + MAX_VARIABLE_COUNT + " variables");
@@ -115,6 +122,10 @@ final class SessionVariables {
 
   boolean doPipesConcatenate() {
     return pipesConcatenate;
+  }
+
+  Collation getCollation() {
+    return collation;
   }
 
   long getSelectLimit() {

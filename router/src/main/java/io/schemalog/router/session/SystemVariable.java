@@ -1,8 +1,10 @@
 package io.schemalog.router.session;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
+import io.schemalog.sql.parser.KnownCollations;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
@@ -39,7 +41,8 @@ record SystemVariable(
     // The connection's collation decides only comparisons that involve no column.
     all.put(
         SessionVariables.COLLATION,
-        new SystemVariable("utf8mb4_0900_bin", SystemVariable::normalizeCollation, "a name"));
+        new SystemVariable(
+            Collation.SERVER_DEFAULT.name(), SystemVariable::normalizeCollation, "a name"));
     all.put(
         SessionVariables.SQL_MODE,
         new SystemVariable(
@@ -53,7 +56,8 @@ record SystemVariable(
         new SystemVariable("utf8mb4", SystemVariable::normalizeCharacterSet, "a name"));
     all.put(
         "collation_server",
-        new SystemVariable("utf8mb4_0900_bin", SystemVariable::normalizeCollation, "a name"));
+        new SystemVariable(
+            Collation.SERVER_DEFAULT.name(), SystemVariable::normalizeCollation, "a name"));
     all.put("time_zone", createChoice("+00:00", "UTC", "SYSTEM", "+0:00", "-00:00", "GMT"));
     // These permit the server to skip a check or to drop a slow client; it does neither.
     for (String name : List.of("foreign_key_checks", "unique_checks", "sql_notes")) {
@@ -66,7 +70,7 @@ record SystemVariable(
     Map.<String, Object>ofEntries(
             Map.entry("auto_increment_increment", 1L),
             Map.entry("character_set_database", "utf8mb4"),
-            Map.entry("collation_database", "utf8mb4_0900_bin"),
+            Map.entry("collation_database", Collation.SERVER_DEFAULT.name()),
             Map.entry("default_storage_engine", "InnoDB"),
             Map.entry("init_connect", ""),
             Map.entry("license", "See LICENSE"),
@@ -121,7 +125,8 @@ record SystemVariable(
   }
 
   private static String normalizeCollation(String name) {
-    var _ = CharacterSet.forName(name.replaceFirst("_.*", ""));
-    return name.toLowerCase(Locale.ROOT);
+    Collation collation = KnownCollations.getCollation(name);
+    var _ = CharacterSet.forName(collation.charset());
+    return collation.name();
   }
 }

@@ -44,11 +44,14 @@ record AccessPlanner(CompiledPlan compiled, Evaluator evaluator) {
     List<byte[]> prefixes = EMPTY_PREFIX;
     List<Expression> filter = compiled.selection().conditions();
     int fixedPartCount = 0;
+    boolean searchable = true;
     for (IndexDefinition.KeyPart part : index.parts()) {
+      searchable = KeyCodec.isSearchable(compiled.keys().definition(), index, part);
       ColumnCondition equality = findEquality(part);
       List<Object> values =
           equality == null ? null : equality.evaluateKeyValues(evaluator, getType(equality));
-      if (equality == null
+      if (!searchable
+          || equality == null
           || values == null
           || (prefixes.size() > 1
               && (long) prefixes.size() * values.size() > MAX_COMBINED_RANGES)) {
@@ -58,9 +61,9 @@ record AccessPlanner(CompiledPlan compiled, Evaluator evaluator) {
       filter = part.prefixLength() == 0 ? removeConjunct(filter, equality.conjunct()) : filter;
       fixedPartCount++;
     }
-    boolean wholeKey = fixedPartCount == index.parts().size();
-    byte[] lower = wholeKey ? null : findBound(index.parts().get(fixedPartCount), true);
-    byte[] upper = wholeKey ? null : findBound(index.parts().get(fixedPartCount), false);
+    boolean unbounded = !searchable || fixedPartCount == index.parts().size();
+    byte[] lower = unbounded ? null : findBound(index.parts().get(fixedPartCount), true);
+    byte[] upper = unbounded ? null : findBound(index.parts().get(fixedPartCount), false);
     List<KeyRange> ranges = new ArrayList<>(prefixes.size());
     for (byte[] prefix : prefixes) {
       byte[] from = lower == null ? prefix : concatenate(prefix, lower);

@@ -70,7 +70,9 @@ final class ChangeSet {
     StoredRow stored = addKey(after);
     uniqueKeys.removeRow(before.key());
     admitRow(stored);
-    if (Arrays.equals(before.key(), stored.key())) {
+    // Consumers identify a row by its exact key, so 'ann' to 'Ann' is a delete and an insert too.
+    if (Arrays.equals(before.key(), stored.key())
+        && keys.primaryKey().codec().hasSameSpelling(before.row(), after)) {
       addChange(before.key(), before.row(), after);
     } else {
       addChange(before.key(), before.row(), null);

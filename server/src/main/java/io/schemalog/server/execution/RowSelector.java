@@ -56,7 +56,7 @@ final class RowSelector {
     this.neededRowCount = neededRowCount;
     this.row = new EncodedRow(evaluator.getMeter());
     this.path = new AccessPlanner(compiled, evaluator).choosePath(table);
-    this.order = new SortOrder(compiled.selection().order());
+    this.order = new SortOrder(compiled.selection().order(), evaluator);
     boolean ordered = path.isOrderedBy(order.keys());
     boolean descending = ordered && !order.keys().isEmpty() && order.keys().getFirst().descending();
     this.scanner = new RowScanner(table, path, descending);
@@ -101,7 +101,7 @@ final class RowSelector {
       sink.acceptRow(stored);
       return;
     }
-    SortedRow sorted = new SortedRow(order.evaluateKeys(evaluator, row), sortedRowCount++, stored);
+    SortedRow sorted = new SortedRow(order.evaluateKeys(row), sortedRowCount++, stored);
     long byteCount = sorted.estimateBytes();
     evaluator.getMeter().addWork(COMPARISONS_PER_INSERTION * (byteCount - stored.row().length));
     sortBuffer.add(sorted);

@@ -1,5 +1,6 @@
 package io.schemalog.server.execution;
 
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
@@ -34,10 +35,14 @@ final class SelectExecution implements Execution, RowSelector.Sink {
     this.row = new EncodedRow(evaluator.getMeter());
     long offset = evaluator.evaluateRowCount(plan.selection().offset(), 0);
     long limit = evaluator.evaluateRowCount(plan.selection().limit(), Integer.MAX_VALUE);
+    KeyCodec distinctCodec =
+        plan.distinct()
+            ? evaluator.createDistinctCodec(plan.outputs().stream().map(Plan.Output::type).toList())
+            : null;
     this.result =
         plan.partial()
-            ? new ResultRows(plan.distinct(), 0, offset + limit, memory)
-            : new ResultRows(plan.distinct(), offset, limit, memory);
+            ? new ResultRows(distinctCodec, 0, offset + limit, memory)
+            : new ResultRows(distinctCodec, offset, limit, memory);
     boolean aggregated = !plan.aggregates().isEmpty();
     long neededRowCount = plan.distinct() || aggregated ? Long.MAX_VALUE : offset + limit;
     this.selector = new RowSelector(compiled, evaluator, table, neededRowCount);
@@ -98,7 +103,11 @@ final class SelectExecution implements Execution, RowSelector.Sink {
     for (int index = 0; index < aggregateValues.length; index++) {
       Plan.Aggregate aggregate = plan.aggregates().get(index);
       Object value = evaluator.evaluate(aggregate.argument(), row);
-      aggregateValues[index] = aggregate.function().accumulate(aggregateValues[index], value);
+      aggregateValues[index] =
+          aggregate
+              .function()
+              .accumulate(
+                  aggregateValues[index], value, evaluator.getCollation(aggregate.argument()));
       aggregateLength += WorkMeter.measureValue(aggregateValues[index]);
       ResultRows.checkSize(aggregateLength, memory);
     }

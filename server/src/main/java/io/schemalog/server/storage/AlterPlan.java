@@ -6,6 +6,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowConverter;
 import java.util.HashMap;
@@ -77,7 +78,12 @@ record AlterPlan(
   }
 
   private boolean hasSameKeys(IndexDefinition before, IndexDefinition after) {
+    TableDefinition definition = source.version().definition();
     return before.parts().equals(after.parts())
-        && after.parts().stream().allMatch(part -> converter.preservesEncoding(part.columnId()));
+        && after.parts().stream()
+            .allMatch(part ->
+                converter.preservesEncoding(part.columnId())
+                    && KeyCodec.isSearchable(definition, before, part)
+                        == KeyCodec.isSearchable(target, after, part));
   }
 }

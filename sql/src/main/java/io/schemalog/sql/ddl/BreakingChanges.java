@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Finds the parts of a resolved statement that an expand-then-contract rollout would not have. */
@@ -128,6 +129,12 @@ public final class BreakingChanges {
       String description =
           "gives column %s a collation in which queries cannot compare it".formatted(name);
       found.add(new BreakingChange(Kind.NARROWING, description));
+    } else if (isComparable(old)
+        && !Objects.equals(old.type().findCollator(), current.type().findCollator())) {
+      String description =
+          "changes which values of column %s are equal, from %s to %s"
+              .formatted(name, describeType(old, current), describeType(current, old));
+      found.add(new BreakingChange(Kind.NARROWING, description));
     }
     if (old.nullable() && !current.nullable()) {
       found.add(new BreakingChange(Kind.NARROWING, "narrows column " + name + " to NOT NULL"));
@@ -137,7 +144,7 @@ public final class BreakingChanges {
     }
   }
 
-  private static String describeType(Column column, Column other) {
+  static String describeType(Column column, Column other) {
     Collation collation = column.type().collation();
     return collation == null || collation.equals(other.type().collation())
         ? column.type().toSql()

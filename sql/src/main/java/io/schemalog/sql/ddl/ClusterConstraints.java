@@ -9,6 +9,7 @@ import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.value.TypeConversion;
 
 /** Refuses the definitions and changes that MySQL accepts but a cluster cannot enforce. */
@@ -52,9 +53,8 @@ final class ClusterConstraints {
       if (column.type().family() == TypeKind.Family.STRING
           && !requireNonNull(collation).isComparable()) {
         rules.refuseOnCluster(
-            "the key '%s' on column '%s' in collation %s; keys compare only in %s"
-                .formatted(
-                    index.name(), column.name(), collation.name(), Collation.DEFAULT.name()));
+            "the key '%s' on column '%s' in collation %s"
+                .formatted(index.name(), column.name(), collation.name()));
       }
       hasShardingColumn |= column.id() == shardingColumn.id() && part.prefixLength() == 0;
     }
@@ -65,16 +65,21 @@ final class ClusterConstraints {
     }
   }
 
-  /** The shard hash covers a value's encoding, which for integers does not depend on the type. */
+  /** The shard hash covers a value's key, which for integers does not depend on the type. */
   private static void checkShardingColumn(Column old, Column current, DdlRules rules) {
     boolean keepsHash =
-        TypeConversion.preservesEncoding(old.type(), current.type())
+        (TypeConversion.preservesEncoding(old.type(), current.type())
+                && KeyCodec.hasSameOrder(old.type(), current.type()))
             || (old.type().family() == TypeKind.Family.INTEGER
                 && current.type().family() == TypeKind.Family.INTEGER);
     if (rules.shardCount() > 1 && (old.id() != current.id() || !keepsHash)) {
       rules.refuseOnCluster(
           "changing the sharding column from %s %s to %s %s, which would move rows between shards"
-              .formatted(old.name(), old.type(), current.name(), current.type()));
+              .formatted(
+                  old.name(),
+                  BreakingChanges.describeType(old, current),
+                  current.name(),
+                  BreakingChanges.describeType(current, old)));
     }
   }
 

@@ -14,7 +14,7 @@ public record DdlRules(boolean isOffline, int shardCount, Collation databaseColl
   public static final DdlRules OFFLINE = new DdlRules(true, 1, Collation.SERVER_DEFAULT);
 
   public static DdlRules forCluster(int shardCount) {
-    return forCluster(shardCount, Collation.DEFAULT);
+    return forCluster(shardCount, Collation.SERVER_DEFAULT);
   }
 
   /** {@code defaultCollation} also is the one that {@code CHARACTER SET utf8mb4} selects. */

@@ -6,7 +6,6 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueText;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,10 +64,7 @@ final class StringTypes {
       throw DdlErrors.create(
           SqlError.TOO_BIG_SET, "Too many strings for column %s and %s", column, kind);
     }
-    Set<String> distinctLabels =
-        collation.name().endsWith("_ci")
-            ? new TreeSet<>(String.CASE_INSENSITIVE_ORDER)
-            : new HashSet<>();
+    Set<String> distinctLabels = new TreeSet<>(collation.getLabelOrder());
     List<String> labels = new ArrayList<>();
     for (String written : writtenLabels) {
       String label =

@@ -1,8 +1,10 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.plan.CollationRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,8 @@ final class CommonTypes {
       return ColumnType.of(TypeKind.DATETIME, 0, Math.max(first.scale(), second.scale()));
     }
     if (first.collation() != null && second.collation() != null) {
-      return ColumnType.of(TypeKind.LONGTEXT);
+      Collation collation = CollationRules.combine(first.collation(), second.collation());
+      return ColumnType.of(TypeKind.LONGTEXT).withCollation(collation);
     }
     if (first.family() == TypeKind.Family.BYTES && second.family() == TypeKind.Family.BYTES) {
       return ColumnType.of(TypeKind.LONGBLOB);

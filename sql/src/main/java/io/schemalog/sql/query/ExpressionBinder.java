@@ -7,7 +7,9 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.plan.AggregateFunction;
+import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
 import io.schemalog.plan.Plan;
@@ -17,6 +19,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Resolves the names in expressions against a definition, and records the columns they read. */
 final class ExpressionBinder {
@@ -74,22 +77,59 @@ final class ExpressionBinder {
 
   /** Refuses a value whose order Schemalog does not implement. */
   void checkComparable(Expression expression) {
+    checkComparable(expression, CollationRules.deriveCollation(expression));
+  }
+
+  /** Refuses to store computed text as bytes that would be in another character set in MySQL. */
+  void checkAssignable(Expression.Field column, Expression value) {
+    if (value instanceof Expression.Call && column.type().family() == TypeKind.Family.BYTES) {
+      visitColumns(value, this::checkUsableAsBytes);
+    }
+  }
+
+  private void checkComparable(Expression operand, Collation collation) {
+    visitColumns(
+        operand,
+        field -> {
+          Collation declared = field.type().collation();
+          if (field.type().kind() == TypeKind.JSON) {
+            throw Refusals.create("comparing the JSON column '" + getName(field) + "'");
+          } else if (declared != null && !declared.isComparable()) {
+            throw Refusals.create(
+                "comparing the column '%s', whose collation is %s"
+                    .formatted(getName(field), declared.name()));
+          } else if (collation.equals(Collation.BINARY)) {
+            checkUsableAsBytes(field);
+          }
+        });
+    if (collation.equals(CollationRules.CONFLICT)) {
+      throw new SqlException(
+          SqlError.ILLEGAL_COLLATION_MIX,
+          "Illegal mix of collations: the compared columns have different ones");
+    }
+  }
+
+  private void checkUsableAsBytes(Expression.Field field) {
+    Collation collation = field.type().collation();
+    if (collation != null && !CharacterSets.isUtf8Subset(collation.charset())) {
+      throw Refusals.create(
+          "an expression that uses the %s column '%s' as a binary string"
+              .formatted(collation.charset(), getName(field)));
+    }
+  }
+
+  /** Visits the table's columns that can supply the value of {@code expression}, or part of it. */
+  private static void visitColumns(Expression expression, Consumer<Expression.Field> visitor) {
     if (expression instanceof Expression.Call call
         && (call.operator() == Operator.COALESCE || call.operator() == Operator.CONCAT)) {
-      call.operands().forEach(this::checkComparable);
+      call.operands().forEach(operand -> visitColumns(operand, visitor));
+    } else if (expression instanceof Expression.Field field && field.columnId() != 0) {
+      visitor.accept(field);
     }
-    if (expression instanceof Expression.Field field && field.columnId() != 0) {
-      String name = definition.columns().get(field.ordinal()).name();
-      Collation collation = field.type().collation();
-      if (field.type().kind() == TypeKind.JSON) {
-        throw Refusals.create("comparing the JSON column '" + name + "'");
-      }
-      if (collation != null && !collation.isComparable()) {
-        throw Refusals.create(
-            "comparing the column '%s', whose collation is %s and not %s"
-                .formatted(name, collation.name(), Collation.DEFAULT.name()));
-      }
-    }
+  }
+
+  private String getName(Expression.Field field) {
+    return definition.columns().get(field.ordinal()).name();
   }
 
   private Expression bindCall(Expression.Call call, String clause) {
@@ -97,10 +137,11 @@ final class ExpressionBinder {
     for (Expression operand : call.operands()) {
       operands.add(bind(operand, clause));
     }
+    Expression.Call bound = new Expression.Call(call.operator(), operands);
     if (call.operator().isComparison()) {
-      operands.forEach(this::checkComparable);
+      operands.forEach(operand -> checkComparable(operand, bound.collation()));
     }
-    return new Expression.Call(call.operator(), operands);
+    return bound;
   }
 
   private Expression.Field bindColumn(Expression.Source source, String name, String clause) {

@@ -8,6 +8,7 @@ import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.Refusals;
+import io.schemalog.sql.parser.KnownCollations;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
@@ -119,6 +120,8 @@ final class ExpressionParser {
       throw Refusals.create(word);
     } else if (tokens.isAtAny("DATE", "TIME", "TIMESTAMP") && tokens.peekToken(1).matches("?")) {
       throw Refusals.create("a " + word + " literal; use a string");
+    } else if (KnownCollations.findIntroducedCharacterSet(word) != null) {
+      throw Refusals.create("a character set introducer in the select list or in ORDER BY");
     } else if (tokens.acceptAny("NULL", "TRUE", "FALSE")) {
       return word.equals("NULL") ? new Expression.Constant(null) : word.equals("TRUE") ? ONE : ZERO;
     } else if (isCall && !tokens.isAtAny("NOT", "AND", "OR", "IN")) {

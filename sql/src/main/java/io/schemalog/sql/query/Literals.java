@@ -6,11 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.Values;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.plan.BinaryLiteral;
 import io.schemalog.plan.Strings;
+import io.schemalog.sql.parser.KnownCollations;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the token under a {@link ByteLexer} into a value or an identifier. */
 final class Literals {
@@ -41,6 +44,29 @@ final class Literals {
       case WORD, QUOTED_IDENTIFIER, SYMBOL, END ->
           throw lexer.createSyntaxError("expected a literal");
     };
+  }
+
+  /** Returns the character set if the token is an introducer such as {@code _latin1}. */
+  static @Nullable String findIntroducedCharacterSet(ByteLexer lexer) {
+    if (lexer.kind() != ByteLexer.Kind.WORD || lexer.array()[lexer.start()] != '_') {
+      return null;
+    }
+    // Drivers write this one before every BLOB.
+    return lexer.isKeyword("_BINARY")
+        ? "binary"
+        : KnownCollations.findIntroducedCharacterSet(decodeIdentifier(lexer));
+  }
+
+  /** Decodes the literal that follows the introducer of {@code characterSet}. */
+  static Object decodeIntroduced(ByteLexer lexer, String characterSet) {
+    byte[] bytes =
+        switch (lexer.kind()) {
+          case STRING -> unquote(lexer);
+          case HEX_DIGITS -> decodeDigits(lexer, 4).bytes();
+          case BINARY_DIGITS -> decodeDigits(lexer, 1).bytes();
+          default -> throw lexer.createSyntaxError("expected a string");
+        };
+    return CharacterSets.decodeLiteral(bytes, characterSet);
   }
 
   static Object decodeNumber(ByteLexer lexer, boolean negative) {

@@ -2,6 +2,7 @@ package io.schemalog.sql.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
@@ -9,11 +10,13 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
+import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -62,7 +65,7 @@ final class MergedLayout {
   /** Returns the common type of each aggregate. */
   List<ColumnType> mergeAggregateTypes() {
     return IntStream.range(0, select.aggregates().size())
-        .mapToObj(index -> mergeTypes("an aggregate", plan -> plan.rowTypes().get(index)))
+        .mapToObj(index -> mergeComparedTypes("an aggregate", plan -> plan.rowTypes().get(index)))
         .toList();
   }
 
@@ -76,7 +79,7 @@ final class MergedLayout {
       }
       Function<QueryPlan, ColumnType> getType =
           plan -> plan.rowTypes().get(plan.columns().size() + index);
-      ColumnType type = mergeTypes("a sort key", getType);
+      ColumnType type = mergeComparedTypes("a sort key", getType);
       for (QueryPlan plan : plans) {
         checkSameOrder(getType.apply(plan), type);
       }
@@ -122,11 +125,33 @@ final class MergedLayout {
     Function<QueryPlan, ResultColumn> getColumn =
         plan -> plan.columns().get(indexes[plans.indexOf(plan)]);
     ResultColumn first = getColumn.apply(plans.getFirst());
+    String subject = "column '" + first.name() + "'";
+    Function<QueryPlan, ColumnType> getType = getColumn.andThen(ResultColumn::type);
     ColumnType type =
-        mergeTypes("column '" + first.name() + "'", getColumn.andThen(ResultColumn::type));
+        select.distinct() ? mergeComparedTypes(subject, getType) : mergeTypes(subject, getType);
     boolean nullable = plans.stream().map(getColumn).anyMatch(ResultColumn::nullable);
     columns.add(new ResultColumn(first.name(), type, nullable, first.source()));
     columnIndexes.add(indexes);
+  }
+
+  /** Shards that compare by different collations have no common order, minimum or duplicates. */
+  private ColumnType mergeComparedTypes(String subject, Function<QueryPlan, ColumnType> getType) {
+    ColumnType merged = mergeTypes(subject, getType);
+    ColumnType first = getType.apply(plans.getFirst());
+    Collation collation = first.collation();
+    for (QueryPlan plan : plans) {
+      Collation other = getType.apply(plan).collation();
+      if (collation == null || other == null) {
+        return merged;
+      }
+      if (!Objects.equals(collation.findCollator(), other.findCollator())) {
+        throw createMismatch(
+            "%s has collation %s on some and %s on others"
+                .formatted(subject, collation.name(), other.name()));
+      }
+      collation = CollationRules.combine(collation, other);
+    }
+    return merged.withCollation(requireNonNull(collation));
   }
 
   private ColumnType mergeTypes(String subject, Function<QueryPlan, ColumnType> getType) {

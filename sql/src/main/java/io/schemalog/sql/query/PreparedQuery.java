@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -47,6 +48,11 @@ public final class PreparedQuery {
 
   /** Returns one execution. Arguments are as in {@link Values}, or {@link BigInteger}s. */
   public Query bind(@Nullable Object[] arguments) {
+    return bind(arguments, Collation.SERVER_DEFAULT);
+  }
+
+  /** Like {@link #bind(Object[])}, for a connection that has another collation. */
+  public Query bind(@Nullable Object[] arguments, Collation connectionCollation) {
     if (arguments.length != parameterCount()) {
       throw new SqlException(
           SqlError.WRONG_ARGUMENTS,
@@ -59,7 +65,7 @@ public final class PreparedQuery {
         values[index] = normalizeArgument(arguments[argumentIndex++]);
       }
     }
-    return Query.create(shape, scanned, values, clock.instant());
+    return Query.create(shape, scanned, values, clock.instant(), connectionCollation);
   }
 
   private static @Nullable Object normalizeArgument(@Nullable Object argument) {

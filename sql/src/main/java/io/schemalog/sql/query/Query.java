@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -52,9 +53,13 @@ public final class Query {
   }
 
   static Query create(
-      Shape shape, ScannedStatement scanned, @Nullable Object[] values, Instant now) {
+      Shape shape,
+      ScannedStatement scanned,
+      @Nullable Object[] values,
+      Instant now,
+      Collation connectionCollation) {
     long timestampMicros = now.getEpochSecond() * Values.MICROS_PER_SECOND + now.getNano() / 1000;
-    Parameters parameters = new Parameters(values, List.of(), timestampMicros);
+    Parameters parameters = new Parameters(values, List.of(), timestampMicros, connectionCollation);
     if (shape.statement() instanceof Statement.Insert insert) {
       parameters = evaluateRows(insert, shape.parameterCount(), scanned.rowTemplates(), parameters);
     }
@@ -134,6 +139,7 @@ public final class Query {
             parameters.values(),
             parameters.rows(),
             parameters.timestampMicros(),
+            parameters.connectionCollation(),
             countFoundRows,
             keyGeneration.storesZero())
         .toBytes();
@@ -224,7 +230,12 @@ public final class Query {
   }
 
   Query withRows(List<@Nullable Object[]> rows) {
-    Parameters subset = new Parameters(parameters.values(), rows, parameters.timestampMicros());
+    Parameters subset =
+        new Parameters(
+            parameters.values(),
+            rows,
+            parameters.timestampMicros(),
+            parameters.connectionCollation());
     return new Query(shape, databaseName, tableName, subset, keyGeneration);
   }
 
@@ -236,7 +247,10 @@ public final class Query {
       Statement.Insert insert, int parameterCount, int[] rowTemplates, Parameters lifted) {
     @Nullable Object[] slots = new Object[parameterCount];
     Evaluator evaluator =
-        new Evaluator(new Parameters(slots, List.of(), lifted.timestampMicros()), true);
+        new Evaluator(
+            new Parameters(
+                slots, List.of(), lifted.timestampMicros(), lifted.connectionCollation()),
+            true);
     List<@Nullable Object[]> rows = new ArrayList<>(rowTemplates.length);
     int position = 0;
     for (int templateIndex : rowTemplates) {
@@ -254,6 +268,10 @@ public final class Query {
     Arrays.fill(slots, null);
     System.arraycopy(
         lifted.values(), position, slots, parameterCount - remainingCount, remainingCount);
-    return new Parameters(remainingCount == 0 ? NO_VALUES : slots, rows, lifted.timestampMicros());
+    return new Parameters(
+        remainingCount == 0 ? NO_VALUES : slots,
+        rows,
+        lifted.timestampMicros(),
+        lifted.connectionCollation());
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.Collation;
 import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,16 @@ public final class QueryParser {
 
   /** Parses a UTF-8 statement. Returns null if it is not a query on a table. */
   public @Nullable Query parse(byte[] sql, int offset, int length) {
+    return parse(sql, offset, length, Collation.SERVER_DEFAULT);
+  }
+
+  /** Like {@link #parse(byte[], int, int)}, for a connection that has another collation. */
+  public @Nullable Query parse(byte[] sql, int offset, int length, Collation connectionCollation) {
     ScannedStatement scanned = scanner.scan(sql, offset, length, false);
     return scanned == null
         ? null
-        : Query.create(getShape(scanned), scanned, scanned.values(), clock.instant());
+        : Query.create(
+            getShape(scanned), scanned, scanned.values(), clock.instant(), connectionCollation);
   }
 
   /** Like {@link #parse}, for a statement that may contain {@code ?}. */

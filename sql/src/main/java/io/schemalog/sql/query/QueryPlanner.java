@@ -171,11 +171,13 @@ final class QueryPlanner {
   private List<Plan.Assignment> bindAssignments(List<Statement.Assignment> assignments) {
     List<Plan.Assignment> bound = new ArrayList<>();
     for (Statement.Assignment assignment : assignments) {
+      Expression.Field column = binder.bindColumn(assignment.column(), FIELD_LIST);
       Expression value = assignment.value();
-      bound.add(
-          new Plan.Assignment(
-              binder.bindColumn(assignment.column(), FIELD_LIST),
-              value == null ? null : binder.bind(value, FIELD_LIST)));
+      if (value != null) {
+        value = binder.bind(value, FIELD_LIST);
+        binder.checkAssignable(column, value);
+      }
+      bound.add(new Plan.Assignment(column, value));
     }
     return bound;
   }

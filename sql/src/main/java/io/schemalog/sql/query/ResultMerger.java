@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.codec.ByteReader;
@@ -92,7 +93,12 @@ public final class ResultMerger {
     this.evaluator = new Evaluator(query.parameters(), false);
     long offset = evaluator.evaluateRowCount(select.selection().offset(), 0);
     long limit = evaluator.evaluateRowCount(select.selection().limit(), Integer.MAX_VALUE);
-    this.result = new ResultRows(select.distinct(), offset, limit, evaluator.getMemory());
+    KeyCodec distinctCodec =
+        select.distinct()
+            ? evaluator.createDistinctCodec(
+                layout.getColumns().stream().map(ResultColumn::type).toList())
+            : null;
+    this.result = new ResultRows(distinctCodec, offset, limit, evaluator.getMemory());
     this.neededRowCount = select.distinct() ? Long.MAX_VALUE : offset + limit;
   }
 
@@ -129,7 +135,7 @@ public final class ResultMerger {
 
   /** Each shard's rows are sorted, so only the current row of each needs its keys decoded. */
   private void addSortedRows(List<ShardCursor> cursors) {
-    SortOrder order = new SortOrder(layout.mergeSortKeys());
+    SortOrder order = new SortOrder(layout.mergeSortKeys(), evaluator);
     Queue<ShardCursor> queue =
         new PriorityQueue<>(
             Comparator.comparing((ShardCursor cursor) -> cursor.sortKeys, order)
@@ -139,8 +145,7 @@ public final class ResultMerger {
           if (cursor.moveToNextRow()) {
             int firstKeyOrdinal = cursor.plan.columns().size();
             cursor.sortKeys =
-                order.evaluateKeys(
-                    evaluator, key -> cursor.readValue(firstKeyOrdinal + key.ordinal()));
+                order.evaluateKeys(key -> cursor.readValue(firstKeyOrdinal + key.ordinal()));
             queue.add(cursor);
           }
         };
@@ -169,13 +174,18 @@ public final class ResultMerger {
 
   private void addAggregatedRow(List<ShardCursor> cursors) {
     ExpressionBinder binder = new ExpressionBinder(shards.getFirst().partialPlan().definition());
-    binder.setAggregateTypes(layout.mergeAggregateTypes());
+    List<ColumnType> types = layout.mergeAggregateTypes();
+    binder.setAggregateTypes(types);
     @Nullable Object[] values = new Object[select.aggregates().size()];
     for (ShardCursor cursor : cursors) {
       while (cursor.moveToNextRow()) {
         for (int index = 0; index < values.length; index++) {
           AggregateFunction function = select.aggregates().get(index).function();
-          values[index] = function.combine(values[index], cursor.readValue(index));
+          Expression aggregate =
+              new Expression.Field(Expression.Source.AGGREGATES, 0, index, types.get(index));
+          values[index] =
+              function.combine(
+                  values[index], cursor.readValue(index), evaluator.getCollation(aggregate));
         }
       }
     }

@@ -3,6 +3,7 @@ package io.schemalog.sql.query;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.plan.Arithmetic;
+import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
 import io.schemalog.plan.Plan;
@@ -31,11 +32,18 @@ final class ResultTypes {
   static ColumnType inferType(Expression expression) {
     return switch (expression) {
       case Expression.Field field -> field.type();
-      case Expression.Constant constant -> inferConstantType(constant.value());
-      case Expression.Call call -> inferCallType(call);
+      case Expression.Constant constant ->
+          applyCollation(inferConstantType(constant.value()), constant);
+      case Expression.Call call -> applyCollation(inferCallType(call), call);
       case Expression.Parameter _, Expression.Name _ ->
           throw new IllegalArgumentException("no static type: " + expression);
     };
+  }
+
+  private static ColumnType applyCollation(ColumnType type, Expression expression) {
+    return type.collation() == null
+        ? type
+        : type.withCollation(CollationRules.deriveCollation(expression));
   }
 
   private static ColumnType inferConstantType(@Nullable Object value) {

@@ -3,7 +3,6 @@ package io.schemalog.sql.query;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
-import io.schemalog.plan.BinaryLiteral;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Refusals;
 import java.util.ArrayList;
@@ -279,6 +278,7 @@ final class ShapeScanner {
   }
 
   private void liftOrCopyToken() {
+    String characterSet = Literals.findIntroducedCharacterSet(lexer);
     if (Literals.isLiteral(lexer.kind()) && !isClockPrecision()) {
       liftValue(Literals.decodeValue(lexer));
     } else if (lexer.isSymbol('?')) {
@@ -287,13 +287,9 @@ final class ShapeScanner {
       }
       placeholderCount++;
       liftValue(ScannedStatement.PLACEHOLDER);
-    } else if (lexer.isKeyword("_BINARY")) {
+    } else if (characterSet != null) {
       lexer.advance();
-      Object value = Literals.decodeValue(lexer);
-      liftValue(value instanceof BinaryLiteral literal ? literal.bytes() : Literals.unquote(lexer));
-    } else if (lexer.isKeyword("_UTF8MB4")) {
-      lexer.advance();
-      liftValue(Literals.decodeValue(lexer));
+      liftValue(Literals.decodeIntroduced(lexer, characterSet));
     } else {
       inClockFunction =
           lexer.isSymbol('(')

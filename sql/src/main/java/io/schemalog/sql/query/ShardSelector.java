@@ -5,6 +5,7 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.ColumnValues;
@@ -50,7 +51,8 @@ final class ShardSelector {
             : firstKey.name().equalsIgnoreCase(secondKey.name());
     return sameColumn
         && firstKey.type().family() == secondKey.type().family()
-        && firstKey.type().scale() == secondKey.type().scale();
+        && firstKey.type().scale() == secondKey.type().scale()
+        && KeyCodec.hasSameOrder(firstKey.type(), secondKey.type());
   }
 
   Route computeRoute() {

@@ -47,7 +47,7 @@ class DdlResolverTest {
               `c` char(120) NOT NULL DEFAULT '',
               PRIMARY KEY (`id`),
               KEY `k_1` (`k`)
-            ) ENGINE=InnoDB DEFAULT CHARSET=utf8mb4 COLLATE=utf8mb4_0900_bin\
+            ) ENGINE=InnoDB DEFAULT CHARSET=utf8mb4 COLLATE=utf8mb4_0900_ai_ci\
             """);
   }
 
@@ -159,7 +159,7 @@ class DdlResolverTest {
           ALTER TABLE t ADD c POINT                              | 1235 | spatial
           ALTER TABLE t ENGINE=MyISAM                            | 1235 | MyISAM
           ALTER TABLE t PARTITION BY HASH (id)                   | 1235 | partitioning
-          CREATE TABLE v (id CHAR(3) CHARSET latin1 KEY)         | 1235 | latin1_swedish_ci
+          CREATE TABLE v (id CHAR(3) CHARSET latin2 KEY)         | 1235 | latin2_general_ci
           CREATE TABLE v (id CHAR(3), PRIMARY KEY (id(2)))       | 1235 | prefix
           CREATE TABLE v AS SELECT * FROM t                      | 1235 | SELECT
           CREATE TEMPORARY TABLE v LIKE t                        | 1235 | temporary

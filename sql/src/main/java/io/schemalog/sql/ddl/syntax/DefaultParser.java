@@ -2,9 +2,11 @@ package io.schemalog.sql.ddl.syntax;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.CurrentTimestamp;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.Expression;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.Literal;
+import io.schemalog.sql.parser.KnownCollations;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import io.schemalog.sql.parser.TokenCursor;
@@ -64,28 +66,39 @@ final class DefaultParser {
     if (cursor.isAtAny("-", "+") && cursor.peekToken(1).kind() == Kind.NUMBER) {
       return createNumber(cursor, cursor.readToken().value() + cursor.readToken().value());
     }
-    boolean hasIntroducer = cursor.isAt(Kind.WORD) && cursor.peekToken(0).value().startsWith("_");
-    boolean isBinary = cursor.isAt("_binary");
-    if (hasIntroducer
-        || (cursor.isAtAny("DATE", "TIME", "TIMESTAMP")
-            && cursor.peekToken(1).kind() == Kind.STRING)) {
+    String characterSet =
+        cursor.isAt(Kind.WORD)
+            ? KnownCollations.findIntroducedCharacterSet(cursor.peekToken(0).value())
+            : null;
+    if (characterSet != null) {
+      cursor.readToken();
+      return new Literal(CharacterSets.decodeLiteral(readBytes(cursor), characterSet));
+    }
+    if (cursor.isAtAny("DATE", "TIME", "TIMESTAMP") && cursor.peekToken(1).kind() == Kind.STRING) {
       cursor.readToken();
     }
     return switch (cursor.peekToken(0).kind()) {
       case NUMBER -> createNumber(cursor, cursor.readToken().value());
-      case STRING -> readStrings(cursor, isBinary);
-      case HEX_DIGITS -> new Literal(parseHexDigits(cursor.readToken().value()));
-      case BINARY_DIGITS -> new Literal(parseBinaryDigits(cursor.readToken().value()));
+      case STRING -> new Literal(readStrings(cursor));
+      case HEX_DIGITS, BINARY_DIGITS -> new Literal(readBytes(cursor));
       case WORD, QUOTED_IDENTIFIER, SYMBOL, END -> acceptCurrentTimestamp(cursor);
     };
   }
 
-  private static Literal readStrings(TokenCursor cursor, boolean isBinary) {
-    StringBuilder text = new StringBuilder();
+  private static byte[] readBytes(TokenCursor cursor) {
+    return switch (cursor.peekToken(0).kind()) {
+      case HEX_DIGITS -> parseHexDigits(cursor.readToken().value());
+      case BINARY_DIGITS -> parseBinaryDigits(cursor.readToken().value());
+      default -> readStrings(cursor).getBytes(UTF_8);
+    };
+  }
+
+  private static String readStrings(TokenCursor cursor) {
+    StringBuilder text = new StringBuilder(cursor.readString());
     while (cursor.isAt(Kind.STRING)) {
       text.append(cursor.readString());
     }
-    return new Literal(isBinary ? text.toString().getBytes(UTF_8) : text.toString());
+    return text.toString();
   }
 
   private static Literal createNumber(TokenCursor cursor, String text) {

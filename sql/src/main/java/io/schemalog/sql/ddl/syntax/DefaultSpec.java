@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface DefaultSpec {
   DefaultSpec NULL = new Literal(null);
 
-  /** A {@code String}, {@code BigDecimal}, {@code Double}, {@code byte[]} or null. */
+  /**
+   * A {@code String}, {@code BigDecimal}, {@code Double}, {@code byte[]}, {@code EncodedText} or
+   * null.
+   */
   record Literal(@Nullable Object value) implements DefaultSpec {}
 
   /** {@code CURRENT_TIMESTAMP} or a synonym. */
