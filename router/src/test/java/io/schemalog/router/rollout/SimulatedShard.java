@@ -142,7 +142,8 @@ final class SimulatedShard {
     if (change.tables().size() == 1
         && change.tables().getFirst() instanceof TableChange.Drop drop
         && getTables().containsKey(drop.name())) {
-      List<TableChange> tables = List.of(new TableChange.Drop(drop.name(), getTables().get(drop.name()).index()));
+      List<TableChange> tables =
+          List.of(new TableChange.Drop(drop.name(), getTables().get(drop.name()).index()));
       return new SchemaChange(change.changeId(), change.ddl(), change.rolloutId(), tables);
     }
     return change;

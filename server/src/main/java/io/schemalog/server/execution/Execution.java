@@ -16,4 +16,13 @@ public interface Execution {
    * @throws WorkMeter.PreemptedException if one row is too expensive, which ends it too
    */
   @Nullable ExecutionResult resume(int rowBudget);
+
+  /**
+   * Returns the condition that a finished execution must lock so that its selection stays complete,
+   * or null if the locks on its rows suffice. {@code parameters} are those that it was started
+   * with.
+   */
+  default @Nullable RowPredicate createPredicate(byte[] parameters) {
+    return null;
+  }
 }

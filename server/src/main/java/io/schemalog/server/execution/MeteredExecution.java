@@ -28,4 +28,9 @@ record MeteredExecution(Execution rows, Evaluator evaluator) implements Executio
     }
     return null;
   }
+
+  @Override
+  public @Nullable RowPredicate createPredicate(byte[] parameters) {
+    return rows.createPredicate(parameters);
+  }
 }

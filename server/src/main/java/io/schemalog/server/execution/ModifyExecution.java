@@ -46,6 +46,11 @@ final class ModifyExecution implements Execution, RowSelector.Sink {
   }
 
   @Override
+  public @Nullable RowPredicate createPredicate(byte[] parameters) {
+    return selector.createPredicate(parameters);
+  }
+
+  @Override
   public boolean isFull() {
     return matchedRows >= limit;
   }

@@ -37,6 +37,7 @@ final class RowSelector {
     }
   }
 
+  private final CompiledPlan compiled;
   private final Evaluator evaluator;
   private final AccessPath path;
   private final RowScanner scanner;
@@ -49,9 +50,13 @@ final class RowSelector {
 
   private long sortedRowCount;
   private long sortBufferBytes;
+  private long selectedRowCount;
+  private byte @Nullable [] lastSelectedRow;
+  private boolean reachedLimit;
 
   /** A sort keeps only the first {@code neededRowCount} rows. */
   RowSelector(CompiledPlan compiled, Evaluator evaluator, TableReader table, long neededRowCount) {
+    this.compiled = compiled;
     this.evaluator = evaluator;
     this.neededRowCount = neededRowCount;
     this.row = new EncodedRow(evaluator.getMeter());
@@ -82,10 +87,28 @@ final class RowSelector {
         SortedRow first = requireNonNull(sortBuffer).removeFirst();
         releaseRow(first);
         addCopyWork(first.stored());
-        sink.acceptRow(first.stored());
+        selectRow(sink, first.stored());
       }
     }
+    reachedLimit = sink.isFull();
     return true;
+  }
+
+  /** Implements {@link Execution#createPredicate} for the finished selection. */
+  @Nullable RowPredicate createPredicate(byte[] parameters) {
+    boolean foundEveryKey =
+        path.index().isUnique() && path.isWholeKey() && selectedRowCount == path.ranges().size();
+    // Without an order, any rows that fill a LIMIT are a right answer.
+    if (foundEveryKey || (reachedLimit && (lastSelectedRow == null || order.keys().isEmpty()))) {
+      return null;
+    }
+    return new RowPredicate(compiled, parameters, reachedLimit ? lastSelectedRow : null);
+  }
+
+  private void selectRow(Sink sink, StoredRow stored) {
+    selectedRowCount++;
+    lastSelectedRow = stored.row();
+    sink.acceptRow(stored);
   }
 
   private void scanRow(Sink sink) {
@@ -98,7 +121,7 @@ final class RowSelector {
       return;
     }
     if (sortBuffer == null) {
-      sink.acceptRow(stored);
+      selectRow(sink, stored);
       return;
     }
     SortedRow sorted = new SortedRow(order.evaluateKeys(row), sortedRowCount++, stored);

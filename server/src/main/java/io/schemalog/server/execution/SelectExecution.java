@@ -78,6 +78,11 @@ final class SelectExecution implements Execution, RowSelector.Sink {
   }
 
   @Override
+  public @Nullable RowPredicate createPredicate(byte[] parameters) {
+    return selector.createPredicate(parameters);
+  }
+
+  @Override
   public boolean isFull() {
     return result.isFull();
   }

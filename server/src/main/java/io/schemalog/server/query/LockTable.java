@@ -68,6 +68,13 @@ final class LockTable {
     return lock;
   }
 
+  /** Returns a lock that no key finds, for statements that wait for {@code owner} as a whole. */
+  static RowLock createRowlessLock(OpenTransaction owner) {
+    RowLock lock = new RowLock(ByteBuffer.allocate(0));
+    lock.owner = owner;
+    return lock;
+  }
+
   /** Returns whether {@code requester} would close a cycle by waiting for {@code lock}. */
   static boolean wouldDeadlock(OpenTransaction requester, RowLock lock) {
     for (RowLock next = lock; next != null && next.owner != null; next = next.owner.awaitedLock()) {

@@ -55,7 +55,8 @@ final class OpenTransaction {
   private long lastUsedNanos;
   private EventLoop.Timer idleTimer;
   private @Nullable ReadSnapshot snapshot;
-  private @Nullable PrimaryStatement waitingStatement;
+  private @Nullable LockWait lockWait;
+  private LockTable.@Nullable RowLock endLock;
   private @Nullable SqlException abortReason;
 
   OpenTransaction(
@@ -150,11 +151,20 @@ final class OpenTransaction {
   }
 
   LockTable.@Nullable RowLock awaitedLock() {
-    return waitingStatement == null ? null : waitingStatement.awaitedLock();
+    return lockWait == null ? null : lockWait.getAwaitedLock();
   }
 
-  void setWaitingStatement(@Nullable PrimaryStatement statement) {
-    waitingStatement = statement;
+  void setLockWait(@Nullable LockWait lockWait) {
+    this.lockWait = lockWait;
+  }
+
+  /** Returns a lock of no row, which this transaction holds until it ends. */
+  LockTable.RowLock getEndLock() {
+    if (endLock == null) {
+      endLock = LockTable.createRowlessLock(this);
+      locks.add(endLock);
+    }
+    return endLock;
   }
 
   /**
@@ -217,9 +227,10 @@ final class OpenTransaction {
     writes = WriteSet.EMPTY;
     tableWrites.clear();
     closeSnapshot();
-    if (waitingStatement != null) {
-      waitingStatement.cancelLockWait();
+    if (lockWait != null) {
+      lockWait.cancel();
     }
+    registry.getPredicateLocks().release(usedTables, this);
     registry.locks().release(locks);
     locks.clear();
   }

@@ -9,16 +9,16 @@ import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
-import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.RowChange;
+import io.schemalog.server.execution.RowPredicate;
 import io.schemalog.server.memory.MemoryBudget;
 import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.WriteSet;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +26,7 @@ import org.jspecify.annotations.Nullable;
  * A write, a locking read, or any statement of a transaction. Whenever it has to wait it starts
  * again from {@link #run}, so every check holds in the event in which it takes effect.
  */
-final class PrimaryStatement extends StatementRun implements Runnable, LockTable.Waiter {
-  static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
-
+final class PrimaryStatement extends StatementRun implements Runnable {
   private final WritePath path;
   private final PlanKind kind;
   private @Nullable OpenTransaction transaction;
@@ -36,9 +34,8 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
   private boolean confirmed;
   private boolean holdsGate;
   private boolean mayTakeSnapshot;
-  private LockTable.@Nullable RowLock awaitedLock;
-  private EventLoop.@Nullable Timer lockTimer;
-  private long lockDeadlineNanos;
+  private @Nullable LockWait lockWait;
+  private @Nullable RowPredicate predicate;
 
   PrimaryStatement(
       QueryService service,
@@ -190,14 +187,25 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
   }
 
   @Override
+  void onExecuted(Execution execution) {
+    if (transaction != null
+        && kind != PlanKind.SELECT
+        && request.readMode() != ReadMode.READ_COMMITTED) {
+      predicate = execution.createPredicate(request.parameters());
+    }
+  }
+
+  @Override
   void onResult(ExecutionResult result) {
     if (!finishExecution()) {
       return;
     }
     StoredTable table = requireNonNull(this.table);
     LockTable.RowLock conflict =
-        path.transactions().locks().findConflict(table.layout(), result.lockedKeys(), transaction);
-    long byteCount = OpenTransaction.measureBytes(result);
+        path.transactions()
+            .findConflict(request.table(), table.layout(), result, predicate, transaction);
+    long byteCount =
+        OpenTransaction.measureBytes(result) + (predicate == null ? 0 : predicate.getSizeBytes());
     int maxBytes = path.context().memory().getLimits().statementBytes();
     if (conflict != null) {
       waitForLock(conflict);
@@ -237,6 +245,11 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
         onError(e);
       }
       return;
+    }
+    if (predicate != null) {
+      path.transactions()
+          .getPredicateLocks()
+          .acquire(request.table(), predicate, requireNonNull(transaction));
     }
     switch (result) {
       case ExecutionResult.Rows rows -> finishRead(table, rows, byteCount);
@@ -332,57 +345,11 @@ final class PrimaryStatement extends StatementRun implements Runnable, LockTable
     }
   }
 
-  LockTable.@Nullable RowLock awaitedLock() {
-    return awaitedLock;
-  }
-
   private void waitForLock(LockTable.RowLock lock) {
-    if (transaction != null) {
-      if (LockTable.wouldDeadlock(transaction, lock)) {
-        rollBack(
-            new SqlException(
-                SqlError.CONFLICT,
-                "Deadlock found when trying to get lock; try restarting transaction"));
-        return;
-      }
-      transaction.setWaitingStatement(this);
+    if (lockWait == null) {
+      lockWait = new LockWait(path.context().loop(), transaction, this, this::rollBack);
     }
-    EventLoop loop = path.context().loop();
-    if (lockTimer == null) {
-      lockDeadlineNanos = loop.nanoTime() + LOCK_TIMEOUT.toNanos();
-    }
-    awaitedLock = lock;
-    lock.addWaiter(this);
-    lockTimer =
-        loop.schedule(
-            Duration.ofNanos(Math.max(0, lockDeadlineNanos - loop.nanoTime())),
-            () -> {
-              stopLockWait();
-              rollBack(
-                  new SqlException(
-                      SqlError.CONFLICT, "Lock wait timeout exceeded; try restarting transaction"));
-            });
-  }
-
-  @Override
-  public void onLockReleased() {
-    stopLockWait();
-    run();
-  }
-
-  /** Ends the wait of a statement whose transaction has been aborted. */
-  void cancelLockWait() {
-    stopLockWait();
-    path.context().loop().execute(this);
-  }
-
-  private void stopLockWait() {
-    requireNonNull(lockTimer).cancel();
-    requireNonNull(awaitedLock).removeWaiter(this);
-    awaitedLock = null;
-    if (transaction != null) {
-      transaction.setWaitingStatement(null);
-    }
+    lockWait.waitFor(lock);
   }
 
   private void rollBack(SqlException reason) {

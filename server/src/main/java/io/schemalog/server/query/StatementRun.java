@@ -67,6 +67,9 @@ abstract class StatementRun implements SliceScheduler.Task {
         kind == PlanKind.DELETE ? budget.createDeleteReservation() : budget.createReservation();
   }
 
+  /** Precedes {@link #onResult}, while the finished {@code execution} still exists. */
+  void onExecuted(Execution execution) {}
+
   abstract void onResult(ExecutionResult result);
 
   abstract void onError(SqlException error);
@@ -176,6 +179,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   }
 
   private void succeed(ExecutionResult result) {
+    onExecuted(requireNonNull(execution));
     releaseResources();
     onResult(result);
   }

@@ -1,14 +1,20 @@
 package io.schemalog.server.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.execution.RowPredicate;
 import io.schemalog.server.memory.MemoryBudget;
+import io.schemalog.server.storage.TableLayout;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The transactions that are open in one term, and their locks. Owned by the event loop. */
 final class TransactionRegistry {
@@ -17,6 +23,7 @@ final class TransactionRegistry {
   private final EventLoop loop;
   private final MemoryBudget memory;
   private final LockTable locks = new LockTable();
+  private final PredicateLocks predicateLocks = new PredicateLocks();
   private final Set<OpenTransaction> open = new LinkedHashSet<>();
   private long totalBytes;
   private boolean draining;
@@ -32,6 +39,38 @@ final class TransactionRegistry {
 
   LockTable locks() {
     return locks;
+  }
+
+  PredicateLocks getPredicateLocks() {
+    return predicateLocks;
+  }
+
+  /**
+   * Returns the lock that a statement must wait for before {@code result} can stand, if any.
+   *
+   * @param predicate the condition that {@code requester} is about to lock, if any
+   */
+  LockTable.@Nullable RowLock findConflict(
+      String table,
+      TableLayout layout,
+      ExecutionResult result,
+      @Nullable RowPredicate predicate,
+      @Nullable OpenTransaction requester) {
+    LockTable.RowLock rowLock = locks.findConflict(layout, result.lockedKeys(), requester);
+    if (rowLock != null) {
+      return rowLock;
+    }
+    OpenTransaction blocker =
+        result instanceof ExecutionResult.Changes changes
+            ? predicateLocks.findHolder(
+                table, layout.version().definition(), changes.changes(), requester)
+            : null;
+    if (blocker == null && predicate != null) {
+      blocker =
+          PredicateLocks.findWriter(
+              open, table, layout.version(), predicate, requireNonNull(requester));
+    }
+    return blocker == null ? null : blocker.getEndLock();
   }
 
   int size() {
