@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.query;
 
+import com.mysql.cj.jdbc.JdbcConnection;
+import io.schemalog.catalog.SqlError;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -21,7 +23,7 @@ record JdbcDatabase(Connection connection) implements Database {
   @Override
   public StatementOutcome execute(String sql, List<Object> arguments) {
     try (Statement statement =
-        arguments == null ? connection.createStatement() : connection.prepareStatement(sql)) {
+        arguments == null ? connection.createStatement() : prepareStatement(sql)) {
       boolean hasRows =
           arguments == null
               ? statement.execute(sql)
@@ -34,6 +36,20 @@ record JdbcDatabase(Connection connection) implements Database {
         throw new AssertionError("the driver failed on " + sql, failure);
       }
       return StatementOutcome.ofError(failure.getErrorCode());
+    }
+  }
+
+  /**
+   * Falls back to text only where a router asks for it, so that other prepare errors still show.
+   */
+  private PreparedStatement prepareStatement(String sql) throws SQLException {
+    try {
+      return connection.prepareStatement(sql);
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() != SqlError.UNSUPPORTED_PREPARED_STATEMENT.number()) {
+        throw failure;
+      }
+      return connection.unwrap(JdbcConnection.class).clientPrepareStatement(sql);
     }
   }
 
