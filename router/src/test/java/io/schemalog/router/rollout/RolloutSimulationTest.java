@@ -80,7 +80,9 @@ class RolloutSimulationTest {
       routers
           .getFirst()
           .startRollout(
-              SCRIPT, Duration.ofSeconds(cluster.random.nextInt(2) * 3), cluster.random.nextInt(3));
+              SCRIPT,
+              Duration.ofSeconds(cluster.random.nextInt(2) * 3L),
+              cluster.random.nextInt(3));
       cluster.faultProbability = 0.05;
       cluster.client.startThread("faults", this::injectFaults);
       cluster.sleepUpTo(1_500);

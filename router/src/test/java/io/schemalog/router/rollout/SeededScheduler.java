@@ -17,7 +17,7 @@ final class SeededScheduler {
   private static final long TIME_LIMIT_NANOS = Duration.ofHours(1).toNanos();
 
   /** The threads of one process, which can be suspended together. */
-  final class Process implements Scheduler {
+  final class SimulatedProcess implements Scheduler {
     private long resumeNanos;
 
     void suspend(Duration duration) {
@@ -59,12 +59,12 @@ final class SeededScheduler {
   }
 
   private static final class Task {
-    final Process process;
+    final SimulatedProcess process;
     final Semaphore turn = new Semaphore(0);
     CompletableFuture<?> awaited = CompletableFuture.completedFuture(null);
     long wakeNanos;
 
-    Task(Process process) {
+    Task(SimulatedProcess process) {
       this.process = process;
     }
 
@@ -77,7 +77,7 @@ final class SeededScheduler {
   private final List<Task> tasks = new ArrayList<>();
   private final Semaphore schedulerTurn = new Semaphore(0);
   private final CompletableFuture<Void> result = new CompletableFuture<>();
-  private Task runningTask = new Task(new Process());
+  private Task runningTask = new Task(new SimulatedProcess());
   private long nowNanos;
   private boolean stopped;
 
@@ -86,7 +86,7 @@ final class SeededScheduler {
   }
 
   /** Runs until {@code main} returns or any thread fails, and then ends all threads. */
-  void run(Process process, Runnable main) {
+  void run(SimulatedProcess process, Runnable main) {
     process.startThread(
         "main",
         () -> {

@@ -19,7 +19,8 @@ final class SimulatedCluster {
   static final int SHARD_COUNT = 3;
 
   /** One router process. */
-  record Router(SeededScheduler.Process process, RolloutStore store, RolloutCommands commands) {
+  record Router(
+      SeededScheduler.SimulatedProcess process, RolloutStore store, RolloutCommands commands) {
     String startRollout(String script, Duration duration, int pauseAfter) {
       return commands
           .start(new RouterRequest.StartRollout(script, duration, pauseAfter, true, false), null)
@@ -33,7 +34,7 @@ final class SimulatedCluster {
   final List<SimulatedShard> shards;
 
   /** The process of the test's own threads. */
-  final SeededScheduler.Process client;
+  final SeededScheduler.SimulatedProcess client;
 
   /** The share of the calls that are repeated, or that time out and may arrive later. */
   double faultProbability;
@@ -48,7 +49,7 @@ final class SimulatedCluster {
   SimulatedCluster(long seed, SimulatedShard.Defect defect) {
     random = new Random(new Random(seed).nextLong());
     scheduler = new SeededScheduler(random);
-    client = scheduler.new Process();
+    client = scheduler.new SimulatedProcess();
     shards =
         IntStream.range(0, SHARD_COUNT)
             .mapToObj(shard -> new SimulatedShard(shard, defect))
@@ -69,7 +70,7 @@ final class SimulatedCluster {
 
   /** Starts a router. A command runs on its caller's thread, and its drivers in the process. */
   Router startRouter() {
-    SeededScheduler.Process process = scheduler.new Process();
+    SeededScheduler.SimulatedProcess process = scheduler.new SimulatedProcess();
     RolloutContext context = new RolloutContext(this::callPrimary, process, SHARD_COUNT);
     RolloutStore store = new RolloutStore(context);
     RolloutController controller =
