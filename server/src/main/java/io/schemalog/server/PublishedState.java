@@ -84,6 +84,7 @@ record PublishedState(ServerContext context, BooleanSupplier applyDelayed)
   @Override
   public RowSnapshot takeRowSnapshot() {
     RowStore rows = context.state().rows();
+    rows.getLargeWrites().finishAll();
     StoreSnapshot snapshot = rows.takeSnapshot();
     List<Map.Entry<String, TableView>> tables = rows.captureTables(snapshot);
     // Filled by the first scan, which is not on the event loop.

@@ -2,6 +2,7 @@ package io.schemalog.server;
 
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.ReplicatedLog;
@@ -13,6 +14,7 @@ import io.schemalog.server.primary.PrimaryTerm;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.query.QueryService;
 import io.schemalog.server.state.ShardState;
+import io.schemalog.server.storage.LargeWrites;
 import io.schemalog.server.stream.StreamService;
 import io.schemalog.tracker.SchemaPublisher;
 import io.schemalog.tracker.SchemaTimestamps;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,6 +107,23 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
     if (record instanceof LogRecord.SchemaChanged(SchemaChange change)
         && state.rows().waitIfRekeying(change, log::resumeApply)) {
       return false;
+    }
+    if (record instanceof LogRecord.Transaction transaction) {
+      LargeWrites largeWrites = state.rows().getLargeWrites();
+      List<RowBatch> batches = transaction.batches();
+      if (largeWrites.waitUnlessPrepared(
+          entry.term(), entry.index(), batches, context.memory(), log::resumeApply)) {
+        return false;
+      } else if (largeWrites.tryApply(entry.term(), entry.index(), batches)) {
+        record =
+            new LogRecord.Transaction(
+                transaction.sessionId(),
+                transaction.sequence(),
+                transaction.lowWatermark(),
+                transaction.affectedRows(),
+                transaction.lastInsertId(),
+                List.of());
+      }
     }
     state.apply(entry.term(), entry.index(), record);
     streams.onApplied(entry);

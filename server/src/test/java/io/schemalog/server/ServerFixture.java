@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** One server on a stepped loop and log, with the calls of a schema change's driver. */
@@ -32,12 +33,16 @@ final class ServerFixture {
 
   final SteppedLoop loop = new SteppedLoop();
   final SteppedLog log = new SteppedLog();
+
+  /** While not null, receives the worker thread's tasks, which otherwise run on the loop. */
+  Queue<Runnable> heldWorkerTasks;
+
   final ServerContext context =
       ServerContext.create(
           0,
           loop,
           loop,
-          loop,
+          this::runOnWorker,
           log,
           new ServerOptions(
               1,
@@ -61,7 +66,15 @@ final class ServerFixture {
   private int changeCount;
 
   ServerFixture() {
-    log.attach(machine);
+    log.attach(machine, loop::runIteration);
+  }
+
+  private void runOnWorker(Runnable task) {
+    if (heldWorkerTasks == null) {
+      loop.execute(task);
+    } else {
+      heldWorkerTasks.add(task);
+    }
   }
 
   static ServerFixture startPrimary(String... ddlStatements) {

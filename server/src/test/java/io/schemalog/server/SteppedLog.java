@@ -12,6 +12,7 @@ import io.schemalog.replication.StateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** A log in memory whose commits, confirmations and role changes a test decides. */
 final class SteppedLog implements ReplicatedLog, LogReader {
@@ -21,11 +22,17 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   long prunedThroughIndex;
   private final List<Completion> confirmations = new ArrayList<>();
   private StateMachine machine;
+  private BooleanSupplier runIteration;
   private Role role = Role.RECOVERING;
   private long term;
   private int appliedCount;
 
-  void attach(StateMachine stateMachine) {
+  /**
+   * {@code runIteration} advances the work that an entry waits for, and returns whether there was
+   * any.
+   */
+  void attach(StateMachine stateMachine, BooleanSupplier runIteration) {
+    this.runIteration = runIteration;
     machine = stateMachine;
   }
 
@@ -54,7 +61,9 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   boolean commitAndConfirm() {
     boolean hasWork = appliedCount < entries.size() || !confirmations.isEmpty();
     for (int count = entries.size(); appliedCount < count; appliedCount++) {
-      assertThat(machine.apply(entries.get(appliedCount))).isTrue();
+      while (!machine.apply(entries.get(appliedCount))) {
+        assertThat(runIteration.getAsBoolean()).as("work that the entry waits for").isTrue();
+      }
     }
     completeConfirmations();
     return hasWork;

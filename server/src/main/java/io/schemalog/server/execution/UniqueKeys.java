@@ -11,7 +11,6 @@ import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.ValueText;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.plan.StatementMemory;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -26,7 +25,7 @@ public final class UniqueKeys {
   /** An existing row that has the same value in {@code index} as a new one. */
   record Conflict(IndexDefinition index, StoredRow existing) {}
 
-  private record Entry(String indexName, ByteBuffer key) {}
+  private record Entry(String indexName, HashedKey key) {}
 
   /** The heap that a map's entry and its wrappers take beyond the key. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;
@@ -36,7 +35,7 @@ public final class UniqueKeys {
   private final TableKeys keys;
 
   /** The changed rows by primary key; a deleted row is null. They hide the table's rows. */
-  private final Map<ByteBuffer, byte @Nullable []> changedRows = new HashMap<>();
+  private final Map<HashedKey, byte @Nullable []> changedRows = new HashMap<>();
 
   private final Map<Entry, StoredRow> changedRowsByUniqueKey = new HashMap<>();
 
@@ -58,9 +57,9 @@ public final class UniqueKeys {
       return;
     }
     UniqueKeys rows = new UniqueKeys(table, keys, StatementMemory.UNACCOUNTED);
-    Map<ByteBuffer, RowChange> lastChanges = new LinkedHashMap<>();
+    Map<HashedKey, RowChange> lastChanges = new LinkedHashMap<>();
     for (RowChange change : changes) {
-      lastChanges.put(ByteBuffer.wrap(change.key()), change);
+      lastChanges.put(new HashedKey(change.key()), change);
       rows.removeRow(change.key());
     }
     for (RowChange change : lastChanges.values()) {
@@ -72,7 +71,7 @@ public final class UniqueKeys {
   }
 
   void removeRow(byte[] key) {
-    byte[] changedRow = changedRows.put(ByteBuffer.wrap(key), null);
+    byte[] changedRow = changedRows.put(new HashedKey(key), null);
     if (changedRow != null) {
       for (TableKeys.Key uniqueKey : keys.uniqueKeys()) {
         changedRowsByUniqueKey.remove(toEntry(uniqueKey, uniqueKey.codec().encode(changedRow)));
@@ -87,7 +86,7 @@ public final class UniqueKeys {
       throw createDuplicateError(conflict.index(), stored.row());
     }
     memory.reserve(ENTRY_OVERHEAD_BYTES);
-    changedRows.put(ByteBuffer.wrap(stored.key()), stored.row());
+    changedRows.put(new HashedKey(stored.key()), stored.row());
     for (TableKeys.Key uniqueKey : keys.uniqueKeys()) {
       byte[] indexKey = uniqueKey.codec().encode(stored.row());
       memory.reserve((long) ENTRY_OVERHEAD_BYTES + indexKey.length);
@@ -96,7 +95,7 @@ public final class UniqueKeys {
   }
 
   @Nullable Conflict findConflict(StoredRow candidate) {
-    ByteBuffer key = ByteBuffer.wrap(candidate.key());
+    HashedKey key = new HashedKey(candidate.key());
     byte[] row =
         changedRows.containsKey(key) ? changedRows.get(key) : table.getRow(candidate.key());
     if (row != null) {
@@ -122,7 +121,7 @@ public final class UniqueKeys {
     Iterator<StoredRow> rows = indexed == null ? table.scanRows(KeyRange.ALL, false) : indexed;
     while (rows.hasNext()) {
       StoredRow stored = rows.next();
-      if (!changedRows.containsKey(ByteBuffer.wrap(stored.key()))
+      if (!changedRows.containsKey(new HashedKey(stored.key()))
           && Arrays.equals(uniqueKey.codec().encode(stored.row()), indexKey)) {
         return stored;
       }
@@ -131,7 +130,7 @@ public final class UniqueKeys {
   }
 
   private static Entry toEntry(TableKeys.Key uniqueKey, byte[] indexKey) {
-    return new Entry(uniqueKey.index().name(), ByteBuffer.wrap(indexKey));
+    return new Entry(uniqueKey.index().name(), new HashedKey(indexKey));
   }
 
   private SqlException createDuplicateError(IndexDefinition index, byte[] row) {

@@ -1,19 +1,12 @@
 package io.schemalog.server.query;
 
-import static java.util.Objects.requireNonNull;
-
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.server.execution.RowChange;
-import io.schemalog.server.execution.UniqueKeys;
-import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.primary.TableGates;
 import io.schemalog.server.storage.StorageBudget;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.schemalog.server.storage.StoreSnapshot;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One COMMIT request. Whenever it has to wait, it starts again from {@link #run}. */
@@ -21,6 +14,11 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
     implements Runnable {
   @Override
   public void run() {
+    commit(null);
+  }
+
+  /** {@code finishedCheck} is one whose tables nothing has written since it began. */
+  private void commit(@Nullable UniqueKeyCheck finishedCheck) {
     long correlationId = request.correlationId();
     if (!path.admit(connection, correlationId, request.requestId(), this)) {
       return;
@@ -49,7 +47,13 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
       }
       conflict = storage.createFullError(tableWrites.getLast().table());
     } else if (conflict == null) {
-      conflict = findUniqueKeyConflict(tableWrites);
+      UniqueKeyCheck check =
+          finishedCheck != null ? finishedCheck : new UniqueKeyCheck(path, tableWrites);
+      if (finishedCheck == null && check.isLarge()) {
+        checkKeysOnWorker(check);
+        return;
+      }
+      conflict = check.findConflict();
     }
     QueryResponse.Written result = new QueryResponse.Written(correlationId, 0, 0);
     if (conflict != null) {
@@ -69,24 +73,22 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
     transaction.close();
   }
 
-  /** Locks cover primary keys, so another transaction may have taken a unique value meanwhile. */
-  private @Nullable SqlException findUniqueKeyConflict(
-      List<OpenTransaction.TableWrites> tableWrites) {
-    Map<String, List<RowChange>> changesByTable = new HashMap<>();
-    for (OpenTransaction.TableWrites writes : tableWrites) {
-      changesByTable
-          .computeIfAbsent(writes.table(), _ -> new ArrayList<>())
-          .addAll(writes.changes());
-    }
-    RowStore rows = path.context().state().rows();
-    try {
-      changesByTable.forEach((table, changes) ->
-          UniqueKeys.check(
-              requireNonNull(rows.findTable(table)).getView(path.getLatestView()), changes));
-      return null;
-    } catch (SqlException e) {
-      return new SqlException(
-          SqlError.CONFLICT, "A concurrent transaction committed first: " + e.getMessage());
-    }
+  /** Holds the tables' gates meanwhile, so that the outcome is still true when it returns. */
+  private void checkKeysOnWorker(UniqueKeyCheck check) {
+    TableGates gates = path.term().writeGates();
+    check.getTables().forEach(gates::acquire);
+    StoreSnapshot snapshot = path.context().state().rows().takeSnapshot();
+    path.context()
+        .worker()
+        .execute(() -> {
+          var _ = check.findConflict();
+          path.context()
+              .loop()
+              .execute(() -> {
+                snapshot.close();
+                check.getTables().forEach(gates::release);
+                commit(check);
+              });
+        });
   }
 }

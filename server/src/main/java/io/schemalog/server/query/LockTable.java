@@ -1,7 +1,7 @@
 package io.schemalog.server.query;
 
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.storage.TableLayout;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,24 +22,32 @@ final class LockTable {
 
   /** One row's lock. It exists while it has an owner or waiters. */
   static final class RowLock {
-    private final ByteBuffer key;
-    private final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
+    private final HashedKey key;
+
+    /** Null until there is a waiter, because one statement can lock 200,000 rows. */
+    private @Nullable LinkedHashSet<Waiter> waiters;
+
     private @Nullable OpenTransaction owner;
 
-    private RowLock(ByteBuffer key) {
+    private RowLock(HashedKey key) {
       this.key = key;
     }
 
     void addWaiter(Waiter waiter) {
+      if (waiters == null) {
+        waiters = new LinkedHashSet<>();
+      }
       waiters.add(waiter);
     }
 
     void removeWaiter(Waiter waiter) {
-      waiters.remove(waiter);
+      if (waiters != null) {
+        waiters.remove(waiter);
+      }
     }
   }
 
-  private final Map<ByteBuffer, RowLock> locks = new HashMap<>();
+  private final Map<HashedKey, RowLock> locks = new HashMap<>();
   private final ArrayDeque<RowLock> released = new ArrayDeque<>();
   private boolean waking;
 
@@ -50,7 +58,7 @@ final class LockTable {
       return null;
     }
     for (byte[] key : primaryKeys) {
-      RowLock lock = locks.get(ByteBuffer.wrap(layout.getStorageKey(key)));
+      RowLock lock = locks.get(new HashedKey(layout.getStorageKey(key)));
       if (lock != null && lock.owner != null && !lock.owner.equals(requester)) {
         return lock;
       }
@@ -60,7 +68,7 @@ final class LockTable {
 
   /** Takes a lock that has no other owner, and returns it unless {@code owner} already had it. */
   @Nullable RowLock acquire(byte[] storageKey, OpenTransaction owner) {
-    RowLock lock = locks.computeIfAbsent(ByteBuffer.wrap(storageKey), RowLock::new);
+    RowLock lock = locks.computeIfAbsent(new HashedKey(storageKey), RowLock::new);
     if (lock.owner != null) {
       return null;
     }
@@ -70,7 +78,7 @@ final class LockTable {
 
   /** Returns a lock that no key finds, for statements that wait for {@code owner} as a whole. */
   static RowLock createRowlessLock(OpenTransaction owner) {
-    RowLock lock = new RowLock(ByteBuffer.allocate(0));
+    RowLock lock = new RowLock(new HashedKey(new byte[0]));
     lock.owner = owner;
     return lock;
   }
@@ -101,7 +109,7 @@ final class LockTable {
     waking = true;
     while (!released.isEmpty()) {
       RowLock lock = released.remove();
-      while (lock.owner == null && !lock.waiters.isEmpty()) {
+      while (lock.owner == null && lock.waiters != null && !lock.waiters.isEmpty()) {
         lock.waiters.removeFirst().onLockReleased();
       }
       if (lock.owner == null) {

@@ -13,7 +13,6 @@ import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.RowChange;
 import io.schemalog.server.execution.RowPredicate;
-import io.schemalog.server.memory.MemoryBudget;
 import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StorageBudget;
@@ -197,6 +196,20 @@ final class PrimaryStatement extends StatementRun implements Runnable {
 
   @Override
   void onResult(ExecutionResult result) {
+    if (holdsGate && result instanceof ExecutionResult.Changes changes) {
+      WriteStaging staging = createStaging(changes);
+      staging.runInSlices(path.context().slices(), getMemory(), () -> finish(result, staging));
+    } else {
+      finish(result, null);
+    }
+  }
+
+  private WriteStaging createStaging(ExecutionResult.Changes changes) {
+    return new WriteStaging(
+        path, transaction, request.table(), requireNonNull(table).layout(), changes);
+  }
+
+  private void finish(ExecutionResult result, @Nullable WriteStaging staged) {
     if (!finishExecution()) {
       return;
     }
@@ -215,25 +228,20 @@ final class PrimaryStatement extends StatementRun implements Runnable {
               SqlError.TRANSACTION_TOO_LARGE,
               "The transaction's rows exceed the limit of " + maxBytes + " bytes"));
     } else {
-      finishWithinBudget(table, result, byteCount);
+      finishWithinBudget(table, result, staged, byteCount);
     }
   }
 
   /** A statement that the memory budget refuses leaves its transaction's charge as it was. */
-  private void finishWithinBudget(StoredTable table, ExecutionResult result, long byteCount) {
-    MemoryBudget budget = path.context().memory();
-    Reservation memory =
-        transaction != null
-            ? transaction.getMemory()
-            : kind == PlanKind.DELETE
-                ? budget.createDeleteReservation()
-                : budget.createReservation();
+  private void finishWithinBudget(
+      StoredTable table, ExecutionResult result, @Nullable WriteStaging staged, long byteCount) {
+    Reservation memory = transaction != null ? transaction.getMemory() : getMemory();
     long earlierBytes = memory.getSizeBytes();
     WriteSet writes = transaction == null ? WriteSet.EMPTY : transaction.writes();
     try {
       if (result instanceof ExecutionResult.Changes changes) {
         memory.reserve(byteCount);
-        writes = stageWrites(table, changes, writes, memory);
+        writes = stageWrites(changes, staged, memory);
       } else if (transaction != null) {
         memory.reserve(byteCount);
         transaction.reserveReadKeys();
@@ -258,19 +266,10 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     }
   }
 
-  /**
-   * Returns {@code earlier} followed by the statement's writes, or throws if they must not be made.
-   */
+  /** Returns the transaction's writes with the statement's, or throws if they must not be made. */
   private WriteSet stageWrites(
-      StoredTable table, ExecutionResult.Changes result, WriteSet earlier, Reservation memory) {
-    if (transaction != null
-        && transaction.wouldLoseUpdate(table.layout(), result.lockedKeys(), path.getLatestView())) {
-      throw new SqlException(
-          SqlError.CONFLICT,
-          "A row of table '%s' changed after this transaction read it; retry, or use SELECT ... FOR UPDATE"
-              .formatted(request.table()));
-    }
-    WriteSet writes = earlier.plusChanges(table.layout(), result.changes(), memory);
+      ExecutionResult.Changes result, @Nullable WriteStaging staged, Reservation memory) {
+    WriteSet writes = (staged != null ? staged : createStaging(result)).finish(memory);
     StorageBudget storage = path.context().state().rows().getBudget();
     long growthBytes = writes.getGrowth().byteCount();
     boolean storesRows = kind != PlanKind.DELETE && !result.changes().isEmpty();

@@ -70,6 +70,11 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Precedes {@link #onResult}, while the finished {@code execution} still exists. */
   void onExecuted(Execution execution) {}
 
+  /** Returns the statement's reservation, which is empty when its execution has ended. */
+  final Reservation getMemory() {
+    return memory;
+  }
+
   abstract void onResult(ExecutionResult result);
 
   abstract void onError(SqlException error);

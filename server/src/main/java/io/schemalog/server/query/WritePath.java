@@ -9,6 +9,7 @@ import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.primary.PrimaryTerm;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.state.RequestResults;
+import io.schemalog.server.storage.LargeWrites;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.WriteSet;
@@ -102,7 +103,8 @@ final class WritePath {
   }
 
   /**
-   * Logs a transaction, shows its writes to later ones, and responds when it is applied.
+   * Logs a transaction, shows its writes to later ones, and responds when it is applied. Later
+   * writes to the tables of a large one wait instead, until its rows are stored.
    *
    * @param writes the store must have room for their growth
    * @param memory what they are charged to; it is emptied, and the charge lasts until the response
@@ -118,6 +120,13 @@ final class WritePath {
     Reservation entryMemory = memory.transferToNewReservation();
     StorageBudget storage = context.state().rows().getBudget();
     storage.reserve(writes.getGrowth());
+    LargeWrites largeWrites = context.state().rows().getLargeWrites();
+    boolean large = largeWrites.isLarge(batches);
+    long index = context.log().lastIndex() + 1;
+    if (large) {
+      listTables(batches).forEach(term.writeGates()::acquire);
+      largeWrites.offerOverlay(term.number(), index, writes, entryMemory);
+    }
     term.propose(
         new LogRecord.Transaction(
             id.sessionId(),
@@ -130,14 +139,32 @@ final class WritePath {
           entryMemory.close();
           storage.release(writes.getGrowth());
           unappliedWrites.remove(key);
-          overlay = overlay.minus(writes);
+          if (large) {
+            largeWrites.withdrawOverlay(term.number(), index);
+            listTables(batches).forEach(this::releaseGateWhenStored);
+          } else {
+            overlay = overlay.minus(writes);
+          }
           connection.respond(
               applied
                   ? result
                   : QueryService.createNotPrimary(context.log(), result.correlationId(), true));
         });
     unappliedWrites.add(key);
-    overlay = overlay.plus(writes);
+    if (!large) {
+      overlay = overlay.plus(writes);
+    }
+  }
+
+  private static List<String> listTables(List<RowBatch> batches) {
+    return batches.stream().map(RowBatch::table).distinct().toList();
+  }
+
+  private void releaseGateWhenStored(String table) {
+    Runnable release = () -> term.writeGates().release(table);
+    if (!context.state().rows().getLargeWrites().waitIfStoring(table, release)) {
+      release.run();
+    }
   }
 
   /**

@@ -28,6 +28,7 @@ public final class RowStore {
 
   private final OrderedMap map;
   private final StorageBudget budget;
+  private final LargeWrites largeWrites;
   private final int maxRowBytes;
   private final Map<String, StoredTable> tables = new HashMap<>();
   private final ConverterCache converters = new ConverterCache();
@@ -39,6 +40,7 @@ public final class RowStore {
     this.map = new OrderedMap(limits);
     this.budget = new StorageBudget(map, loop, slices, limits);
     this.maxRowBytes = limits.statementBytes() - ROW_KEY_ALLOWANCE_BYTES;
+    this.largeWrites = new LargeWrites(map, budget, loop, slices, tables::get);
     this.loop = loop;
     this.slices = slices;
   }
@@ -54,6 +56,10 @@ public final class RowStore {
   /** Returns an estimate of the heap that rows and indexes occupy. */
   public long sizeBytes() {
     return map.sizeBytes();
+  }
+
+  public LargeWrites getLargeWrites() {
+    return largeWrites;
   }
 
   public StorageBudget getBudget() {
@@ -83,17 +89,17 @@ public final class RowStore {
    * Returns the rows of all tables, readable until the next write unless a snapshot precedes it.
    */
   public SortedView getCurrentView() {
-    return map.getCurrentView();
+    return largeWrites.addOverlays(map.getCurrentView());
   }
 
   /** Returns a snapshot of the current view, in constant time. */
   public StoreSnapshot takeSnapshot() {
-    return map.takeSnapshot();
+    return largeWrites.addOverlays(map.takeSnapshot());
   }
 
   /** Returns a snapshot that is never aborted: applying entries waits for it instead. */
   public StoreSnapshot takeCheckpointSnapshot() {
-    return map.takeUnabortableSnapshot();
+    return largeWrites.addOverlays(map.takeUnabortableSnapshot());
   }
 
   /** Returns every table of {@code snapshot}, which was just taken, in no particular order. */
@@ -154,7 +160,8 @@ public final class RowStore {
   /**
    * Returns whether {@code change} must wait, and then runs {@code retry} when it may not have to.
    * A rekeying must end in the definition that it started in, since superseded rows need not be
-   * valid in the next. A primary waits before it logs the change; a slower replica waits here.
+   * valid in the next. A primary waits before it logs the change; a slower replica waits here. A
+   * large write must be stored in its own definition too.
    */
   public boolean waitIfRekeying(SchemaChange change, Runnable retry) {
     for (TableChange tableChange : change.tables()) {
@@ -162,6 +169,8 @@ public final class RowStore {
           tableChange instanceof TableChange.Alter alter ? tables.get(alter.sourceName()) : null;
       if (table != null && table.layout().isRekeying()) {
         table.awaitBuild(retry);
+        return true;
+      } else if (largeWrites.waitIfStoring(tableChange.name(), retry)) {
         return true;
       }
     }
@@ -253,6 +262,9 @@ public final class RowStore {
             indexes,
             rekeying));
     table.recordConversion(plan);
+    if (table.layout().formats().needsCompaction()) {
+      startCompaction(table);
+    }
     if (needsBuild) {
       TableBuild build = new TableBuild(map, budget, slices, table, () -> finishBuild(table));
       table.setBuild(build);

@@ -17,6 +17,7 @@ public final class StoredTable {
   private long highestAutoIncrement;
   private @Nullable TableBuild build;
   private @Nullable Validation validation;
+  private @Nullable LargeWrite largeWrite;
 
   private long rowCount;
 
@@ -54,14 +55,21 @@ public final class StoredTable {
     return new TableView(layout, view, highestAutoIncrement);
   }
 
-  /** Returns whether a build is unfinished, so that the table must not accept new writes yet. */
+  /**
+   * Returns whether a build or a large write is unfinished, so that the table must not accept new
+   * writes yet.
+   */
   public boolean isBuilding() {
-    return build != null;
+    return build != null || largeWrite != null;
   }
 
-  /** Runs {@code task} when the current build ends. Requires {@link #isBuilding}. */
+  /** Runs {@code task} when the current build or large write ends. Requires {@link #isBuilding}. */
   public void awaitBuild(Runnable task) {
-    requireNonNull(build).addWaiter(task);
+    if (build != null) {
+      build.addWaiter(task);
+    } else {
+      requireNonNull(largeWrite).addWaiter(task);
+    }
   }
 
   /** Raises the counter to the unsigned {@code value}. It never decreases. */
@@ -198,7 +206,7 @@ public final class StoredTable {
         this, compactionKey != null && !layout.isRekeying(), unmeasured || build != null);
   }
 
-  private void observeAutoIncrement(byte[] row) {
+  void observeAutoIncrement(byte[] row) {
     if (layout.autoIncrementOrdinal() >= 0) {
       RowCursor field = new RowCursor().reset(row).seek(layout.autoIncrementOrdinal());
       // A value that does not fit a long is a large BIGINT UNSIGNED, not a negative number.
@@ -220,6 +228,14 @@ public final class StoredTable {
   void setBuild(@Nullable TableBuild build) {
     this.build = build;
     publishState();
+  }
+
+  @Nullable LargeWrite getLargeWrite() {
+    return largeWrite;
+  }
+
+  void setLargeWrite(@Nullable LargeWrite largeWrite) {
+    this.largeWrite = largeWrite;
   }
 
   @Nullable Validation validation() {

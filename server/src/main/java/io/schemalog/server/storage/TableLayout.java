@@ -87,6 +87,11 @@ public final class TableLayout {
     return rows.addPrefix(primaryKey);
   }
 
+  /** Returns how many entries of the ordered map one row has. */
+  public int countEntriesPerRow() {
+    return 1 + indexes.size();
+  }
+
   byte[] encodePrimaryKey(byte[] row) {
     return primaryKeyCodec.encode(row);
   }
