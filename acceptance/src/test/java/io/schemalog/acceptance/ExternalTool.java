@@ -20,6 +20,7 @@ public enum ExternalTool {
   CHROMIUM("", "chromium", "--version"),
   DBD_MARIADB("", "perl", "-MDBD::MariaDB", "-e", "1"),
   DJANGO("", "python3", "-c", "import django, MySQLdb"),
+  KNEX("", "node", "--eval", "require('knex'); require('mysql2')"),
   MARIADB_CONNECTOR_C("", "python3", "-c", "import ctypes; ctypes.CDLL('libmariadb.so.3')"),
   /** MySQL's own client. Debian installs MariaDB's, which has other options, under this name. */
   MYSQL_CLIENT("Ver 8.", "mysql", "--version"),
@@ -30,6 +31,7 @@ public enum ExternalTool {
   PYMYSQL("", "python3", "-c", "import pymysql"),
   RAILS("", "ruby", "-ractive_record", "-rmysql2", "-e", "1"),
   SEQUELIZE("", "node", "--eval", "require('sequelize'); require('mysql2')"),
+  SQLALCHEMY("", "python3", "-c", "import sqlalchemy, MySQLdb"),
   SYSBENCH("", "sysbench", "--version");
 
   static final String REQUIRED_PROPERTY = "schemalog.requireTools";

@@ -18,6 +18,7 @@ import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.protocol.transport.TrafficCounters;
+import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.rollout.RolloutService;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingContext;
@@ -74,6 +75,11 @@ final class Router {
     Executor resultWorker =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name(name + "-results").daemon().factory());
+    MetadataService metadata =
+        new MetadataService(
+            name + "-metadata",
+            MetadataService.Limits.forHeap(
+                settings.queryTimeout(), Runtime.getRuntime().maxMemory()));
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
     for (int index = 0; index < getQueryThreadCount(config); index++) {
@@ -84,7 +90,8 @@ final class Router {
       router.start();
       traffic.add(loop.getTraffic());
       queryLoops.add(
-          new ClientAcceptor.QueryLoop(loop.getThread(), new SessionContext(router, rollouts)));
+          new ClientAcceptor.QueryLoop(
+              loop.getThread(), new SessionContext(router, rollouts, metadata)));
     }
     loadParser(plans);
     MysqlServer mysql = createMysqlServer(directory, resultWorker);

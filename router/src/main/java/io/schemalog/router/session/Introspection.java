@@ -117,7 +117,7 @@ final class Introspection {
     throw RoutingErrors.createNoSuchTable(table);
   }
 
-  private Set<Catalog> listCatalogs(Target target) {
+  Set<Catalog> listCatalogs(Target target) {
     Set<Catalog> catalogs = new LinkedHashSet<>();
     for (int shard : target.listShards(view.getShardCount())) {
       ShardView shardView = view.getShardView(shard);

@@ -13,6 +13,7 @@ import io.schemalog.mysql.server.SessionHandler;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.router.metadata.MetadataQuery;
 import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryOptions;
@@ -40,7 +41,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,26 +91,6 @@ final class Session implements SessionHandler {
     }
   }
 
-  private record OtherStatement(
-      int parameterCount, List<String> labels, Consumer<@Nullable Object[]> action)
-      implements Statement {
-    @Override
-    public int getParameterCount() {
-      return parameterCount;
-    }
-
-    @Override
-    public @Nullable ResultLayout predictColumns() {
-      // The types depend on the values, and every client reads them from each result.
-      return labels.isEmpty() ? null : new LocalResult(labels).createLayout();
-    }
-
-    @Override
-    public void execute(@Nullable Object[] arguments) {
-      action.accept(arguments);
-    }
-  }
-
   /** Parsing a longer text can take milliseconds, so the worker thread does it. */
   private static final int MAX_INLINE_TEXT_BYTES = 16 << 10;
 
@@ -129,14 +109,15 @@ final class Session implements SessionHandler {
   public void execute(byte[] sql, int offset, int length) {
     Collation collation = state.getVariables().getCollation();
     if (length <= MAX_INLINE_TEXT_BYTES) {
-      executeParsed(context.getParser().parse(sql, offset, length, collation), sql, offset, length);
+      executeParsed(
+          parseQuery(context.getParser(), sql, offset, length, collation), sql, offset, length);
       return;
     }
     byte[] text = Arrays.copyOfRange(sql, offset, offset + length);
     RoutingContext routing = context.getRouter().getContext();
     QueryParser parser = new QueryParser(routing.plans(), InstantSource.system());
     CompletableFuture.supplyAsync(
-            () -> parser.parse(text, 0, length, collation), routing.mergeExecutor())
+            () -> parseQuery(parser, text, 0, length, collation), routing.mergeExecutor())
         .thenAcceptAsync(
             query -> {
               if (closed) {
@@ -154,10 +135,24 @@ final class Session implements SessionHandler {
             routing.loop());
   }
 
+  /** Returns null if the text is not a query on a table, or needs the metadata engine's dialect. */
+  private static @Nullable Query parseQuery(
+      QueryParser parser, byte[] sql, int offset, int length, Collation collation) {
+    try {
+      return parser.parse(sql, offset, length, collation);
+    } catch (SqlException refusal) {
+      MetadataStatement.requireRecognized(sql, offset, length, () -> refusal);
+      return null;
+    }
+  }
+
   private void executeParsed(@Nullable Query query, byte[] sql, int offset, int length) {
     if (query != null) {
-      executeQuery(query, state.getTarget());
-      return;
+      if (!MetadataQuery.isInformationSchema(query.databaseName())) {
+        executeQuery(query, state.getTarget());
+        return;
+      }
+      MetadataStatement.requireRecognized(sql, offset, length, MetadataQuery::createAccessError);
     }
     OtherStatement statement = prepareOther(sql, offset, length);
     if (statement.parameterCount() > 0) {
@@ -171,7 +166,16 @@ final class Session implements SessionHandler {
     // Pooled connections prepare the same statements, and only the first has to parse each.
     long parsedBytes =
         context.isPrepared(sql, offset, length) ? 0 : (long) PlanCache.BYTES_PER_TEXT_BYTE * length;
-    PreparedQuery query = context.prepareQuery(sql, offset, length);
+    PreparedQuery query = null;
+    try {
+      query = context.prepareQuery(sql, offset, length);
+    } catch (SqlException refusal) {
+      MetadataStatement.requireRecognized(sql, offset, length, () -> refusal);
+    }
+    if (query != null && MetadataQuery.isInformationSchema(query.databaseName())) {
+      MetadataStatement.requireRecognized(sql, offset, length, MetadataQuery::createAccessError);
+      query = null;
+    }
     return query == null
         ? prepareOther(sql, offset, length)
         : new QueryStatement(query, parsedBytes);
@@ -215,6 +219,13 @@ final class Session implements SessionHandler {
     if (!text.isBlank() && new SqlLexer(text).readToken().kind() == Token.Kind.END) {
       // The mysql client sends each comment line of a script as a statement.
       return new OtherStatement(0, List.of(), _ -> connection.sendOk(0, 0));
+    }
+    MetadataQuery metadata = MetadataQuery.parse(sql, offset, length);
+    if (metadata != null) {
+      return new OtherStatement(
+          metadata.getParameterCount(),
+          metadata.predictLabels(),
+          values -> new MetadataStatement(context, state, metadata, values).execute(defaultTarget));
     }
     SessionStatementParser parser = new SessionStatementParser(text);
     SessionStatement statement = parser.parseStatement();

@@ -10,6 +10,7 @@ import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultField;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.SessionHandler;
+import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.sql.query.PreparedQuery;
@@ -30,6 +31,7 @@ public final class SessionContext {
   private final QueryRouter router;
   private final QueryParser parser;
   private final SchemaChangeService schemaChanges;
+  private final MetadataService metadata;
 
   /** Weak keys, so that the plan cache's bound holds here too. */
   private final Map<QueryPlan, ResultLayout> layouts = new WeakHashMap<>();
@@ -38,10 +40,12 @@ public final class SessionContext {
   private final Cache<String, PreparedQuery> preparedQueries =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
-  public SessionContext(QueryRouter router, SchemaChangeService schemaChanges) {
+  public SessionContext(
+      QueryRouter router, SchemaChangeService schemaChanges, MetadataService metadata) {
     this.router = router;
     this.parser = new QueryParser(router.getContext().plans(), InstantSource.system());
     this.schemaChanges = schemaChanges;
+    this.metadata = metadata;
   }
 
   public SessionHandler createSession(ClientConnection connection) {
@@ -75,6 +79,10 @@ public final class SessionContext {
 
   SchemaChangeService getSchemaChanges() {
     return schemaChanges;
+  }
+
+  MetadataService getMetadata() {
+    return metadata;
   }
 
   int getShardCount() {

@@ -1,5 +1,6 @@
 package io.schemalog.sql.parser;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -37,6 +38,11 @@ public final class ReservedWords {
               .split("\\s+"));
 
   private ReservedWords() {}
+
+  /** Returns the words in upper case and in alphabetical order. */
+  public static List<String> listWords() {
+    return WORDS.stream().sorted().toList();
+  }
 
   public static boolean isReserved(String word) {
     return WORDS.contains(word.toUpperCase(Locale.ROOT));

@@ -37,6 +37,10 @@ public final class PreparedQuery {
     return scanned.placeholderCount();
   }
 
+  public @Nullable String databaseName() {
+    return scanned.databaseName();
+  }
+
   public String tableName() {
     return scanned.tableName();
   }

@@ -33,7 +33,7 @@ public record ColumnDescription(
     return definition.columns().stream().map(column -> describeColumn(column, definition)).toList();
   }
 
-  private static ColumnDescription describeColumn(Column column, TableDefinition definition) {
+  public static ColumnDescription describeColumn(Column column, TableDefinition definition) {
     Collation collation = column.type().collation();
     return new ColumnDescription(
         column.name(),

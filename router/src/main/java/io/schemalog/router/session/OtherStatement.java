@@ -1,0 +1,27 @@
+package io.schemalog.router.session;
+
+import io.schemalog.mysql.server.ResultLayout;
+import io.schemalog.mysql.server.SessionHandler.Statement;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement that is not a query on a table. {@code action} takes its arguments. */
+record OtherStatement(int parameterCount, List<String> labels, Consumer<@Nullable Object[]> action)
+    implements Statement {
+  @Override
+  public int getParameterCount() {
+    return parameterCount;
+  }
+
+  @Override
+  public @Nullable ResultLayout predictColumns() {
+    // The types depend on the values, and every client reads them from each result.
+    return labels.isEmpty() ? null : new LocalResult(labels).createLayout();
+  }
+
+  @Override
+  public void execute(@Nullable Object[] arguments) {
+    action.accept(arguments);
+  }
+}

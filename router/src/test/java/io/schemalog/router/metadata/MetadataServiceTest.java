@@ -1,0 +1,182 @@
+package io.schemalog.router.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.server.ResultField;
+import io.schemalog.router.metadata.MetadataService.Limits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In each query, {@code ~} stands for {@code information_schema.}. */
+class MetadataServiceTest {
+  private static final int TABLE_COUNT = 5_000;
+  private static final int COLUMN_COUNT = 10;
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(2);
+  private static final long MAX_RESULT_BYTES = 8 << 20;
+  private static final SchemaSnapshot SNAPSHOT = createSnapshot();
+  private static final MetadataService SERVICE = createService(LONG_TIMEOUT, Long.MAX_VALUE);
+
+  private static SchemaSnapshot createSnapshot() {
+    TableDefinition definition =
+        TableDefinition.of(
+            IntStream.rangeClosed(1, COLUMN_COUNT)
+                .mapToObj(id -> Column.of(id, "c" + id, ColumnType.INT, false))
+                .toList(),
+            List.of(IndexDefinition.primaryKey(1)));
+    Catalog catalog = Catalog.EMPTY;
+    for (int index = 0; index < TABLE_COUNT; index++) {
+      catalog = catalog.with("t" + index, definition);
+    }
+    return new SchemaSnapshot("orders", List.of(catalog));
+  }
+
+  private static MetadataService createService(Duration timeout, long maxUsedHeapBytes) {
+    return new MetadataService("metadata", new Limits(timeout, MAX_RESULT_BYTES, maxUsedHeapBytes));
+  }
+
+  private static MetadataQuery parse(String sql) {
+    byte[] text = sql.replace("~", "information_schema.").getBytes(UTF_8);
+    return MetadataQuery.parse(text, 0, text.length);
+  }
+
+  private static MetadataResult execute(MetadataService service, String sql, Object... arguments) {
+    try {
+      return service.submit(parse(sql), arguments, SNAPSHOT).join();
+    } catch (CompletionException e) {
+      throw (RuntimeException) e.getCause();
+    }
+  }
+
+  private static void assertExceedsLimit(MetadataService service, String sql, String message) {
+    assertThatThrownBy(() -> execute(service, sql))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.error()).isEqualTo(SqlError.LIMIT_EXCEEDED))
+        .hasMessageContaining(message);
+  }
+
+  /** A nested-loop join without the lookup would read 250 million rows. */
+  @Test
+  void joinsAllTablesByName() {
+    String sql =
+        "SELECT t.table_name, c.column_name FROM ~columns c JOIN ~tables t USING (table_name)";
+    assertThat(execute(SERVICE, sql).rowCount()).isEqualTo(TABLE_COUNT * COLUMN_COUNT);
+  }
+
+  @Test
+  void argumentsStayText() {
+    String sql = "SELECT 1 FROM ~tables WHERE table_name = ?";
+    assertThat(execute(SERVICE, sql, "t7").rowCount()).isOne();
+    assertThat(execute(SERVICE, sql, (Object) "t7".getBytes(UTF_8)).rowCount()).isOne();
+    for (String text : List.of("' OR ''='", "\\' OR 1=1 --", "$$", "{fn t7}", "t7' /*")) {
+      assertThat(execute(SERVICE, sql, text).rowCount()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM ~tables LIMIT 0",
+        "SELECT DISTINCT t.engine, table_name n, 1 + 1 FROM ~tables t LIMIT 0",
+        "SELECT c.column_name FROM ~tables t JOIN ~columns c ON FALSE LIMIT 0",
+        "SHOW INDEX FROM t1"
+      })
+  void predictedLabelsAreTheEngines(String sql) {
+    assertThat(parse(sql).predictLabels())
+        .isEqualTo(execute(SERVICE, sql).fields().stream().map(ResultField::name).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT FILE_READ('x') FROM ~schemata",
+        "SELECT `FILE_READ`('x') FROM ~schemata",
+        "SELECT public.FILE_READ('x') FROM ~schemata",
+        "SELECT * FROM ~schemata, CSVREAD('x')",
+        "SELECT * FROM ~schemata, SYSTEM_RANGE(1, 9)",
+        "SELECT * FROM ~schemata INTO OUTFILE 'x'",
+        "SELECT * FROM ~schemata FOR UPDATE",
+        "SELECT * FROM ~settings",
+        "SELECT * FROM ~schemata, unnamed.~users",
+        "SELECT * FROM ~schemata JOIN tables",
+        "SELECT * FROM ~schemata JOIN orders.t1",
+        "SELECT @x := 1 FROM ~schemata",
+        "SELECT REPEAT('x', 2000000000) FROM ~schemata",
+        "SELECT 1e99999999 FROM ~schemata"
+      })
+  void refusesAnythingButReadingMetadata(String sql) {
+    assertThatThrownBy(() -> execute(SERVICE, sql))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.error()).isEqualTo(SqlError.NOT_SUPPORTED));
+  }
+
+  /** The second barrier, in case the translator ever let such a call through. */
+  @Test
+  void engineUserCannotReachFiles(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "text");
+    try (MetadataEngine engine = new MetadataEngine()) {
+      for (String call : List.of("FILE_READ('%s')", "FILE_WRITE('x', '%s')")) {
+        assertThatThrownBy(() ->
+                engine.execute(
+                    "SELECT " + call.formatted(file), new QueryContext(SNAPSHOT, MAX_RESULT_BYTES)))
+            .hasMessageContaining("Admin rights");
+      }
+    }
+    assertThat(file).hasContent("text");
+  }
+
+  @Test
+  void cancelsAQueryAtTheTimeoutAndRunsTheNext() {
+    MetadataService service = createService(Duration.ofSeconds(3), Long.MAX_VALUE);
+    String digits = ", (SELECT 1 n UNION SELECT 2 UNION SELECT 3 UNION SELECT 4) d";
+    String constantJoin =
+        "SELECT COUNT(*) FROM ~schemata"
+            + String.join("", IntStream.range(0, 20).mapToObj(index -> digits + index).toList());
+    for (String sql :
+        List.of("SELECT COUNT(*) FROM ~columns a, ~columns b, ~columns c", constantJoin)) {
+      assertExceedsLimit(service, sql, "did not finish within 3000 ms");
+      assertThat(execute(service, "SELECT * FROM ~schemata").rowCount()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void cancelsALargeQueryWhileTheHeapIsFull() {
+    MetadataService service = createService(LONG_TIMEOUT, 0);
+    assertExceedsLimit(service, "SELECT * FROM ~columns a, ~columns b ORDER BY 4", "more memory");
+  }
+
+  @Test
+  void boundsStringsAndResults() {
+    String growing = "'aaaaaaaaaa'";
+    for (int depth = 0; depth < 12; depth++) {
+      growing = "REPLACE(" + growing + ", 'a', 'aaaaaaaaaa')";
+    }
+    assertExceedsLimit(SERVICE, "SELECT " + growing + " FROM ~schemata", "characters");
+    String wide = "'" + "x".repeat(30_000) + "'";
+    assertExceedsLimit(SERVICE, "SELECT " + wide + " FROM ~columns", "bytes");
+    assertExceedsLimit(SERVICE, "SELECT GROUP_CONCAT(" + wide + ") FROM ~columns", "bytes");
+  }
+
+  @Test
+  void likeDoesNotBacktrackExponentially() {
+    String sql = "SELECT 1 FROM ~schemata WHERE ? LIKE ?";
+    assertThat(execute(SERVICE, sql, "a".repeat(500), "%a".repeat(100) + "b").rowCount()).isZero();
+  }
+}
