@@ -49,6 +49,7 @@ class FrameworkTest {
   @ParameterizedTest
   @CsvSource({
     "DJANGO, python3, django_models.py, django",
+    "RAILS, ruby, rails_models.rb, rails",
     "DBD_MARIADB, perl, dbd_mariadb.pl, perl"
   })
   void connectsWritesAndReads(ExternalTool tool, String interpreter, String script, String expected)
