@@ -3,6 +3,7 @@ package io.schemalog.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -10,10 +11,12 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -138,6 +141,27 @@ final class RolloutSafetyTest {
     assertThat(readRows("green")).containsExactly("1|10.00", "3|30.00");
   }
 
+  @Test
+  void queuedStatementDoesNotRunAfterItsClientDisconnects() throws Exception {
+    createTable("kept");
+    String id = rollOut("ALTER TABLE kept ADD note INT", "--pause-after", "1");
+    try (Connection connection = cluster.connect("orders")) {
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> connection.createStatement().execute("DROP TABLE kept")));
+      TestCluster.waitUntil(
+          "the statement is queued",
+          () -> listRollouts().getLast().summary().equals("DROP TABLE kept"));
+      connection.abort(Runnable::run);
+    }
+
+    cluster.runCommand("rollout", "resume", id, "--wait").requireSuccess();
+    TestCluster.waitUntil(
+        "no rollout needs a driver",
+        () -> listRollouts().stream().noneMatch(rollout -> rollout.status().needsDriver()));
+
+    assertThat(readRows("kept")).containsExactly("1|10.00|null", "3|30.00|null");
+  }
+
   private static void assertRefused(String id, String... reasons) {
     for (String option : List.of("--wait", "--dry-run")) {
       CommandResult result = cluster.runCommand("rollout", "revert", id, option);
@@ -172,6 +196,10 @@ final class RolloutSafetyTest {
 
   private static CommandResult revert(String id) {
     return cluster.runCommand("rollout", "revert", id, "--wait");
+  }
+
+  private static List<Rollout> listRollouts() {
+    return cluster.getRollouts().listRollouts();
   }
 
   private static List<String> readRows(String table) throws SQLException {

@@ -14,8 +14,4 @@ public interface SchemaChangeService {
    * @param isDisconnected called on any thread; once it is true, a queued statement never runs
    */
   CompletableFuture<Void> applyToAllShards(String sql, BooleanSupplier isDisconnected);
-
-  default CompletableFuture<Void> applyToAllShards(String sql) {
-    return applyToAllShards(sql, () -> false);
-  }
 }

@@ -97,7 +97,9 @@ final class Session implements SessionHandler {
   private final SessionContext context;
   private final ClientConnection connection;
   private SessionState state;
-  private boolean closed;
+
+  /** Also read by the thread that runs this session's schema change. */
+  private volatile boolean closed;
 
   Session(SessionContext context, ClientConnection connection) {
     this.context = context;
@@ -337,7 +339,7 @@ final class Session implements SessionHandler {
     QueryRouter router = context.getRouter();
     (target.isOneShard()
             ? service.applyToShard(target.shard(), sql)
-            : service.applyToAllShards(sql))
+            : service.applyToAllShards(sql, () -> closed))
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {

@@ -19,9 +19,16 @@ import org.jspecify.annotations.Nullable;
  * A three-way merge that removes from {@code current} the difference between {@code before} and
  * {@code after}, and keeps every other change. Columns are matched by id and indexes by name. A
  * column, an index, the order or an option that both sides changed is a {@link RevertConflict}.
+ *
+ * @param acceptsRestored whether a later change back to {@code before} is no conflict. False if an
+ *     earlier change is undone next, which would override that one.
  */
 record DefinitionMerge(
-    String table, TableDefinition before, TableDefinition after, TableDefinition current) {
+    String table,
+    TableDefinition before,
+    TableDefinition after,
+    TableDefinition current,
+    boolean acceptsRestored) {
   TableDefinition computeDefinition() {
     checkDroppedColumns();
     List<Column> columns = mergeColumns();
@@ -40,7 +47,7 @@ record DefinitionMerge(
       Column changed = after.findColumnById(column.id());
       if (original != null && column.equals(changed)) {
         columns.add(original);
-      } else if (isSame(original, changed) || isSame(original, column)) {
+      } else if (isSame(original, changed) || (acceptsRestored && isSame(original, column))) {
         columns.add(column);
       } else if (!isSame(changed, column)) {
         throw createConflict("column " + (changed != null ? changed : column).name());
@@ -78,7 +85,7 @@ record DefinitionMerge(
       Column original = before.findColumnById(changed.id());
       if (!isSame(original, changed)
           && current.findColumnById(changed.id()) == null
-          && (original != null || current.findColumn(changed.name()) != null)) {
+          && (original != null || !acceptsRestored || current.findColumn(changed.name()) != null)) {
         throw new RevertConflict(
             "column " + changed.name() + " of table " + table + " was dropped or replaced");
       }
@@ -123,7 +130,9 @@ record DefinitionMerge(
       }
       if (Objects.equals(expected, actual)) {
         merged.compute(name, (_, _) -> original);
-      } else if (!Objects.equals(original, actual) || (actual == null && isRenamed(expected))) {
+      } else if (!acceptsRestored
+          || !Objects.equals(original, actual)
+          || (actual == null && mayHaveRenamedIndex())) {
         throw createConflict("index " + name);
       }
     }
@@ -140,11 +149,11 @@ record DefinitionMerge(
     return indexes;
   }
 
-  private boolean isRenamed(@Nullable IndexDefinition expected) {
-    return expected != null
-        && current.indexes().stream()
-            .filter(index -> !after.indexes().contains(index) && !before.indexes().contains(index))
-            .anyMatch(index -> index.parts().equals(expected.parts()));
+  /** Indexes have no ids, so a missing one may have a new name, or be a former one's successor. */
+  private boolean mayHaveRenamedIndex() {
+    Set<String> names = mapIndexesByName(after).keySet();
+    return !names.containsAll(mapIndexesByName(before).keySet())
+        || !names.containsAll(mapIndexesByName(current).keySet());
   }
 
   private void checkKeyParts(IndexDefinition index, List<Column> columns) {
@@ -163,7 +172,7 @@ record DefinitionMerge(
     if (original.equals(expected)) {
       return actual;
     }
-    if (!actual.equals(expected) && !actual.equals(original)) {
+    if (!actual.equals(expected) && !(acceptsRestored && actual.equals(original))) {
       throw createConflict(subject);
     }
     return original;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,23 @@ record TableTimeline(String rolloutId, List<Step> steps) {
 
   List<Step> listOwnSteps() {
     return steps.stream().filter(this::isOwn).toList();
+  }
+
+  /** Returns the first {@code count} steps, with each unbroken run of the rollout's own as one. */
+  List<Step> listNetSteps(int count) {
+    List<Step> netSteps = new ArrayList<>();
+    for (Step step : steps.subList(0, count)) {
+      Step previous = netSteps.isEmpty() ? null : netSteps.getLast();
+      if (previous != null
+          && isOwn(previous)
+          && isOwn(step)
+          && Objects.equals(previous.after(), step.before())) {
+        netSteps.set(netSteps.size() - 1, new Step(step.change(), previous.before(), step.after()));
+      } else {
+        netSteps.add(step);
+      }
+    }
+    return netSteps;
   }
 
   /** Returns the table's name before the rollout, or null if the rollout created it. */

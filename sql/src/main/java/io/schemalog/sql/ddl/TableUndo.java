@@ -135,9 +135,11 @@ record TableUndo(
     if (target != null) {
       target.columns().forEach(column -> sourceIds.put(column.id(), column.id()));
     }
-    for (Step step : timeline.steps().subList(0, stepCount).reversed()) {
+    List<Step> steps = timeline.listNetSteps(stepCount);
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      Step step = steps.get(index);
       if (timeline.isOwn(step)) {
-        target = undoStep(step, target);
+        target = undoStep(step, index == 0, target);
       } else if (target != null) {
         target = restoreFormerIds(timeline, step, target, sourceIds);
       }
@@ -159,14 +161,16 @@ record TableUndo(
     return target.equals(original.definition()) ? renumbered : checked;
   }
 
-  private static @Nullable TableDefinition undoStep(Step step, @Nullable TableDefinition current) {
+  private static @Nullable TableDefinition undoStep(
+      Step step, boolean isFirst, @Nullable TableDefinition current) {
     if (step.after() == null) {
-      return requireNonNull(step.before()).definition();
+      return step.before() == null ? null : step.before().definition();
     }
     String table = step.after().name();
     TableDefinition after = step.after().definition();
     if (step.before() != null) {
-      return new DefinitionMerge(table, step.before().definition(), after, requireNonNull(current))
+      return new DefinitionMerge(
+              table, step.before().definition(), after, requireNonNull(current), isFirst)
           .computeDefinition();
     }
     if (!hasSameStructure(after, requireNonNull(current))) {

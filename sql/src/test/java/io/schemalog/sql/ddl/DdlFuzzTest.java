@@ -46,7 +46,7 @@ class DdlFuzzTest {
       List<TableChange> changes = schema.resolve(sql);
       assertThat(new SchemaChange("id", sql, null, changes).tables()).isEqualTo(changes);
       BreakingChanges.find(schema.getTables(), changes);
-      TestShard shard = new TestShard(_ -> {});
+      TestShard shard = new TestShard();
       shard.execute(null, TABLE);
       shard.apply(new SchemaChange("r1.0", sql, "r1", changes));
       shard.revert("r1", "r2");

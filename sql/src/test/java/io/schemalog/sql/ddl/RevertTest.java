@@ -67,9 +67,11 @@ class RevertTest {
           CREATE TABLE shadow LIKE t                | RENAME TABLE shadow TO live
           ALTER TABLE t ALTER price SET DEFAULT 0   | ALTER TABLE t MODIFY price DECIMAL(14,6) DEFAULT 0
           ALTER TABLE t MODIFY price DECIMAL(12,2)  | ALTER TABLE t MODIFY price DECIMAL(14,6)
+          ALTER TABLE t MODIFY price DECIMAL(14,6); ALTER TABLE t MODIFY price DECIMAL(12,2) | ALTER TABLE t MODIFY price DECIMAL(14,6)
           ALTER TABLE t DROP price                  | ALTER TABLE t ADD price TEXT
           ALTER TABLE t RENAME COLUMN a TO c        | ALTER TABLE t RENAME COLUMN price TO a
           ALTER TABLE t CHANGE price old INT, ADD price INT | ALTER TABLE t DROP old
+          ALTER TABLE t RENAME KEY a TO k           | ALTER TABLE t DROP KEY k
           ALTER TABLE t DROP KEY a                  | ALTER TABLE t DROP a
           ALTER TABLE t ADD KEY k (price)           | ALTER TABLE t RENAME KEY k TO other
           ALTER TABLE t ADD KEY k (price)           | ALTER TABLE t DROP KEY k, ADD KEY k (a, price)
@@ -185,7 +187,7 @@ class RevertTest {
   }
 
   private static TestShard createShard() {
-    TestShard shard = new TestShard(_ -> {});
+    TestShard shard = new TestShard();
     shard.execute(
         null,
         """

@@ -6,25 +6,18 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
-import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The history of one shard, which a test changes with rollouts, direct DDL and reverts. */
 final class TestShard {
   private static final DdlRules RULES = DdlRules.forCluster(2);
 
-  private final Consumer<SavedChange> listener;
   private SchemaHistory history = SchemaHistory.empty(0);
   private RolloutArchive archive = RolloutArchive.EMPTY;
-
-  TestShard(Consumer<SavedChange> listener) {
-    this.listener = listener;
-  }
 
   /** Runs statements separated by semicolons; {@code rolloutId} is null for direct DDL. */
   void execute(@Nullable String rolloutId, String script) {
@@ -42,10 +35,6 @@ final class TestShard {
   void apply(SchemaChange change) {
     long index = history.knownIndex() + 1;
     history = history.apply(change, new LogPosition(0, 1, index));
-    SavedChange saved = history.findChange(index);
-    if (saved != null) {
-      listener.accept(saved);
-    }
   }
 
   void prune() {
