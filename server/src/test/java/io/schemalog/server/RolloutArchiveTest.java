@@ -1,0 +1,44 @@
+package io.schemalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a server keeps of a rollout's changes once it has pruned them. */
+class RolloutArchiveTest {
+  private final ServerFixture server =
+      ServerFixture.startPrimary("CREATE TABLE item (id INT PRIMARY KEY)");
+
+  @Test
+  void prunedChangesSurviveCheckpointUntilTheirRolloutIsReleased() throws IOException {
+    SchemaChange first = server.resolveDdl("ALTER TABLE item ADD a INT", "r1");
+    server.await(server.submitChange(first, 1));
+    server.applyDdl("ALTER TABLE item ADD b INT");
+    server.await(server.submitChange(server.resolveDdl("ALTER TABLE item DROP b", "r2"), 1));
+    server.call(new ControlRequest.Prune(server.state.appliedPosition()));
+    server.applyDdl("ALTER TABLE item ADD c INT");
+
+    List<SavedChange> changes =
+        ((ControlResponse.RolloutChanges) server.call(new ControlRequest.GetRolloutChanges("r1")))
+            .changes();
+    assertThat(changes)
+        .extracting(SavedChange::ddl)
+        .containsExactly(first.ddl(), "ALTER TABLE item DROP b", "ALTER TABLE item ADD c INT");
+
+    ServerFixture restored =
+        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
+    assertThat(
+            restored.state.getRolloutArchive().listChangesSince(restored.state.getHistory(), "r1"))
+        .isEqualTo(changes);
+
+    server.call(new ControlRequest.ReleaseRollouts(List.of("r1")));
+    assertThat(server.call(new ControlRequest.ListArchivedRollouts()))
+        .isEqualTo(new ControlResponse.RolloutIds(List.of("r2")));
+  }
+}
