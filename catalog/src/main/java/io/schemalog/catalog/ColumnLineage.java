@@ -22,8 +22,8 @@ public record ColumnLineage(int legacyId, List<Name> formerNames, int generation
    * One use of a column name.
    *
    * @param text the name in lower case
-   * @param generation 0, or one more than that of any column that had been renamed from this name
-   *     and still existed when this use began
+   * @param generation 0, or higher than that of any column that had been renamed from this name and
+   *     still existed when this use began
    */
   public record Name(String text, int generation) {
     public Name {

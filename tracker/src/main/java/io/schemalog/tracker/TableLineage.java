@@ -5,6 +5,7 @@ import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.util.ArrayList;
@@ -84,20 +85,18 @@ public record TableLineage(int removalCount, boolean isComplete, List<Naming> na
     }
     Column renamed = here.findColumnById(column.id());
     if (renamed == null) {
-      return Absence.DROPPED;
+      // A revert restores a dropped column under another id, and it may have been renamed since.
+      return ColumnCorrespondence.between(elsewhere, here).findConflict(column) == null
+          ? Absence.DROPPED
+          : Absence.PENDING;
     }
     // A shard that has the new name as well may have made the same rename and reused the old name.
     return elsewhere.findColumn(renamed.name()) == null ? Absence.RENAMED : Absence.PENDING;
   }
 
-  /**
-   * Returns whether the shard with the lineage {@code other} has certainly not renamed {@code
-   * column} back to its name since it made the rename that this shard has made.
-   */
-  public boolean isAheadOf(TableLineage other, Column column) {
-    Naming naming = Naming.of(column);
-    return other.isComplete
-        && Collections.frequency(other.namings, naming) <= Collections.frequency(namings, naming);
+  /** Returns whether this shard has certainly not renamed {@code column} from its name and back. */
+  public boolean hasAlwaysKeptName(Column column) {
+    return isComplete && Collections.frequency(namings, Naming.of(column)) == 1;
   }
 
   void encode(ByteWriter writer) {

@@ -98,6 +98,11 @@ final class InMemoryCluster implements Database {
     }
   }
 
+  /** Gives one shard an empty table with {@code definition}, for queries only. */
+  void replaceTable(int shard, String name, TableDefinition definition) {
+    shards.get(shard).tables().put(name, new InMemoryTable(definition));
+  }
+
   @Override
   public StatementOutcome execute(String sql, List<Object> arguments) {
     try {

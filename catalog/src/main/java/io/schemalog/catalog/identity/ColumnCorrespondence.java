@@ -1,7 +1,6 @@
 package io.schemalog.catalog.identity;
 
 import io.schemalog.catalog.Column;
-import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,19 +12,23 @@ import org.jspecify.annotations.Nullable;
  * Which columns of two shards' definitions of a table are the same. Immutable.
  *
  * <ol>
- *   <li>Columns with the same name and equal lineages are the same column, and no other.
+ *   <li>Columns with the same current name and the same origin (first name and its generation) are
+ *       the same column, and no other.
  *   <li>Two of the remaining columns correspond if they have, or have had, a name in common.
  *   <li>Corresponding columns whose current names differ are a {@link ColumnConflict}.
  * </ol>
  *
  * <p>So a name that both definitions have means one column unless it is part of a conflict. The
- * earlier names of a legacy column are unknown: its id stands in for its lineage in rule 1, and in
+ * earlier names of a legacy column are unknown: its id stands in for its origin in rule 1, and in
  * rule 2 it may have had the name of any other legacy column.
  */
 public final class ColumnCorrespondence {
   /** Direct-mapped. A rollout has few distinct pairs of definitions, and many queries for each. */
   private static final AtomicReferenceArray<@Nullable ColumnCorrespondence> CACHE =
       new AtomicReferenceArray<>(1024);
+
+  /** A column, and the column of the other definition that rule 1 makes it the same as. */
+  private record Side(Column column, @Nullable Column match) {}
 
   private final TableDefinition first;
   private final TableDefinition second;
@@ -34,12 +37,13 @@ public final class ColumnCorrespondence {
   private ColumnCorrespondence(TableDefinition first, TableDefinition second) {
     this.first = first;
     this.second = second;
-    List<Column> secondRemainder = listUnmatchedColumns(second, first);
     List<ColumnConflict> found = new ArrayList<>();
-    for (Column column : listUnmatchedColumns(first, second)) {
-      for (Column other : secondRemainder) {
-        if (!column.name().equalsIgnoreCase(other.name()) && mayCorrespond(column, other)) {
-          found.add(new ColumnConflict(column, other));
+    List<Side> otherSides = listSides(second, first);
+    for (Side side : listSides(first, second)) {
+      for (Side other : otherSides) {
+        if (!side.column.name().equalsIgnoreCase(other.column.name())
+            && (mayCorrespond(side, other) || mayCorrespond(other, side))) {
+          found.add(new ColumnConflict(side.column, other.column));
         }
       }
     }
@@ -101,51 +105,57 @@ public final class ColumnCorrespondence {
     return -1;
   }
 
-  /** Rule 1: returns whether the columns are the same column under the same name. */
-  public static boolean isExactMatch(Column column, Column other) {
-    if (!column.name().equalsIgnoreCase(other.name())) {
+  /** Applies rule 1. */
+  private static List<Side> listSides(TableDefinition definition, TableDefinition otherDefinition) {
+    List<Side> sides = new ArrayList<>();
+    for (Column column : definition.columns()) {
+      Column other = otherDefinition.findColumn(column.name());
+      sides.add(new Side(column, (other != null && haveSameOrigin(column, other)) ? other : null));
+    }
+    return sides;
+  }
+
+  /** Applies rule 2. */
+  private boolean mayCorrespond(Side side, Side other) {
+    if (side.match != null) {
       return false;
     }
-    return (column.lineage().isLegacy() || other.lineage().isLegacy())
-        ? getOriginalId(column) == getOriginalId(other)
-        : column.lineage().equals(other.lineage());
-  }
-
-  private static List<Column> listUnmatchedColumns(
-      TableDefinition definition, TableDefinition otherDefinition) {
-    return definition.columns().stream()
-        .filter(column -> {
-          Column other = otherDefinition.findColumn(column.name());
-          return other == null || !isExactMatch(column, other);
-        })
-        .toList();
-  }
-
-  private boolean mayCorrespond(Column column, Column other) {
-    boolean isLegacy = column.lineage().isLegacy();
-    boolean isOtherLegacy = other.lineage().isLegacy();
-    if ((isLegacy && isOtherLegacy)
-        || !Collections.disjoint(Lineages.listNames(column), Lineages.listNames(other))) {
+    boolean shareName =
+        !Collections.disjoint(Lineages.listNames(side.column), Lineages.listNames(other.column));
+    if (other.match == null && shareName) {
       return true;
     }
-    // A rollout that added and renamed a column can have been under way during the upgrade.
-    return (isLegacy || isOtherLegacy)
-        && getOriginalId(column) == getOriginalId(other)
-        && hasLegacyColumn(first)
-        && hasLegacyColumn(second);
-  }
-
-  private static boolean hasLegacyColumn(TableDefinition definition) {
-    return definition.columns().stream().anyMatch(column -> column.lineage().isLegacy());
+    // A table without legacy columns is a new one, whose ids have no relation to the old one's.
+    if (!isLegacy(side.column) || !hasLegacyColumn(first) || !hasLegacyColumn(second)) {
+      return false;
+    }
+    if (haveSameOrigin(side.column, other.column)) {
+      return true;
+    }
+    // Unless both columns of a match have the same legacy id, their ids may be equal by chance.
+    return isLegacy(other.column)
+        && (other.match == null
+            || (shareName
+                && other.match.lineage().legacyId() != other.column.lineage().legacyId()));
   }
 
   private static boolean haveSameOrigin(Column column, Column other) {
-    return column.lineage().legacyId() == other.lineage().legacyId()
-        && Lineages.getFirstName(column).equals(Lineages.getFirstName(other));
+    return (isLegacy(column) || isLegacy(other))
+        ? hasLegacyIdOf(column, other) || hasLegacyIdOf(other, column)
+        : Lineages.getFirstName(column).equals(Lineages.getFirstName(other));
   }
 
-  private static int getOriginalId(Column column) {
-    ColumnLineage lineage = column.lineage();
-    return lineage.isLegacy() ? lineage.legacyId() : column.id();
+  /** A rollout that spans the upgrade adds a legacy column on some shards only, under one id. */
+  private static boolean hasLegacyIdOf(Column column, Column legacyColumn) {
+    int legacyId = legacyColumn.lineage().legacyId();
+    return legacyId != 0 && (column.lineage().legacyId() == legacyId || column.id() == legacyId);
+  }
+
+  private static boolean hasLegacyColumn(TableDefinition definition) {
+    return definition.columns().stream().anyMatch(ColumnCorrespondence::isLegacy);
+  }
+
+  private static boolean isLegacy(Column column) {
+    return column.lineage().isLegacy();
   }
 }

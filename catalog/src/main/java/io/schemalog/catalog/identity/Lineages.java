@@ -16,6 +16,12 @@ public final class Lineages {
   /** Bounds a definition's size. A longer lineage keeps its first name and its latest ones. */
   static final int MAX_FORMER_NAME_COUNT = 8;
 
+  /**
+   * How often a legacy column's names were used before is unknown, and can differ between shards.
+   * Their later uses count from the legacy id times this, so as to equal no other count by chance.
+   */
+  private static final int LEGACY_GENERATION_STRIDE = 256;
+
   /** A column's lineage so far; {@code generation} is null if its current name is a new use. */
   private record Draft(int legacyId, List<Name> formerNames, @Nullable Integer generation) {}
 
@@ -40,8 +46,10 @@ public final class Lineages {
               ? new Draft(0, List.of(), null)
               : continueLineage(predecessor, column.name());
       drafts.add(draft);
-      draft.formerNames.forEach(
-          name -> nextGenerations.merge(name.text(), name.generation() + 1, Math::max));
+      for (Name name : draft.formerNames) {
+        int next = Math.max(name.generation() + 1, draft.legacyId * LEGACY_GENERATION_STRIDE);
+        nextGenerations.merge(name.text(), next, Math::max);
+      }
     }
     List<Column> derived = new ArrayList<>();
     for (int ordinal = 0; ordinal < columns.size(); ordinal++) {

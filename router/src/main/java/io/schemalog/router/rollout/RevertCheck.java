@@ -1,6 +1,7 @@
 package io.schemalog.router.rollout;
 
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
@@ -61,7 +62,7 @@ final class RevertCheck {
               } else {
                 check.addShard(
                     shard,
-                    ShardRevert.planRevert(context, rollout.id(), history, ColumnIdFloors.NONE));
+                    ShardRevert.planRevert(context, rollout.id(), history, ColumnAlignment.NONE));
               }
             });
     return check;

@@ -5,6 +5,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.BreakingChanges;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param notes what the operator should know: the breaking changes that were allowed
  */
-record RolloutCheck(List<String> notes, ColumnIdFloors columnIdFloors) {
+record RolloutCheck(List<String> notes, ColumnAlignment alignment) {
   private static final int MAX_LISTED_CHANGES = 50;
 
   /** Equal for shards on which a script resolves alike. */
@@ -50,7 +51,7 @@ record RolloutCheck(List<String> notes, ColumnIdFloors columnIdFloors) {
   /** Throws a {@link SqlException} that names the shard and the reason if the check fails. */
   static RolloutCheck run(RolloutContext context, RolloutPlan plan) {
     Map<Group, Members> groups = new LinkedHashMap<>();
-    ColumnIdFloors.Builder floors = new ColumnIdFloors.Builder();
+    ColumnAlignment.Builder alignment = new ColumnAlignment.Builder();
     context
         .scheduler()
         .forEachConcurrently(
@@ -58,7 +59,7 @@ record RolloutCheck(List<String> notes, ColumnIdFloors columnIdFloors) {
             plan.getInspectionConcurrency(),
             shard -> {
               Map<String, TableVersion> tables = inspectShard(context, plan, shard);
-              floors.addShard(tables);
+              alignment.addShard(tables);
               Map<String, Fingerprint> fingerprints = new HashMap<>();
               tables.forEach((name, version) -> fingerprints.put(name, version.fingerprint()));
               synchronized (groups) {
@@ -88,7 +89,7 @@ record RolloutCheck(List<String> notes, ColumnIdFloors columnIdFloors) {
           "the change can break running applications or consumers; pass --allow-breaking to run it\n  "
               + String.join("\n  ", notes));
     }
-    return new RolloutCheck(notes, floors.build());
+    return new RolloutCheck(notes, alignment.build());
   }
 
   private static Map<String, TableVersion> inspectShard(

@@ -2,6 +2,7 @@ package io.schemalog.router.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
@@ -38,7 +39,7 @@ final class RolloutDriver {
   private final CompletableFuture<Rollout> exit = new CompletableFuture<>();
 
   /** Set by the driver's thread before it starts to migrate shards. */
-  private ColumnIdFloors columnIdFloors = ColumnIdFloors.NONE;
+  private ColumnAlignment alignment = ColumnAlignment.NONE;
 
   /** {@code isAbandoned} says whether the client that waits for the rollout has disconnected. */
   RolloutDriver(
@@ -127,7 +128,7 @@ final class RolloutDriver {
       if (hasWaited) {
         requireClient();
       }
-      columnIdFloors = check.columnIdFloors();
+      alignment = check.alignment();
       lease.start(check);
       admission.complete(check.notes());
     } catch (SqlException e) {
@@ -185,7 +186,7 @@ final class RolloutDriver {
       return;
     }
     if (epoch > FIRST_EPOCH) {
-      columnIdFloors = store.getColumnIdFloors(id);
+      alignment = store.getColumnAlignment(id);
     }
     List<ShardProgress> shards = lease.getRollout().shards();
     int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
@@ -230,7 +231,7 @@ final class RolloutDriver {
         if (epoch > FIRST_EPOCH) {
           task.recover(known);
         }
-        task.apply(columnIdFloors);
+        task.apply(alignment);
       });
     } catch (SqlException e) {
       lease.setProgress(

@@ -2,6 +2,7 @@ package io.schemalog.router.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
@@ -81,7 +82,7 @@ public final class RolloutService implements SchemaChangeService {
               DdlRules.forCluster(context.shardCount()));
       ShardMigration migration = new ShardMigration(context, shard, script, null, 0);
       try {
-        migration.apply(ColumnIdFloors.NONE);
+        migration.apply(ColumnAlignment.NONE);
       } catch (UncheckedIOException e) {
         throw migration.hasSentChange()
             ? e

@@ -2,6 +2,7 @@ package io.schemalog.router.rollout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.admin.Rollout;
@@ -184,7 +185,7 @@ final class RolloutStore {
     return update(
         expected,
         rollout,
-        List.of(createUpdate(Kind.FLOORS, rollout.id(), encode(check.columnIdFloors()::encode))));
+        List.of(createUpdate(Kind.FLOORS, rollout.id(), encode(check.alignment()::encode))));
   }
 
   private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> updates) {
@@ -240,10 +241,10 @@ final class RolloutStore {
     return findRecord(Kind.UNDO, id).isPresent();
   }
 
-  ColumnIdFloors getColumnIdFloors(String id) {
+  ColumnAlignment getColumnAlignment(String id) {
     return findRecord(Kind.FLOORS, id)
-        .map(record -> decode(record, ColumnIdFloors::decode))
-        .orElse(ColumnIdFloors.NONE);
+        .map(record -> decode(record, ColumnAlignment::decode))
+        .orElse(ColumnAlignment.NONE);
   }
 
   /** Returns the latest revert of rollout {@code id}. */

@@ -8,6 +8,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
@@ -65,11 +66,11 @@ final class ShardMigration implements ShardTask {
   }
 
   @Override
-  public void apply(ColumnIdFloors floors) {
+  public void apply(ColumnAlignment alignment) {
     for (List<Step> batch : script.batches()) {
       while (!listRemaining(batch).isEmpty()) {
         try {
-          applyBatch(listRemaining(batch), floors);
+          applyBatch(listRemaining(batch), alignment);
         } catch (SqlException e) {
           // The error may be the effect of an earlier attempt whose response was lost.
           int completedBefore = completed.cardinality();
@@ -163,7 +164,7 @@ final class ShardMigration implements ShardTask {
   }
 
   /** Applies the statements of {@code batch} that precede the first one that would fail. */
-  private void applyBatch(List<Step> batch, ColumnIdFloors floors) {
+  private void applyBatch(List<Step> batch, ColumnAlignment alignment) {
     ControlResponse.Tables tables =
         control.callPrimary(
             shard,
@@ -172,7 +173,7 @@ final class ShardMigration implements ShardTask {
     LogPosition describedPosition = tables.position();
     List<ResolvedStep> resolved =
         ResolutionLock.callExclusively(
-            () -> resolvePrefix(batch, floors.raiseCounters(tables.tables())));
+            () -> resolvePrefix(batch, alignment.alignTables(tables.tables())));
     if (resolved.size() > 1 && needsValidation(resolved)) {
       long passingCount =
           send(resolved, true).stream()

@@ -4,6 +4,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -51,12 +52,12 @@ final class ShardRevert implements ShardTask {
       RolloutContext context,
       String revertedId,
       ControlResponse.RolloutChanges history,
-      ColumnIdFloors floors) {
+      ColumnAlignment alignment) {
     return ResolutionLock.callExclusively(() ->
         Revert.plan(
             revertedId,
             history.changes(),
-            floors.raiseCounters(history.current().tables()),
+            alignment.alignTables(history.current().tables()),
             DdlRules.forCluster(context.shardCount()),
             context.scheduler().now()));
   }
@@ -64,13 +65,13 @@ final class ShardRevert implements ShardTask {
   @Override
   public void recover(ShardProgress known) {
     context.control().callPrimary(shard, new ControlRequest.FenceRollout(rolloutId, epoch));
-    planRemaining(ColumnIdFloors.NONE);
+    planRemaining(ColumnAlignment.NONE);
   }
 
   @Override
-  public void apply(ColumnIdFloors floors) {
+  public void apply(ColumnAlignment alignment) {
     while (true) {
-      Revert revert = planRemaining(floors);
+      Revert revert = planRemaining(alignment);
       if (!revert.conflicts().isEmpty()) {
         throw new SqlException(SqlError.ROLLOUT_STOPPED, revert.conflicts().getFirst());
       }
@@ -95,7 +96,7 @@ final class ShardRevert implements ShardTask {
     return new ShardProgress(shard, state, savedCount, finalPosition, null);
   }
 
-  private Revert planRemaining(ColumnIdFloors floors) {
+  private Revert planRemaining(ColumnAlignment alignment) {
     ControlResponse.RolloutChanges history = fetchChanges(context, shard, revertedId);
     if (history.changes().isEmpty()) {
       return new Revert(
@@ -103,7 +104,7 @@ final class ShardRevert implements ShardTask {
           List.of(),
           List.of("the changes of " + revertedId + " are no longer retained"));
     }
-    Revert revert = planRevert(context, revertedId, history, floors);
+    Revert revert = planRevert(context, revertedId, history, alignment);
     List<SavedChange> saved =
         history.changes().stream().filter(change -> rolloutId.equals(change.rolloutId())).toList();
     savedCount = saved.size();

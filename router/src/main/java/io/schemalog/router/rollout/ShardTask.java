@@ -1,5 +1,6 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.ShardProgress;
 
 /**
@@ -17,7 +18,7 @@ interface ShardTask {
    * @throws java.io.UncheckedIOException if the shard has no primary
    * @throws SupersededException if the rollout has a later epoch
    */
-  void apply(ColumnIdFloors floors);
+  void apply(ColumnAlignment alignment);
 
   ShardProgress getProgress();
 }

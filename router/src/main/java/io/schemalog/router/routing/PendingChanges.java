@@ -70,7 +70,7 @@ final class PendingChanges {
     return findColumnError(listMissingColumns(here, elsewhere, Absence.PENDING).stream(), other);
   }
 
-  /** Names recur, so this shard is behind if another has had the name more often. */
+  /** Names recur, so this shard may be behind another that has had the name before. */
   private void compareLineages(
       @Nullable TableDefinition here,
       List<Integer> candidates,
@@ -105,7 +105,7 @@ final class PendingChanges {
       }
       Stream<Column> renamedBack =
           listMissingColumns(here, elsewhere, Absence.RENAMED).stream()
-              .filter(column -> !lineage.isAheadOf(answer.lineage(), column));
+              .filter(column -> !answer.lineage().hasAlwaysKeptName(column));
       Stream<Column> pending = listMissingColumns(here, elsewhere, Absence.PENDING).stream();
       SqlException error = findColumnError(Stream.concat(pending, renamedBack), other);
       if (error != null) {

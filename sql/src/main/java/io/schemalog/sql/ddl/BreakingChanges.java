@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
@@ -64,13 +63,6 @@ public final class BreakingChanges {
     return names;
   }
 
-  /**
-   * Whether {@code target} holds every value of {@code source}, and reads it back as that value.
-   */
-  static boolean isWidening(ColumnType source, ColumnType target) {
-    return TypeConversion.isWidening(source, target);
-  }
-
   private static void compareDefinitions(
       String table, TableDefinition old, TableDefinition current, List<BreakingChange> found) {
     for (Column oldColumn : old.columns()) {
@@ -120,7 +112,7 @@ public final class BreakingChanges {
       found.add(
           new BreakingChange(Kind.RENAME, "renames column " + name + " to " + current.name()));
     }
-    if (!isWidening(old.type(), current.type())) {
+    if (!TypeConversion.isWidening(old.type(), current.type())) {
       String description =
           "narrows column %s from %s to %s"
               .formatted(name, describeType(old, current), describeType(current, old));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.value.TypeConversion;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,11 +38,11 @@ final class RevertNotes {
       Column column = current.findColumnById(oldColumn.id());
       if (column == null) {
         notes.add("the values of the dropped column " + name + " cannot be restored");
-      } else if (!BreakingChanges.isWidening(oldColumn.type(), column.type())) {
+      } else if (!TypeConversion.isWidening(oldColumn.type(), column.type())) {
         notes.add(
             "values of column %s that the conversion to %s changed cannot be restored"
                 .formatted(name, column.type()));
-      } else if (!BreakingChanges.isWidening(column.type(), oldColumn.type())) {
+      } else if (!TypeConversion.isWidening(column.type(), oldColumn.type())) {
         notes.add(
             "newer values of column %s that do not fit %s are rounded or make the revert fail"
                 .formatted(name, oldColumn.type()));

@@ -23,7 +23,7 @@ class ChangeAnalysisTest {
       strings = {
         "CREATE TABLE w LIKE t",
         "ALTER TABLE t ADD c INT FIRST, ADD d INT NOT NULL DEFAULT 0, ADD KEY (b), DROP KEY a",
-        "ALTER TABLE t MODIFY a BIGINT AFTER b, MODIFY b TEXT",
+        "ALTER TABLE t MODIFY a BIGINT, MODIFY b TEXT",
         "ALTER TABLE t MODIFY a DECIMAL(12,2), MODIFY e ENUM('y','z','x')"
       })
   void expansionIsNotBreaking(String sql) {
@@ -41,6 +41,7 @@ class ChangeAnalysisTest {
           RENAME TABLE t TO w                  | RENAME          | renames table t to w
           ALTER TABLE t DROP a, ADD a INT      | DROP            | drops column t.a
           ALTER TABLE t RENAME COLUMN a TO c   | RENAME          | renames column t.a to c
+          ALTER TABLE t MODIFY a INT AFTER b   | REORDER         | b moves before a
           ALTER TABLE t MODIFY a INT UNSIGNED  | NARROWING       | from int to int unsigned
           ALTER TABLE t MODIFY a DECIMAL(11,2) | NARROWING       | from int to decimal(11,2)
           ALTER TABLE t MODIFY e ENUM('x')     | NARROWING       | t.e
