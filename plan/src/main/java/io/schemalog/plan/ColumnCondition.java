@@ -41,7 +41,7 @@ public record ColumnCondition(
         keyValues.add(keyValue);
       }
     }
-    return keyValues;
+    return KeyValues.hasBoundedKeys(keyValues, type) ? keyValues : null;
   }
 
   private static List<ColumnCondition> extract(Expression conjunct) {

@@ -22,6 +22,9 @@ final class KeyValues {
   /** Above this magnitude, several integers equal one double. */
   private static final double MAX_EXACT_DOUBLE = 0x1p53;
 
+  /** Bounds the keys of one condition to about 4 MiB more than its constants. */
+  private static final int MAX_NON_ASCII_COUNT = (4 << 20) / Collator.MAX_KEY_BYTES_PER_CHARACTER;
+
   private KeyValues() {}
 
   /**
@@ -72,6 +75,22 @@ final class KeyValues {
     List<String> matches =
         type.labels().stream().filter(label -> collator.compare(label, text) == 0).toList();
     return matches.size() == 1 ? matches.getFirst() : null;
+  }
+
+  /** Returns false if collation weights could make the keys of {@code values} too large. */
+  static boolean hasBoundedKeys(List<Object> values, ColumnType type) {
+    Collator collator = type.findCollator();
+    if (collator == null || !collator.hasExpansions()) {
+      return true;
+    }
+    int nonAsciiCount = 0;
+    for (Object value : values) {
+      String text = (String) value;
+      for (int index = 0; index < text.length(); index++) {
+        nonAsciiCount += text.charAt(index) < 0x80 ? 0 : 1;
+      }
+    }
+    return nonAsciiCount <= MAX_NON_ASCII_COUNT;
   }
 
   /** Returns whether the order of the keys of {@code type} is that of comparisons. */

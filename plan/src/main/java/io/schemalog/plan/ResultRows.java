@@ -61,8 +61,10 @@ public final class ResultRows {
   /** Adds a copy of the row in the given range, unless it is a duplicate or outside the limit. */
   public void addRow(byte[] array, int offset, int length) {
     if (distinctCodec != null) {
+      RowCursor row = new RowCursor().reset(array, offset, length);
+      checkSize(distinctCodec.computeMaxExpansion(row), memory);
       ByteWriter key = new ByteWriter(length + 16);
-      distinctCodec.writeKey(new RowCursor().reset(array, offset, length), key);
+      distinctCodec.writeKey(row, key);
       if (!distinctKeys.add(ByteBuffer.wrap(key.toByteArray()))) {
         return;
       }

@@ -35,6 +35,13 @@ class CollationDifferentialTest {
   private static final int SEED_COUNT = Integer.getInteger("collation.seedCount", 4);
   private static final int STATEMENT_COUNT = 600;
 
+  /** MySQL's DISTINCT hashes, and separates some padded strings that compare as equal. */
+  private static final String DISTINCT_COUNT_QUERY =
+      """
+      WITH selected AS (SELECT n, $1 AS value $2) SELECT COUNT(*) FROM selected a
+      WHERE NOT EXISTS (SELECT 1 FROM selected b WHERE b.n < a.n AND STRCMP(a.value, b.value) = 0)
+      """;
+
   private static ReferenceMySql mysql;
   private static Connection connection;
 
@@ -92,6 +99,7 @@ class CollationDifferentialTest {
             .formatted(collation.charset(), name);
     List<String> differences = new ArrayList<>();
     int count = 0;
+ int maxKeyLength = 0;
     try (Statement statement = connection.createStatement()) {
       statement.setFetchSize(Integer.MIN_VALUE);
       ResultSet rows = statement.executeQuery(sql);
@@ -109,10 +117,12 @@ class CollationDifferentialTest {
             || matches != rows.getBoolean(3)) {
           differences.add("U+%X, U+%X".formatted(previous.codePointAt(0), text.codePointAt(0)));
         }
+        maxKeyLength = Math.max(maxKeyLength, encodeKey(text, type).length);
       }
     }
     assertThat(differences).isEmpty();
     assertThat(count).isEqualTo(expectedCount);
+ assertThat(maxKeyLength - encodeKey("", type).length).isLessThanOrEqualTo(Collator.MAX_KEY_BYTES_PER_CHARACTER);
   }
 
   @ParameterizedTest
@@ -223,8 +233,8 @@ class CollationDifferentialTest {
           sql.replace(
               "FROM t WHERE",
               sql.startsWith("SELECT") ? "FROM t USE INDEX () WHERE" : "FROM t WHERE");
-      // Its DISTINCT separates some padded strings that its = and COUNT(DISTINCT) take for equal.
-      StatementOutcome expected = reference.execute(scan.replaceFirst("DISTINCT \\w", "COUNT($0)"));
+      StatementOutcome expected =
+          reference.execute(scan.replaceFirst("(?s)SELECT DISTINCT (\\w) (.*)", DISTINCT_COUNT_QUERY));
       StatementOutcome actual = candidate.execute(sql);
       boolean agrees =
           sql.contains("DISTINCT")

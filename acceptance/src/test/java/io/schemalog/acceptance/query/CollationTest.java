@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.query;
 
+import java.util.regex.Pattern;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -158,6 +159,29 @@ class CollationTest {
     assertThat(query("SELECT b FROM wide")).containsExactly("A");
     assertThat(query("SELECT id FROM wide WHERE a = 0x00610062")).containsExactly("1");
     assertError(1235, "UPDATE wide SET a = CONCAT(b, 'x') WHERE id = 1");
+  }
+
+  @Test
+  void respelledKeyIsStreamedAsDeleteAndInsert() throws SQLException {
+    execute(
+        "CREATE TABLE respelled (name VARCHAR(9) PRIMARY KEY)",
+        "INSERT INTO respelled VALUES ('ann')",
+        "UPDATE respelled SET name = 'Ann' WHERE name = 'ANN'");
+    String events =
+        cluster.runCommand("stream", "--from", "earliest", "--until", "now", "--tables", "respelled").requireSuccess();
+    assertThat(Pattern.compile("\"op\":\"(.)\"").matcher(events).results().map(match -> match.group(1)))
+        .containsExactly("c", "d", "c");
+    assertThat(query("SELECT name FROM respelled WHERE name = 'ann'")).containsExactly("Ann");
+  }
+
+  @Test
+  void expandingTextIsComparedWithoutBuildingItsKey() throws SQLException {
+    String text = "ﷺ".repeat(3_000_000);
+    execute(
+        "CREATE TABLE expanding (name VARCHAR(9) PRIMARY KEY, body LONGTEXT)",
+        "INSERT INTO expanding VALUES ('a', '" + text + "')");
+    assertThat(query("SELECT name FROM expanding WHERE name = '" + text + "'")).isEmpty();
+    assertError(1104, "SELECT DISTINCT body FROM expanding");
   }
 
   @Test

@@ -27,6 +27,9 @@ public final class Collator {
   private static final Collator LATIN1_BIN =
       new Collator(() -> WeightTable.load("latin1_bin", 0x60EFBB40), true, false);
 
+  /** The most bytes that one character adds to an index key, which U+FDFA does. */
+  public static final int MAX_KEY_BYTES_PER_CHARACTER = 24;
+
   /** Without a {@code table}, each code point is its own weight. */
   private record Loaded(@Nullable WeightTable table, KeyEncoder keys) {}
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyEncoder {
   private static final int ASCII_COUNT = 128;
 
+  /** Exceeds the length of any key column, and bounds the shard key of a longer constant. */
+  private static final int MAX_SHARD_WEIGHT_COUNT = 4096;
+
   private final @Nullable CodePointMap weights;
   private final boolean padsSpaces;
 
@@ -95,11 +98,12 @@ final class KeyEncoder {
     writer.writeByte(terminator);
   }
 
-  /** Returns the weights of {@code text}, with that of an ASCII character as its lower case. */
+  /** Returns the leading weights of {@code text}, with that of an ASCII character as its lower case. */
   byte[] encodeShardKey(String text) {
-    ByteWriter key = new ByteWriter(text.length());
+ int maxAsciiCount = Math.min(text.length(), MAX_SHARD_WEIGHT_COUNT);
+    ByteWriter key = new ByteWriter(maxAsciiCount);
     int asciiCount = 0;
-    for (; asciiCount < text.length(); asciiCount++) {
+    for (; asciiCount < maxAsciiCount; asciiCount++) {
       char next = text.charAt(asciiCount);
       int index = next < ASCII_COUNT ? weightIndexes[next] : -1;
       if (index < 0) {
@@ -109,7 +113,11 @@ final class KeyEncoder {
     }
     int unpaddedSize = key.size();
     WeightCursor cursor = new WeightCursor(weights, text, asciiCount);
-    for (int weight = cursor.readWeight(); weight >= 0; weight = cursor.readWeight()) {
+    for (int count = asciiCount; count < MAX_SHARD_WEIGHT_COUNT; count++) {
+      int weight = cursor.readWeight();
+      if (weight == WeightCursor.END) {
+        break;
+      }
       int index = Arrays.binarySearch(asciiWeights, weight);
       if (index >= 0) {
         key.writeByte(shardCharacters[index]);

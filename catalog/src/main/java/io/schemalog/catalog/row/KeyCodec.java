@@ -113,6 +113,19 @@ public final class KeyCodec {
     return hasNull;
   }
 
+  /** Returns the most bytes by which collation weights can lengthen the key of {@code cursor}. */
+  public long computeMaxExpansion(RowCursor cursor) {
+    long multibyteCharacterCount = 0;
+    for (Part part : parts) {
+      if (part.collator() != null && !cursor.seek(part.ordinal()).isNull()) {
+        for (int index = 0; index < cursor.length(); index++) {
+          multibyteCharacterCount += (cursor.array()[cursor.offset() + index] & 0xC0) == 0xC0 ? 1 : 0;
+        }
+      }
+    }
+    return multibyteCharacterCount * Collator.MAX_KEY_BYTES_PER_CHARACTER;
+  }
+
   /** Returns whether two rows that have one key also have identical strings in its parts. */
   public boolean hasSameSpelling(byte[] first, byte[] second) {
     for (Part part : parts) {

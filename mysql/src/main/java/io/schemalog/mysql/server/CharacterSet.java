@@ -15,7 +15,7 @@ import java.util.Locale;
  */
 public enum CharacterSet {
   /** Also serves utf8mb3, its subset: supplementary characters pass through unchanged. */
-  UTF8MB4(46, 4),
+  UTF8MB4(45, 4),
   LATIN1(8, 1);
 
   private final int collationId;
