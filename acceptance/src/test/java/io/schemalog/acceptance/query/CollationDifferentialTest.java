@@ -99,7 +99,7 @@ class CollationDifferentialTest {
             .formatted(collation.charset(), name);
     List<String> differences = new ArrayList<>();
     int count = 0;
- int maxKeyLength = 0;
+    int maxKeyLength = 0;
     try (Statement statement = connection.createStatement()) {
       statement.setFetchSize(Integer.MIN_VALUE);
       ResultSet rows = statement.executeQuery(sql);
@@ -122,7 +122,8 @@ class CollationDifferentialTest {
     }
     assertThat(differences).isEmpty();
     assertThat(count).isEqualTo(expectedCount);
- assertThat(maxKeyLength - encodeKey("", type).length).isLessThanOrEqualTo(Collator.MAX_KEY_BYTES_PER_CHARACTER);
+    assertThat(maxKeyLength - encodeKey("", type).length)
+        .isLessThanOrEqualTo(Collator.MAX_KEY_BYTES_PER_CHARACTER);
   }
 
   @ParameterizedTest
@@ -234,7 +235,8 @@ class CollationDifferentialTest {
               "FROM t WHERE",
               sql.startsWith("SELECT") ? "FROM t USE INDEX () WHERE" : "FROM t WHERE");
       StatementOutcome expected =
-          reference.execute(scan.replaceFirst("(?s)SELECT DISTINCT (\\w) (.*)", DISTINCT_COUNT_QUERY));
+          reference.execute(
+              scan.replaceFirst("(?s)SELECT DISTINCT (\\w) (.*)", DISTINCT_COUNT_QUERY));
       StatementOutcome actual = candidate.execute(sql);
       boolean agrees =
           sql.contains("DISTINCT")

@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.query;
 
-import java.util.regex.Pattern;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,6 +141,25 @@ class CollationTest {
   }
 
   @Test
+  void changeOfCollationIsBreaking() throws SQLException {
+    execute("CREATE TABLE label (id INT PRIMARY KEY, name VARCHAR(9)) COLLATE=utf8mb4_bin");
+    String change = "ALTER TABLE label CONVERT TO CHARACTER SET utf8mb4";
+    assertThat(cluster.runCommand("rollout", "start", "--sql", change).toString())
+        .contains("--allow-breaking", "changes which values of column label.name are equal");
+  }
+
+  @Test
+  void introducerIsRefusedWhereTheConnectionChangesItsBytes() throws SQLException {
+    execute("CREATE TABLE note (id INT PRIMARY KEY, body VARCHAR(9))");
+    try (Connection connection = cluster.connect("orders", "characterEncoding=ISO-8859-1");
+        Statement statement = connection.createStatement()) {
+      assertError(1235, statement, "INSERT INTO note VALUES (1, _latin1'é')");
+      statement.execute("INSERT INTO note VALUES (1, 'é')");
+    }
+    assertThat(query("SELECT body FROM note")).containsExactly("é");
+  }
+
+  @Test
   void introducerNamesTheCharacterSetOfALiteral() throws SQLException {
     execute(
         "CREATE TABLE introduced (id INT PRIMARY KEY, a VARCHAR(9) CHARSET latin1 DEFAULT _utf8mb4 0xC3A9)",
@@ -168,8 +187,14 @@ class CollationTest {
         "INSERT INTO respelled VALUES ('ann')",
         "UPDATE respelled SET name = 'Ann' WHERE name = 'ANN'");
     String events =
-        cluster.runCommand("stream", "--from", "earliest", "--until", "now", "--tables", "respelled").requireSuccess();
-    assertThat(Pattern.compile("\"op\":\"(.)\"").matcher(events).results().map(match -> match.group(1)))
+        cluster
+            .runCommand("stream", "--from", "earliest", "--until", "now", "--tables", "respelled")
+            .requireSuccess();
+    assertThat(
+            Pattern.compile("\"op\":\"(.)\"")
+                .matcher(events)
+                .results()
+                .map(match -> match.group(1)))
         .containsExactly("c", "d", "c");
     assertThat(query("SELECT name FROM respelled WHERE name = 'ann'")).containsExactly("Ann");
   }

@@ -98,9 +98,11 @@ final class KeyEncoder {
     writer.writeByte(terminator);
   }
 
-  /** Returns the leading weights of {@code text}, with that of an ASCII character as its lower case. */
+  /**
+   * Returns the leading weights of {@code text}, with that of an ASCII character as its lower case.
+   */
   byte[] encodeShardKey(String text) {
- int maxAsciiCount = Math.min(text.length(), MAX_SHARD_WEIGHT_COUNT);
+    int maxAsciiCount = Math.min(text.length(), MAX_SHARD_WEIGHT_COUNT);
     ByteWriter key = new ByteWriter(maxAsciiCount);
     int asciiCount = 0;
     for (; asciiCount < maxAsciiCount; asciiCount++) {

@@ -119,7 +119,8 @@ public final class KeyCodec {
     for (Part part : parts) {
       if (part.collator() != null && !cursor.seek(part.ordinal()).isNull()) {
         for (int index = 0; index < cursor.length(); index++) {
-          multibyteCharacterCount += (cursor.array()[cursor.offset() + index] & 0xC0) == 0xC0 ? 1 : 0;
+          multibyteCharacterCount +=
+              (cursor.array()[cursor.offset() + index] & 0xC0) == 0xC0 ? 1 : 0;
         }
       }
     }

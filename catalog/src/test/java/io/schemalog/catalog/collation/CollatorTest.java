@@ -100,7 +100,8 @@ class CollatorTest {
   void keysOfLongTextAreBounded() {
     Collator collator = createType("utf8mb4_0900_ai_ci").findCollator();
     assertThat(collator.encodeShardKey("ﷺ".repeat(100_000))).hasSizeLessThanOrEqualTo(8192);
-    assertThat(collator.encodeShardKey("ß".repeat(3000))).isEqualTo(collator.encodeShardKey("S".repeat(6000)));
+    assertThat(collator.encodeShardKey("ß".repeat(3000)))
+        .isEqualTo(collator.encodeShardKey("S".repeat(6000)));
   }
 
   @Test
