@@ -55,21 +55,28 @@ public final class JsonEventWriter {
   public void write(List<ChangeEvent> events) throws IOException {
     byte[] writeTime = toBytes(Long.toString(System.currentTimeMillis()));
     for (ChangeEvent event : events) {
-      switch (event) {
-        case RowChanged row -> writeRow(row, writeTime);
-        case ChangeEvent.SchemaChanged change -> writeLine(SchemaEventJson.format(change));
-        case ChangeEvent.SnapshotStarted started ->
-            writeSnapshotMarker("\"started\",\"restarted\":" + started.restarted(), started);
-        case ChangeEvent.SnapshotCompleted completed ->
-            writeSnapshotMarker("\"completed\"", completed);
-        case ChangeEvent.ChangePassed _ -> {}
-      }
+      if (event instanceof RowChanged row) {
+ writeRow(row, writeTime);
+ } else {
+ writeOtherEvent(event);
+ }
       if (output.size() >= FLUSH_BYTES) {
         drain();
       }
     }
     drain();
     destination.flush();
+  }
+
+  private void writeOtherEvent(ChangeEvent event) {
+      switch (event) {
+        case ChangeEvent.SchemaChanged change -> writeLine(SchemaEventJson.format(change));
+        case ChangeEvent.SnapshotStarted started ->
+            writeSnapshotMarker("\"started\",\"restarted\":" + started.restarted(), started);
+        case ChangeEvent.SnapshotCompleted completed ->
+            writeSnapshotMarker("\"completed\"", completed);
+        case RowChanged _, ChangeEvent.ChangePassed _ -> {}
+      }
   }
 
   private void writeSnapshotMarker(String members, ChangeEvent event) {

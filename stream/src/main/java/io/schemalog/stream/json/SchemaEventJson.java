@@ -107,7 +107,7 @@ final class SchemaEventJson {
         + ",\"charsetName\":"
         + quote(type.collation() == null ? null : type.collation().charset())
         + ",\"enumValues\":"
-        + formatArray(type.labels().stream().map(JsonText::quote))
+        + (type.labels().isEmpty() ? "[]" : formatArray(type.labels().stream().map(JsonText::quote)))
         + ",\"optional\":"
         + column.nullable()
         + ",\"autoIncremented\":"
