@@ -161,7 +161,8 @@ final class RandomStatements {
       case "enum", "set" -> pick(List.of("'a'", "'b'"));
       case "bit", "year", "json" -> "2024";
       case "time" -> "'-12:00:01.25'";
-      default -> pick(List.of("''", "'EUR'", "'eur'", "'12.5'", "'Zoë \"q\" '", "'b'", "'2027-01-07'"));
+      default ->
+          pick(List.of("''", "'EUR'", "'eur'", "'12.5'", "'Zoë \"q\" '", "'b'", "'2027-01-07'"));
     };
   }
 

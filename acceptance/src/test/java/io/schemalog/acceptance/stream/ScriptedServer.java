@@ -1,6 +1,8 @@
 package io.schemalog.acceptance.stream;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
@@ -34,6 +36,7 @@ final class ScriptedServer implements StreamSource, LogReader {
   int leader;
   long lagMillis;
   int openSnapshotCount;
+  boolean abortsOpenSnapshots;
   boolean damaged;
   boolean diskHangs;
   InstantSource clock = InstantSource.system();
@@ -124,6 +127,7 @@ final class ScriptedServer implements StreamSource, LogReader {
   public RowSnapshot takeRowSnapshot() {
     ScriptedShard.Step step = shard.getStep(appliedIndex);
     openSnapshotCount++;
+    abortsOpenSnapshots = false;
     return new RowSnapshot() {
       @Override
       public Iterator<byte[]> scanRows(TableVersion version) {
@@ -131,7 +135,14 @@ final class ScriptedServer implements StreamSource, LogReader {
             .filter(
                 table -> step.history().findCurrent(table.getKey()).tableId() == version.tableId())
             .flatMap(table -> table.getValue().stream())
-            .map(key -> ScriptedShard.encodeRow(version.definition(), key))
+            .toList()
+            .stream()
+            .map(key -> {
+              if (abortsOpenSnapshots) {
+                throw new SqlException(SqlError.OVERLOADED, "the snapshot was aborted");
+              }
+              return ScriptedShard.encodeRow(version.definition(), key);
+            })
             .iterator();
       }
 

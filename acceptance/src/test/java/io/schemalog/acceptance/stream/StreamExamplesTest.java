@@ -67,7 +67,7 @@ class StreamExamplesTest {
               .startRollout(
                   "ALTER TABLE invoice ADD fee DECIMAL(10,2) NOT NULL DEFAULT 9.99 AFTER id, MODIFY amount DECIMAL(14,4) NOT NULL AFTER fee",
                   Duration.ofSeconds(9),
-                  false);
+                  true);
       for (int round = 0; round < 6; round++) {
         String previous = readIfExists(ledgerFile);
         Process ledger =

@@ -283,19 +283,12 @@ class StreamProtocolTest {
   }
 
   @Test
-  void abandonsAStalledSnapshotOnlyOnceItIsFarBehind() throws Exception {
+  void restartsASnapshotThatTheStoreAborts() throws Exception {
     insertRows(3000, "sale");
     ChangeStreamReader reader = cluster.open(options.from(StartPoint.SNAPSHOT).bufferBytes(1));
     cluster.loop.runFor(Duration.ofSeconds(1));
-    IntStream.range(0, 50_000).forEach(_ -> shard.insertRows());
-    cluster.applyAll();
-    cluster.loop.runFor(Duration.ofSeconds(40));
-    String refusal = "the snapshot is stalled";
-    assertThat(messages).map(Object::toString).noneMatch(text -> text.contains(refusal));
-
+    cluster.findServingServer().abortsOpenSnapshots = true;
     insertRows(1, "sale");
-    cluster.loop.runFor(Duration.ofSeconds(2));
-    assertThat(messages).map(Object::toString).anyMatch(text -> text.contains(refusal));
 
     LogPosition end = shard.getPosition(shard.getLastIndex());
     List<ChangeEvent> events = cluster.poll(reader, 20_000);

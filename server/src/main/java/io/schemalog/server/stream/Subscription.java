@@ -33,11 +33,6 @@ final class Subscription {
   private static final int MAX_SLICE_BYTES = 128 << 10;
   private static final int MAX_PASSED_CHANGE_IDS = 1_024;
 
-  // A snapshot pins every row that is overwritten after it, so a stalled one is abandoned.
-  private static final long MAX_ENTRIES_BEHIND_STALLED_SNAPSHOT = 50_000;
-  private static final long SNAPSHOT_STALL_TICKS =
-      Duration.ofSeconds(30).dividedBy(StreamService.TICK_INTERVAL);
-
   /** A fallback serves a reader for this long before it makes it try the stream replica again. */
   private static final long FALLBACK_SERVICE_TICKS =
       Duration.ofMinutes(1).dividedBy(StreamService.TICK_INTERVAL);
@@ -210,11 +205,8 @@ final class Subscription {
       }
     } else if (reading && ticksSinceProgress > READ_TIMEOUT_TICKS) {
       channel.decline("a background read has timed out");
-    } else if (!refuseIfPruned()
-        && snapshot != null
-        && ticksSinceProgress > SNAPSHOT_STALL_TICKS
-        && source.getAppliedPosition().index() - index() > MAX_ENTRIES_BEHIND_STALLED_SNAPSHOT) {
-      channel.decline("the snapshot is stalled");
+    } else {
+      refuseIfPruned();
     }
   }
 

@@ -56,10 +56,10 @@ public final class JsonEventWriter {
     byte[] writeTime = toBytes(Long.toString(System.currentTimeMillis()));
     for (ChangeEvent event : events) {
       if (event instanceof RowChanged row) {
- writeRow(row, writeTime);
- } else {
- writeOtherEvent(event);
- }
+        writeRow(row, writeTime);
+      } else {
+        writeOtherEvent(event);
+      }
       if (output.size() >= FLUSH_BYTES) {
         drain();
       }
@@ -69,14 +69,14 @@ public final class JsonEventWriter {
   }
 
   private void writeOtherEvent(ChangeEvent event) {
-      switch (event) {
-        case ChangeEvent.SchemaChanged change -> writeLine(SchemaEventJson.format(change));
-        case ChangeEvent.SnapshotStarted started ->
-            writeSnapshotMarker("\"started\",\"restarted\":" + started.restarted(), started);
-        case ChangeEvent.SnapshotCompleted completed ->
-            writeSnapshotMarker("\"completed\"", completed);
-        case RowChanged _, ChangeEvent.ChangePassed _ -> {}
-      }
+    switch (event) {
+      case ChangeEvent.SchemaChanged change -> writeLine(SchemaEventJson.format(change));
+      case ChangeEvent.SnapshotStarted started ->
+          writeSnapshotMarker("\"started\",\"restarted\":" + started.restarted(), started);
+      case ChangeEvent.SnapshotCompleted completed ->
+          writeSnapshotMarker("\"completed\"", completed);
+      case RowChanged _, ChangeEvent.ChangePassed _ -> {}
+    }
   }
 
   private void writeSnapshotMarker(String members, ChangeEvent event) {

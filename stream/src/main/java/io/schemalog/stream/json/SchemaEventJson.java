@@ -107,7 +107,9 @@ final class SchemaEventJson {
         + ",\"charsetName\":"
         + quote(type.collation() == null ? null : type.collation().charset())
         + ",\"enumValues\":"
-        + (type.labels().isEmpty() ? "[]" : formatArray(type.labels().stream().map(JsonText::quote)))
+        + (type.labels().isEmpty()
+            ? "[]"
+            : formatArray(type.labels().stream().map(JsonText::quote)))
         + ",\"optional\":"
         + column.nullable()
         + ",\"autoIncremented\":"
