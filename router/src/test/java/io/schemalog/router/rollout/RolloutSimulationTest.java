@@ -125,14 +125,14 @@ class RolloutSimulationTest {
       assertThat(listSavedIds()).as("saved changes").containsOnly(List.of("r1.0", "r1.2", "r1.3"));
     }
 
-    /** Repeats the command until a revert has ended, or the command has returned or refused. */
+    /** Repeats the command until a revert has run, is not needed, or may rightly be refused. */
     private void revertRollout() {
       while (true) {
         boolean hasReturned = tryCommand(commands -> commands.revert(ID, Duration.ZERO));
         Rollout last = cluster.listRollouts().getLast();
-        if (last.id().equals(ID)
-            ? hasReturned || hasInterference
-            : cluster.waitUntilStopped(last.id()) != RolloutStatus.REJECTED) {
+        boolean hasRun =
+            !last.id().equals(ID) && cluster.waitUntilStopped(last.id()) != RolloutStatus.REJECTED;
+        if (hasRun || hasInterference || (hasReturned && last.id().equals(ID))) {
           return;
         }
       }
