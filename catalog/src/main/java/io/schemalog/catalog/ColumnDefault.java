@@ -21,11 +21,22 @@ public sealed interface ColumnDefault {
   /** The statement's time, at the column's scale. */
   record CurrentTimestamp() implements ColumnDefault {}
 
-  /** A constant, already coerced to the column's type. */
-  record Literal(Object value) implements ColumnDefault {
+  /**
+   * A constant, already coerced to the column's type.
+   *
+   * @param isParenthesized whether it was written in parentheses, which MySQL shows as a generated
+   *     default, for a type that does not require them
+   */
+  record Literal(Object value, boolean isParenthesized) implements ColumnDefault {
+    public Literal(Object value) {
+      this(value, false);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof Literal literal && Objects.deepEquals(value, literal.value);
+      return other instanceof Literal literal
+          && isParenthesized == literal.isParenthesized
+          && Objects.deepEquals(value, literal.value);
     }
 
     @Override
@@ -43,7 +54,7 @@ public sealed interface ColumnDefault {
       case Null _ -> writer.writeByte(1);
       case CurrentTimestamp _ -> writer.writeByte(2);
       case Literal literal -> {
-        writer.writeByte(3);
+        writer.writeByte(literal.isParenthesized() ? 5 : 3);
         Values.encode(literal.value(), writer);
       }
       case Expression expression -> {
@@ -59,7 +70,7 @@ public sealed interface ColumnDefault {
       case 0 -> NONE;
       case 1 -> NULL;
       case 2 -> CURRENT_TIMESTAMP;
-      case 3 -> new Literal(Values.decodeNonNull(reader));
+      case 3, 5 -> new Literal(Values.decodeNonNull(reader), tag == 5);
       case 4 -> new Expression(reader.readString());
       default -> throw new MalformedDataException("unknown default tag " + tag);
     };

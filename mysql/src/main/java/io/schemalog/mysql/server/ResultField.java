@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
@@ -42,7 +43,12 @@ public record ResultField(
   }
 
   private boolean isText() {
-    return type.kind().hasCollation();
+    return isText(type);
+  }
+
+  /** An ENUM or SET in the character set {@code binary} has a collation, but holds bytes. */
+  static boolean isText(ColumnType type) {
+    return type.kind().hasCollation() && !Collation.BINARY.equals(type.collation());
   }
 
   private int getFieldType() {
@@ -103,8 +109,8 @@ public record ResultField(
           case YEAR -> ColumnFlag.NUMERIC | ColumnFlag.UNSIGNED | ColumnFlag.ZEROFILL;
           case STRING -> 0;
           case BYTES, DATE, TIME, DATETIME -> ColumnFlag.BINARY;
-          case ENUM -> ColumnFlag.ENUM;
-          case SET -> ColumnFlag.SET;
+          case ENUM -> ColumnFlag.ENUM | (isText() ? 0 : ColumnFlag.BINARY);
+          case SET -> ColumnFlag.SET | (isText() ? 0 : ColumnFlag.BINARY);
           case JSON -> ColumnFlag.BLOB | ColumnFlag.BINARY;
         };
     return typeFlags

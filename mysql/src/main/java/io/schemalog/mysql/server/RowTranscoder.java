@@ -78,7 +78,8 @@ final class RowTranscoder {
       case STRING, ENUM, SET, JSON, BYTES -> {
         // Drivers read JSON as UTF-8 whatever the connection's character set.
         if (type.collation() == null
-            || characterSet.isSameInUtf8(cursor.array(), cursor.offset(), cursor.length())) {
+            || characterSet.isSameInUtf8(cursor.array(), cursor.offset(), cursor.length())
+            || !ResultField.isText(type)) {
           writer.writeLengthEncodedBytes(cursor.array(), cursor.offset(), cursor.length());
         } else {
           writer.writeLengthEncodedBytes(characterSet.encode(cursor.getString()));

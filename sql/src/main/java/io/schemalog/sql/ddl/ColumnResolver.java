@@ -9,6 +9,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.catalog.value.ValueText;
+import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.syntax.ColumnSpec;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.TypeSpec;
@@ -81,7 +82,8 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     Column converted =
         column.withType(StringTypes.convertType(column.type(), tableCollation, column.name()));
     return column.defaultValue() instanceof ColumnDefault.Literal literal
-        ? converted.withDefault(coerceLiteral(converted, literal.value()))
+        ? converted.withDefault(
+            coerceLiteral(converted, literal.value(), literal.isParenthesized()))
         : converted;
   }
 
@@ -114,6 +116,12 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
   private ColumnDefault resolveDefault(Column column, DefaultSpec spec, boolean isExpression) {
     return switch (spec) {
       case DefaultSpec.Literal literal -> resolveLiteral(column, literal.value(), isExpression);
+      case DefaultSpec.TemporalLiteral literal -> {
+        if (!isExpression) {
+          throw DdlErrors.createInvalidDefault(column.name());
+        }
+        yield resolveLiteral(column, literal.text(), true);
+      }
       case DefaultSpec.CurrentTimestamp timestamp -> {
         if (!acceptsCurrentTimestamp(column.type(), timestamp.precision())) {
           throw DdlErrors.createInvalidDefault(column.name());
@@ -162,11 +170,12 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
         column,
         isNumeric && value instanceof byte[] bytes && bytes.length <= Long.BYTES
             ? new BigDecimal(new BigInteger(1, bytes))
-            : value);
+            : value,
+        isExpression && !SqlText.requiresParentheses(type));
   }
 
   private static void checkAcceptsLiteral(Column column) {
-    if (column.type().kind().isLargeObject() || column.type().kind() == TypeKind.JSON) {
+    if (SqlText.requiresParentheses(column.type())) {
       throw DdlErrors.create(
           SqlError.BLOB_CANNOT_HAVE_DEFAULT,
           "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value",
@@ -174,7 +183,7 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     }
   }
 
-  private static ColumnDefault coerceLiteral(Column column, Object value) {
+  private static ColumnDefault coerceLiteral(Column column, Object value, boolean isParenthesized) {
     // Unlike an INSERT, a default cannot give a label by its number or a time as empty text.
     String text = ValueText.format(value);
     List<String> labels = column.type().labels();
@@ -184,7 +193,8 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
       throw DdlErrors.createInvalidDefault(column.name());
     }
     try {
-      return new ColumnDefault.Literal(ValueCoercion.coerce(value, column.type(), column.name()));
+      return new ColumnDefault.Literal(
+          ValueCoercion.coerce(value, column.type(), column.name()), isParenthesized);
     } catch (SqlException failure) {
       String message = DdlErrors.createInvalidDefault(column.name()).getMessage();
       throw new SqlException(

@@ -5,8 +5,10 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.sql.ddl.syntax.TypeName;
 import io.schemalog.sql.ddl.syntax.TypeSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
@@ -41,7 +43,8 @@ final class TypeResolver {
       case BINARY, VARBINARY, TINYBLOB, BLOB, MEDIUMBLOB, LONGBLOB ->
           resolver.resolveString(Collations.BINARY);
       case ENUM, SET ->
-          StringTypes.createLabeledType(resolver.getKind(), spec.labels(), collation, column);
+          StringTypes.createLabeledType(
+              resolver.getKind(), resolver.decodeLabels(collation), collation, column);
       case DATE, JSON -> ColumnType.of(resolver.getKind());
       case TIME, DATETIME, TIMESTAMP -> resolver.resolveTemporal();
       case YEAR -> resolver.resolveYear();
@@ -57,6 +60,25 @@ final class TypeResolver {
         yield new ColumnType(TypeKind.SPATIAL, 0, 0, false, false, null, name);
       }
     };
+  }
+
+  /** Labels are stored as text, so bytes must be valid text, in UTF-8 for a binary column. */
+  private List<String> decodeLabels(Collation collation) {
+    String charset = collation.equals(Collations.BINARY) ? "utf8mb4" : collation.charset();
+    List<String> labels = new ArrayList<>();
+    for (Object label : spec.labels()) {
+      String text =
+          label instanceof byte[] bytes ? CharacterSets.decode(bytes, charset) : label.toString();
+      if (text == null) {
+        throw DdlErrors.create(
+            SqlError.NOT_SUPPORTED,
+            "Schemalog does not support a label of column '%s' that is not valid %s",
+            column,
+            charset);
+      }
+      labels.add(text);
+    }
+    return labels;
   }
 
   /** MySQL 8.4 keeps a display width only for ZEROFILL and for the boolean TINYINT(1). */

@@ -1,5 +1,7 @@
 package io.schemalog.sql.ddl.render;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
@@ -8,6 +10,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueText;
+import io.schemalog.sql.ddl.syntax.ExpressionText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +41,7 @@ public record ColumnDescription(
     return new ColumnDescription(
         column.name(),
         column.type().toSql(),
-        collation == null ? null : collation.name(),
+        collation == null || collation.equals(Collation.BINARY) ? null : collation.name(),
         column.nullable() ? "YES" : "NO",
         describeKey(column, definition),
         describeDefault(column),
@@ -64,9 +67,35 @@ public record ColumnDescription(
       case ColumnDefault.None _, ColumnDefault.Null _ -> null;
       case ColumnDefault.CurrentTimestamp _ -> SqlText.formatCurrentTimestamp(type);
       case ColumnDefault.Expression expression -> expression.sql();
-      case ColumnDefault.Literal(byte[] bytes) -> describeBytes(bytes);
-      case ColumnDefault.Literal(Object value) ->
+      case ColumnDefault.Literal literal when isGenerated(column) ->
+          describeAsExpression(literal.value(), type);
+      case ColumnDefault.Literal(byte[] bytes, _) -> describeBytes(bytes);
+      case ColumnDefault.Literal(Object value, _) when Collation.BINARY.equals(type.collation()) ->
+          describeBytes(ValueText.format(value, type).getBytes(UTF_8));
+      case ColumnDefault.Literal(Object value, _) ->
           type.kind() == TypeKind.BIT ? SqlText.formatBits(value) : ValueText.format(value, type);
+    };
+  }
+
+  private static boolean isGenerated(Column column) {
+    return switch (column.defaultValue()) {
+      case ColumnDefault.None _, ColumnDefault.Null _ -> false;
+      case ColumnDefault.CurrentTimestamp _, ColumnDefault.Expression _ -> true;
+      case ColumnDefault.Literal literal ->
+          literal.isParenthesized() || SqlText.requiresParentheses(column.type());
+    };
+  }
+
+  private static String describeAsExpression(Object value, ColumnType type) {
+    if (value instanceof byte[] bytes) {
+      return bytes.length == 0 ? ExpressionText.formatString("") : SqlText.formatHex(bytes);
+    }
+    String text =
+        type.kind() == TypeKind.BIT ? SqlText.formatBits(value) : ValueText.format(value, type);
+    return switch (type.family()) {
+      case INTEGER, DECIMAL, FLOAT, DOUBLE, BIT, YEAR ->
+          text.startsWith("-") ? "-(" + text.substring(1) + ")" : text;
+      default -> ExpressionText.formatString(text);
     };
   }
 
@@ -84,8 +113,7 @@ public record ColumnDescription(
     if (column.autoIncrement()) {
       words.add("auto_increment");
     }
-    if (column.defaultValue() instanceof ColumnDefault.CurrentTimestamp
-        || column.defaultValue() instanceof ColumnDefault.Expression) {
+    if (isGenerated(column)) {
       words.add("DEFAULT_GENERATED");
     }
     if (column.onUpdateCurrentTimestamp()) {

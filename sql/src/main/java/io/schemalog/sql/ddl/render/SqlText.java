@@ -23,6 +23,11 @@ public final class SqlText {
     return "`" + name.replace("`", "``") + "`";
   }
 
+  /** Returns whether a literal default of {@code type} must be written as an expression. */
+  public static boolean requiresParentheses(ColumnType type) {
+    return type.kind().isLargeObject() || type.kind() == TypeKind.JSON;
+  }
+
   static String quoteString(String text) {
     return "'"
         + text.replace("\\", "\\\\")
@@ -104,7 +109,7 @@ public final class SqlText {
       case ColumnDefault.CurrentTimestamp _ -> " DEFAULT " + formatCurrentTimestamp(type);
       case ColumnDefault.Expression expression -> " DEFAULT (" + expression.sql() + ")";
       case ColumnDefault.Literal literal ->
-          type.kind().isLargeObject() || type.kind() == TypeKind.JSON
+          literal.isParenthesized() || requiresParentheses(type)
               ? " DEFAULT (" + formatLiteral(literal.value(), type) + ")"
               : " DEFAULT " + formatLiteral(literal.value(), type);
     };

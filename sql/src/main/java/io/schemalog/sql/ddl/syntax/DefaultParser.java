@@ -49,7 +49,15 @@ final class DefaultParser {
   private static Expression readExpression(TokenCursor cursor) {
     int start = cursor.getIndex();
     cursor.expect("(");
-    DefaultSpec constant = acceptConstant(cursor);
+    DefaultSpec constant;
+    if (cursor.isAt("-", "(") && cursor.peekToken(2).kind() == Kind.NUMBER) {
+      // A dump spells DEFAULT (-5) as DEFAULT (-(5)).
+      cursor.expect("-", "(");
+      DefaultSpec negated = createNumber(cursor, "-" + cursor.readToken().value());
+      constant = cursor.accept(")") ? negated : null;
+    } else {
+      constant = acceptConstant(cursor);
+    }
     boolean isConstant = cursor.isAt(")");
     cursor.rewindTo(start);
     List<Token> tokens = cursor.readParenthesizedTokens();
@@ -76,6 +84,7 @@ final class DefaultParser {
     }
     if (cursor.isAtAny("DATE", "TIME", "TIMESTAMP") && cursor.peekToken(1).kind() == Kind.STRING) {
       cursor.readToken();
+      return new DefaultSpec.TemporalLiteral(cursor.readString());
     }
     return switch (cursor.peekToken(0).kind()) {
       case NUMBER -> createNumber(cursor, cursor.readToken().value());
@@ -85,7 +94,7 @@ final class DefaultParser {
     };
   }
 
-  private static byte[] readBytes(TokenCursor cursor) {
+  static byte[] readBytes(TokenCursor cursor) {
     return switch (cursor.peekToken(0).kind()) {
       case HEX_DIGITS -> parseHexDigits(cursor.readToken().value());
       case BINARY_DIGITS -> parseBinaryDigits(cursor.readToken().value());

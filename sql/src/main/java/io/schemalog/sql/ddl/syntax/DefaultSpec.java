@@ -12,6 +12,9 @@ public sealed interface DefaultSpec {
    */
   record Literal(@Nullable Object value) implements DefaultSpec {}
 
+  /** A string after {@code DATE}, {@code TIME} or {@code TIMESTAMP}; MySQL needs parentheses. */
+  record TemporalLiteral(String text) implements DefaultSpec {}
+
   /** {@code CURRENT_TIMESTAMP} or a synonym. */
   record CurrentTimestamp(int precision) implements DefaultSpec {}
 

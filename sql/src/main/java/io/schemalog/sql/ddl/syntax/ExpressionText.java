@@ -2,16 +2,34 @@ package io.schemalog.sql.ddl.syntax;
 
 import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.Token;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
 /**
- * Spells a default expression as {@code information_schema.columns} does. This is exact for
- * literals, column references, function calls and one infix operator. MySQL adds parentheses to
- * longer expressions and renames some functions.
+ * Spells a default expression as {@code information_schema.columns} does: each operation in
+ * parentheses, and strings with an introducer and escaped quotes.
  */
-final class ExpressionText {
+public final class ExpressionText {
+  /** Binary operators, from the loosest binding to the tightest. */
+  private static final List<List<String>> OPERATOR_LEVELS =
+      List.of(
+          List.of("or"),
+          List.of("xor"),
+          List.of("and"),
+          List.of("=", "<>", "!=", "<", "<=", ">", ">=", "<=>"),
+          List.of("|"),
+          List.of("&"),
+          List.of("<<", ">>"),
+          List.of("+", "-"),
+          List.of("*", "/", "%", "DIV", "MOD"),
+          List.of("^"));
+
+  /** Words whose operands the levels do not describe. Text that has one keeps its own brackets. */
+  private static final List<String> OTHER_SYNTAX =
+      List.of("CASE", "BETWEEN", "NOT", "IS", "IN", "LIKE", "REGEXP", "AS", "USING", "FROM");
+
   private static final Map<String, String> FUNCTION_SYNONYMS =
       Map.of(
           "current_timestamp", "now",
@@ -27,20 +45,151 @@ final class ExpressionText {
 
   private ExpressionText() {}
 
-  static String formatTokens(List<Token> tokens) {
-    StringBuilder text = new StringBuilder();
-    boolean hasTopLevelOperator = false;
+  /** Spells a string literal that was written without an introducer. */
+  public static String formatString(String value) {
+    return "_utf8mb4" + quoteString(value);
+  }
+
+  /** The dictionary escapes the text of the literal, which has escapes of its own. */
+  private static String quoteString(String value) {
+    return escape("'" + escape(value) + "'");
+  }
+
+  private static String escape(String text) {
+    return text.replace("\\", "\\\\")
+        .replace("'", "\\'")
+        .replace("\n", "\\n")
+        .replace("\r", "\\r")
+        .replace("\0", "\\0");
+  }
+
+  static String formatTokens(List<Token> written) {
+    return formatExpression(joinOperators(written));
+  }
+
+  /** The lexer gives each character of an operator such as {@code <=} its own token. */
+  private static List<Token> joinOperators(List<Token> written) {
+    List<Token> tokens = new ArrayList<>();
+    for (Token token : written) {
+      Token previous = tokens.isEmpty() ? null : tokens.getLast();
+      if (previous != null
+          && previous.kind() == Token.Kind.SYMBOL
+          && token.kind() == Token.Kind.SYMBOL
+          && previous.end() == token.start()
+          && (previous.value() + token.value()).matches("[<>!=]+|->>?")) {
+        tokens.removeLast();
+        tokens.add(
+            new Token(
+                Token.Kind.SYMBOL,
+                previous.value() + token.value(),
+                previous.start(),
+                token.end()));
+      } else {
+        tokens.add(token);
+      }
+    }
+    return tokens;
+  }
+
+  private static String formatExpression(List<Token> tokens) {
+    List<Integer> outer = listOuterIndexes(tokens);
+    if (tokens.isEmpty()
+        || outer.stream()
+            .map(tokens::get)
+            .anyMatch(token -> OTHER_SYNTAX.stream().anyMatch(token::matches))) {
+      return formatSequence(tokens);
+    }
+    for (List<String> level : OPERATOR_LEVELS) {
+      List<Integer> operators =
+          outer.stream()
+              .filter(index -> index > 0 && endsOperand(tokens.get(index - 1)))
+              .filter(index -> level.stream().anyMatch(tokens.get(index)::matches))
+              .toList();
+      if (!operators.isEmpty()) {
+        return formatOperations(tokens, operators);
+      }
+    }
+    Token first = tokens.getFirst();
+    List<Token> rest = tokens.subList(1, tokens.size());
+    if (first.matches("-")) {
+      return "-(" + formatExpression(rest) + ")";
+    }
+    if (first.matches("(") && outer.size() == 2) {
+      return formatList(rest.subList(0, rest.size() - 1));
+    }
+    if (first.kind() == Token.Kind.WORD && outer.size() == 3 && rest.getFirst().matches("(")) {
+      return formatWord(first, true) + "(" + formatList(rest.subList(1, rest.size() - 1)) + ")";
+    }
+    return formatSequence(tokens);
+  }
+
+  /** Operators associate to the left, and a run of AND or of OR shares one pair of parentheses. */
+  private static String formatOperations(List<Token> tokens, List<Integer> operators) {
+    Token firstOperator = tokens.get(operators.getFirst());
+    boolean isFlat = firstOperator.matches("AND") || firstOperator.matches("OR");
+    StringBuilder text = new StringBuilder("(".repeat(isFlat ? 1 : operators.size()));
+    text.append(formatExpression(tokens.subList(0, operators.getFirst())));
+    for (int index = 0; index < operators.size(); index++) {
+      boolean isLast = index + 1 == operators.size();
+      int end = isLast ? tokens.size() : operators.get(index + 1);
+      String operator =
+          switch (tokens.get(operators.get(index)).value().toLowerCase(Locale.ROOT)) {
+            case "!=" -> "<>";
+            case "mod" -> "%";
+            case "div" -> "DIV";
+            case String other -> other;
+          };
+      text.append(' ').append(operator).append(' ');
+      text.append(formatExpression(tokens.subList(operators.get(index) + 1, end)));
+      text.append(isFlat && !isLast ? "" : ")");
+    }
+    return text.toString();
+  }
+
+  private static String formatList(List<Token> tokens) {
+    List<String> items = new ArrayList<>();
+    int start = 0;
+    for (int index : listOuterIndexes(tokens)) {
+      if (tokens.get(index).matches(",")) {
+        items.add(formatExpression(tokens.subList(start, index)));
+        start = index + 1;
+      }
+    }
+    items.add(formatExpression(tokens.subList(start, tokens.size())));
+    return String.join(",", items);
+  }
+
+  /** Returns the indexes of the tokens that no parentheses enclose, with the outer parentheses. */
+  private static List<Integer> listOuterIndexes(List<Token> tokens) {
+    List<Integer> indexes = new ArrayList<>();
     int depth = 0;
+    for (int index = 0; index < tokens.size(); index++) {
+      depth -= tokens.get(index).matches(")") ? 1 : 0;
+      if (depth == 0) {
+        indexes.add(index);
+      }
+      depth += tokens.get(index).matches("(") ? 1 : 0;
+    }
+    return indexes;
+  }
+
+  private static boolean endsOperand(Token token) {
+    return token.kind() == Token.Kind.SYMBOL
+        ? token.matches(")")
+        : !token.matches("INTERVAL")
+            && OPERATOR_LEVELS.stream().flatMap(List::stream).noneMatch(token::matches);
+  }
+
+  private static String formatSequence(List<Token> tokens) {
+    StringBuilder text = new StringBuilder();
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
       Token previous = tokens.get(Math.max(index - 1, 0));
       boolean followsOperand =
           index > 0 && (previous.kind() != Token.Kind.SYMBOL || previous.matches(")"));
       boolean followsIntroducer = followsOperand && isIntroducer(previous);
-      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
       if (token.kind() == Token.Kind.SYMBOL) {
-        boolean isInfix = followsOperand && "+-*/%".contains(token.value());
-        hasTopLevelOperator |= isInfix && depth == 0;
+        boolean isInfix = followsOperand && !"(),.".contains(token.value());
         text.append(isInfix ? " " + token.value() + " " : token.value());
       } else {
         boolean isCall = index + 1 < tokens.size() && tokens.get(index + 1).matches("(");
@@ -52,13 +201,13 @@ final class ExpressionText {
                 : formatOperand(token, isCall, followsIntroducer));
       }
     }
-    return hasTopLevelOperator ? "(" + text + ")" : text.toString();
+    return text.toString();
   }
 
   private static String formatOperand(Token token, boolean isCall, boolean followsIntroducer) {
     String value = token.value();
     return switch (token.kind()) {
-      case STRING -> (followsIntroducer ? "" : "_utf8mb4") + "\\'" + value + "\\'";
+      case STRING -> followsIntroducer ? quoteString(value) : formatString(value);
       case QUOTED_IDENTIFIER -> "`" + value + "`";
       case HEX_DIGITS -> "0x" + value.toLowerCase(Locale.ROOT);
       case BINARY_DIGITS -> "0b" + value;

@@ -2,6 +2,7 @@ package io.schemalog.sql.ddl.syntax;
 
 import static java.util.Map.entry;
 
+import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.math.BigInteger;
 import java.util.List;
@@ -54,9 +55,9 @@ final class TypeParser {
     }
     boolean national = cursor.accept("NATIONAL") || cursor.isAtAny("NCHAR", "NVARCHAR");
     TypeName name = readTypeName(cursor);
-    List<String> labels =
+    List<Object> labels =
         name == TypeName.ENUM || name == TypeName.SET
-            ? cursor.readParenthesizedList(cursor::readString)
+            ? cursor.readParenthesizedList(() -> readLabel(cursor))
             : List.of();
     List<Long> arguments = readArguments(cursor, name);
     boolean unsigned = false;
@@ -82,6 +83,12 @@ final class TypeParser {
     }
     return new TypeSpec(
         name, arguments, labels, unsigned, zerofill, characterSet, null, binaryCollation);
+  }
+
+  private static Object readLabel(TokenCursor cursor) {
+    return cursor.isAt(Token.Kind.HEX_DIGITS) || cursor.isAt(Token.Kind.BINARY_DIGITS)
+        ? DefaultParser.readBytes(cursor)
+        : cursor.readString();
   }
 
   private static TypeName readTypeName(TokenCursor cursor) {

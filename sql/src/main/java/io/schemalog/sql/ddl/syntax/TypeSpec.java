@@ -7,13 +7,14 @@ import org.jspecify.annotations.Nullable;
  * A column type as written, with synonyms replaced.
  *
  * @param arguments the numbers in parentheses
- * @param labels the values of an {@code ENUM} or {@code SET}
+ * @param labels the values of an {@code ENUM} or {@code SET}: each a {@code String}, or a {@code
+ *     byte[]} in the column's character set
  * @param binaryCollation whether the {@code BINARY} attribute was written
  */
 public record TypeSpec(
     TypeName name,
     List<Long> arguments,
-    List<String> labels,
+    List<Object> labels,
     boolean unsigned,
     boolean zerofill,
     @Nullable String characterSet,
