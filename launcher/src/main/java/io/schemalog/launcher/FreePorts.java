@@ -12,11 +12,12 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Reserves loopback TCP ports for a temporary cluster until this process exits.
+ * Reserves loopback ports for a temporary cluster until this process exits.
  *
  * <p>A node's ports are unbound before it starts and while it is down, so a free port may belong to
- * another temporary cluster. A reservation is therefore a UDP socket bound to the same port number.
- * It excludes the processes of all users, and the kernel releases it after a crash.
+ * another temporary cluster. A reservation is therefore a UDP socket bound to the same port number,
+ * at another loopback address than the nodes use. It excludes the processes of all users, and the
+ * kernel releases it after a crash.
  */
 public final class FreePorts {
   /**
@@ -27,6 +28,7 @@ public final class FreePorts {
 
   private static final int LAST_PORT = 13_299;
   private static final int MAX_ATTEMPTS = 100;
+  private static final InetAddress RESERVATION_ADDRESS = InetAddress.ofLiteral("127.0.0.2");
 
   /** Keeps the sockets reachable, since garbage collection would close them. */
   private static final List<DatagramSocket> reservations = new ArrayList<>();
@@ -61,8 +63,9 @@ public final class FreePorts {
     List<DatagramSocket> sockets = new ArrayList<>();
     try {
       for (int port = basePort; port < basePort + portCount; port++) {
-        // The reservation comes first, so that the TCP probe never binds another cluster's port.
-        sockets.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        // The reservation comes first, so that the probes never bind another cluster's port.
+        sockets.add(new DatagramSocket(port, RESERVATION_ADDRESS));
+        new DatagramSocket(port, InetAddress.getLoopbackAddress()).close();
         new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
       }
     } catch (IOException _) {

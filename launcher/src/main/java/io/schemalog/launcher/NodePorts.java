@@ -5,6 +5,7 @@ import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -51,6 +52,9 @@ public final class NodePorts {
     while (true) {
       try (ServerSocket socket = new ServerSocket()) {
         socket.bind(address.resolve());
+        if (node.name().isServer() && address.equals(node.transportAddress())) {
+          new DatagramSocket(address.resolve()).close();
+        }
         return;
       } catch (IOException e) {
         if (deadline.hasPassed()) {

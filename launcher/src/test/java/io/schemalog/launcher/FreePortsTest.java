@@ -36,7 +36,7 @@ class FreePortsTest {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThat(FreePorts.tryReservePorts(listener.getLocalPort(), 1)).isFalse();
       // Binding fails if the refused reservation has leaked its socket.
-      new DatagramSocket(listener.getLocalSocketAddress()).close();
+      new DatagramSocket(listener.getLocalPort()).close();
     }
   }
 

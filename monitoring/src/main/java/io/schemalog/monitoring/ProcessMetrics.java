@@ -34,6 +34,10 @@ public final class ProcessMetrics {
         "service",
         () -> sumByService(traffic, TrafficCounters::getSentBytes));
     registry.addCounter(
+        "sent_datagrams",
+        "Datagrams sent with queries, responses and probes.",
+        () -> traffic.stream().mapToLong(TrafficCounters::getSentDatagramCount).sum());
+    registry.addCounter(
         "received_bytes",
         "Bytes of node messages received, after TLS.",
         "service",

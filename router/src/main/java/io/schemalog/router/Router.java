@@ -14,6 +14,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
@@ -85,7 +86,15 @@ final class Router {
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
       RoutingContext context =
-          new RoutingContext(loop, tracker, plans, settings, metrics, resultBudget, resultWorker);
+          new RoutingContext(
+              loop,
+              DatagramEndpoint.open(loop, name),
+              tracker,
+              plans,
+              settings,
+              metrics,
+              resultBudget,
+              resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
       router.start();
       traffic.add(loop.getTraffic());

@@ -6,6 +6,7 @@ import io.schemalog.monitoring.ProcessMetrics;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.EventLoop;
@@ -34,6 +35,7 @@ final class DatabaseServer {
   private final NettyEventLoop loop;
   private final ReplicaHost replica;
   private final ServerContext context;
+  private final DatagramEndpoint datagrams;
   private final ShardStateMachine machine;
 
   /**
@@ -68,7 +70,8 @@ final class DatabaseServer {
             replica.log(),
             ServerOptions.of(directory.config()),
             HeapLimiter::getUsedBytes);
-    this.machine = new ShardStateMachine(context, name.member(), failureHandler::accept);
+    this.datagrams = DatagramEndpoint.open(loop, name);
+    this.machine = new ShardStateMachine(context, name.member(), datagrams, failureHandler::accept);
     loop.setFailureHandler(failureHandler);
   }
 
@@ -81,9 +84,9 @@ final class DatabaseServer {
     ServiceRegistry services =
         new ServiceRegistry()
             .add(ReplicaHost.PROTOCOL, replica::newConnectionHandler)
-            .add(QueryMessage.PROTOCOL, machine.queries()::newConnectionHandler)
             .add(TrackerMessage.PROTOCOL, machine.publisher()::newConnectionHandler)
             .add(StreamMessage.PROTOCOL, machine.streams()::newHandler);
+    datagrams.register(services, QueryMessage.PROTOCOL, machine.queries()::newConnectionHandler);
     ControlRequest.PROTOCOL.register(services, machine.control()::handleRequest);
     loop.listen(name, services);
 

@@ -3,7 +3,9 @@ package io.schemalog.server;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.transport.Connector;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
@@ -52,13 +54,14 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   private @Nullable PrimaryTerm primaryTerm;
   private Duration applyDelay = Duration.ZERO;
 
-  ShardStateMachine(ServerContext context, int member, Consumer<Exception> failureHandler) {
+  ShardStateMachine(
+      ServerContext context, int member, Connector connector, Consumer<Exception> failureHandler) {
     this.context = context;
     this.log = context.log();
     this.state = context.state();
     this.failureHandler = failureHandler;
     PublishedState published = new PublishedState(context, () -> !applyDelay.isZero());
-    this.queries = new QueryService(context);
+    this.queries = new QueryService(context, NodeName.server(state.shard(), member), connector);
     this.control = new ControlService(context, this);
     this.publisher = new SchemaPublisher(context.loop(), published);
     publisher.setAcknowledgementListener(index -> recordIfPrimary(acknowledgements, index));

@@ -114,6 +114,16 @@ final class RouterFixture implements Connection<QueryMessage> {
     return response;
   }
 
+  /** Delivers {@code read} as another member does that received it in {@code witnessedTerm}. */
+  CompletableFuture<QueryResponse> submitWitnessed(Execute read, long witnessedTerm) {
+    handler.onMessage(this, new QueryRequest.Identify(sessionId));
+    CompletableFuture<QueryResponse> response = new CompletableFuture<>();
+    responses.put(read.correlationId(), response);
+    RouterFixture witness = new RouterFixture(server);
+    witness.handler.onDatagram(witness, new QueryRequest.Witnessed(sessionId, witnessedTerm, read));
+    return response;
+  }
+
   QueryResponse call(String sql) {
     return server.await(submit(sql));
   }

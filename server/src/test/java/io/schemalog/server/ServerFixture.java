@@ -60,6 +60,7 @@ final class ServerFixture {
       new ShardStateMachine(
           context,
           0,
+          loop,
           failure -> {
             throw new AssertionError(failure);
           });

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class ClusterDirectory {
   private FileTime configModifiedTime;
   private @Nullable SslContext serverSslContext;
   private @Nullable SslContext clientSslContext;
+  private @Nullable SSLContext dtlsContext;
 
   private ClusterDirectory(Path path) throws IOException {
     this.path = path;
@@ -179,6 +181,19 @@ public final class ClusterDirectory {
                   .endpointIdentificationAlgorithm(null));
     }
     return clientSslContext;
+  }
+
+  /** Returns the DTLS context of a node, for both ends of a handshake. */
+  public synchronized SSLContext getDtlsContext() {
+    if (dtlsContext == null) {
+      List<X509Certificate> chain = PemFiles.readCertificates(getNodeCertificateFile(path));
+      dtlsContext =
+          DtlsContexts.create(
+              PemFiles.readPrivateKey(getNodeKeyFile(path), chain.getFirst()),
+              chain,
+              PemFiles.readCertificates(getAuthorityCertificateFile(path)));
+    }
+    return dtlsContext;
   }
 
   private SslContext buildSslContext(Supplier<SslContextBuilder> builder) {

@@ -29,9 +29,16 @@ public final class Settings {
     NEVER
   }
 
+  /** When small reads travel as datagrams. */
+  public enum DatagramMode {
+    AUTO,
+    NEVER
+  }
+
   /** How a read on a primary is made linearizable. */
   public enum PrimaryReadMode {
     AUTO,
+    RELAY,
     TERM_WITNESS,
     READ_INDEX
   }
@@ -81,7 +88,13 @@ public final class Settings {
           Setting.ofChoice(
               "primary_read_mode",
               PrimaryReadMode.AUTO,
-              "term_witness, read_index or auto (by shard count): how primary reads are linearized."));
+              "How primary reads are linearized: relay, term_witness, read_index, or auto, which is relay with datagrams and otherwise term_witness."));
+  public static final Setting<DatagramMode> DATAGRAMS =
+      declare(
+          Setting.ofChoice(
+              "datagrams",
+              DatagramMode.AUTO,
+              "auto sends reads by key over UDP where that works, unless servers are packed; never uses only TCP."));
   public static final Setting<Duration> MAX_REPLICA_LAG =
       declare(
           Setting.ofDuration(
@@ -150,6 +163,11 @@ public final class Settings {
   /** Parses the value on every call; callers on a hot path keep the result. */
   public <T> T get(Setting<T> setting) {
     return setting.parser().apply(overrides.getOrDefault(setting.key(), setting.defaultText()));
+  }
+
+  /** Packed servers share busy connections, whose acknowledgements travel with the data. */
+  public boolean usesDatagrams() {
+    return get(DATAGRAMS) == DatagramMode.AUTO && get(SERVERS_PER_PROCESS) == 1;
   }
 
   /** Returns the values that were set explicitly, by key. */

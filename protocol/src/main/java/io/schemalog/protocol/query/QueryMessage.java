@@ -5,7 +5,10 @@ import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.query.QueryRequest.Commit;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryRequest.GetTerm;
+import io.schemalog.protocol.query.QueryRequest.Identify;
+import io.schemalog.protocol.query.QueryRequest.Relay;
 import io.schemalog.protocol.query.QueryRequest.Rollback;
+import io.schemalog.protocol.query.QueryRequest.Witnessed;
 import io.schemalog.protocol.query.QueryResponse.Failed;
 import io.schemalog.protocol.query.QueryResponse.NotPrimary;
 import io.schemalog.protocol.query.QueryResponse.Overloaded;
@@ -27,6 +30,9 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(2, Commit.class, Commit::encode, Commit::decode)
           .add(3, Rollback.class, Rollback::encode, Rollback::decode)
           .add(4, GetTerm.class, GetTerm::encode, GetTerm::decode)
+          .add(5, Identify.class, Identify::encode, Identify::decode)
+          .add(6, Relay.class, Relay::encode, Relay::decode)
+          .add(7, Witnessed.class, Witnessed::encode, Witnessed::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)

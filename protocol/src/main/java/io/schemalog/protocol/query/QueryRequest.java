@@ -3,6 +3,7 @@ package io.schemalog.protocol.query;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.cluster.NodeName;
 import org.jspecify.annotations.Nullable;
 
 /** A request on a query connection. Responses carry its correlation id and arrive in any order. */
@@ -104,6 +105,57 @@ public sealed interface QueryRequest extends QueryMessage {
 
     static GetTerm decode(ByteReader reader) {
       return new GetTerm(reader.readVarLong());
+    }
+  }
+
+  /** Tells a server on which connection to answer the {@link Relay}s of {@code sessionId}. */
+  record Identify(long sessionId) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeLong(sessionId);
+    }
+
+    static Identify decode(ByteReader reader) {
+      return new Identify(reader.readLong());
+    }
+  }
+
+  /**
+   * Asks a replica to pass an autocommit SELECT to the primary as {@link Witnessed}. The primary
+   * answers the router, under a correlation id of the router's connection to it. Any of the three
+   * messages may be lost.
+   */
+  record Relay(long sessionId, int primaryMember, Execute read) implements QueryRequest {
+    public Relay {
+      if (primaryMember < 0 || primaryMember >= NodeName.MEMBER_COUNT) {
+        throw new IllegalArgumentException("primaryMember " + primaryMember + " is not a member");
+      }
+    }
+
+    void encode(ByteWriter writer) {
+      writer.writeLong(sessionId);
+      writer.writeByte(primaryMember);
+      read.encode(writer);
+    }
+
+    static Relay decode(ByteReader reader) {
+      return new Relay(reader.readLong(), reader.readByte(), Execute.decode(reader));
+    }
+  }
+
+  /**
+   * A read that another member received while it was in {@code term}, or with 0 if it vouches for
+   * none. A primary that is still in that term may answer at once: two of three members were in it
+   * after the read arrived, so no later term had a majority before.
+   */
+  record Witnessed(long sessionId, long term, Execute read) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeLong(sessionId);
+      writer.writeVarLong(term);
+      read.encode(writer);
+    }
+
+    static Witnessed decode(ByteReader reader) {
+      return new Witnessed(reader.readLong(), reader.readVarLong(), Execute.decode(reader));
     }
   }
 }

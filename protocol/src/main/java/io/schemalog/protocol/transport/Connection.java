@@ -2,6 +2,9 @@ package io.schemalog.protocol.transport;
 
 /** An ordered, reliable message channel. Used only on the thread of its {@link EventLoop}. */
 public interface Connection<M> {
+  /** A message with this many bytes of variable content still fits in a datagram. */
+  int MAX_DATAGRAM_PAYLOAD_BYTES = 1100;
+
   /**
    * Encodes {@code message} now and writes it at the end of the loop iteration, together with the
    * others. Messages sent before the connection is open are queued; after it is closed, dropped.
@@ -10,6 +13,25 @@ public interface Connection<M> {
    * @throws IllegalArgumentException if the encoding exceeds {@link Protocol#MAX_MESSAGE_BYTES}
    */
   void send(M message);
+
+  /**
+   * Sends a small message that may be lost, duplicated or overtaken, but is not delivered once the
+   * receiver's end has closed. It leaves as a datagram if {@link #usesDatagrams} and it fits, and
+   * otherwise as by {@link #send}.
+   */
+  default void sendDatagram(M message) {
+    send(message);
+  }
+
+  /** Returns whether the last probe found that datagrams arrive in both directions. */
+  default boolean usesDatagrams() {
+    return false;
+  }
+
+  /**
+   * On an outgoing connection, starts to negotiate datagrams or to check that they still arrive.
+   */
+  default void probeDatagrams() {}
 
   /**
    * Returns whether the connection is open and its send queue is short. After a false result,

@@ -22,6 +22,11 @@ public interface ConnectionHandler<M> {
 
   void onMessage(Connection<M> connection, M message);
 
+  /** Receives a message that arrived as a datagram; see {@link Connection#sendDatagram}. */
+  default void onDatagram(Connection<M> connection, M message) {
+    onMessage(connection, message);
+  }
+
   default void onWritable(Connection<M> connection) {}
 
   /**

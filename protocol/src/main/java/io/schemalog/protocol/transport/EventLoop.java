@@ -1,11 +1,10 @@
 package io.schemalog.protocol.transport;
 
-import io.schemalog.protocol.cluster.NodeName;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /** One thread with its timers and connections. Simulators implement it to run the same code. */
-public interface EventLoop extends Executor {
+public interface EventLoop extends Executor, Connector {
   /** A scheduled task. */
   interface Timer {
     void cancel();
@@ -24,7 +23,4 @@ public interface EventLoop extends Executor {
 
   /** Returns a monotonic time, for timeouts only. */
   long nanoTime();
-
-  /** Starts to connect. A failure is reported through the handler; nothing reconnects by itself. */
-  <M> Connection<M> connect(NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler);
 }

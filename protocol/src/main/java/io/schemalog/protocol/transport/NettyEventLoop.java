@@ -6,6 +6,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -86,6 +87,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         });
   }
 
+  /** Binds a UDP socket, which closes with this loop's thread. Blocks; not for the loop. */
+  public DatagramSocket openDatagramSocket(InetSocketAddress address) {
+    return new NettyDatagramSocket(this, address);
+  }
+
   @Override
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
@@ -113,7 +119,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                           new ClientHandshake(
                               channel, hello, directory.getSecret(credential), connection)));
             }))
-        .connect(directory.getRoutes().getAddress(localName, target).resolve())
+        .connect(resolve(target))
         .addListener(connected -> {
           if (!connected.isSuccess()) {
             connection.onClosed(connected.cause());
@@ -157,6 +163,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void close() {
     thread.close();
+  }
+
+  InetSocketAddress resolve(NodeConfig target) {
+    return directory.getRoutes().getAddress(localName, target).resolve();
   }
 
   FrameBuffers getBuffers() {

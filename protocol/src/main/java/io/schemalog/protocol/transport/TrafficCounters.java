@@ -1,11 +1,18 @@
 package io.schemalog.protocol.transport;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Bytes of framed messages by service, before TLS. Written by one loop, readable by any thread. */
 public final class TrafficCounters {
   private final AtomicLongArray sent = new AtomicLongArray(Service.values().length);
   private final AtomicLongArray received = new AtomicLongArray(Service.values().length);
+
+  private final AtomicLong sentDatagramCount = new AtomicLong();
+
+  public long getSentDatagramCount() {
+    return sentDatagramCount.get();
+  }
 
   public long getSentBytes(Service service) {
     return sent.get(service.ordinal());
@@ -17,6 +24,12 @@ public final class TrafficCounters {
 
   void addSent(Service service, int byteCount) {
     sent.setOpaque(service.ordinal(), sent.getPlain(service.ordinal()) + byteCount);
+  }
+
+  /** Only queries use datagrams. Their bytes are counted after encryption. */
+  void addSentDatagram(int byteCount) {
+    sentDatagramCount.setOpaque(sentDatagramCount.getPlain() + 1);
+    addSent(Service.QUERY, byteCount);
   }
 
   void addReceived(Service service, int byteCount) {

@@ -3,7 +3,9 @@ package io.schemalog.replication.simulation;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
 
-/** A read that is accepted, by read index or by a term witness, sees every acknowledged write. */
+/**
+ * A read that is accepted, by read index, a term witness or a relay, sees every acknowledged write.
+ */
 final class LinearizableReads implements Invariant {
   private final Simulation simulation;
   private long acknowledgedIndex;
@@ -21,7 +23,7 @@ final class LinearizableReads implements Invariant {
     }
   }
 
-  /** Reads in both modes from {@code primary}, which may have been deposed without knowing it. */
+  /** Reads in all modes from {@code primary}, which may have been deposed without knowing it. */
   void issueReads(SimulatedProcess primary) {
     long requiredIndex = acknowledgedIndex;
     Member member = primary.member();
@@ -38,9 +40,23 @@ final class LinearizableReads implements Invariant {
           if (witness.member().witnessTerm() == term) {
             requireFresh("term witness", appliedIndex, requiredIndex);
           }
+          relayRead(primary, witness.member().witnessTerm(), requiredIndex);
         });
       }
     }
+  }
+
+  /** The datagram arrives twice, and the second copy may be seconds late. */
+  private void relayRead(SimulatedProcess primary, long witnessedTerm, long requiredIndex) {
+    Runnable read =
+        () -> {
+          Member member = primary.member();
+          if (member.role() == Role.PRIMARY && member.term() == witnessedTerm) {
+            requireFresh("relay", member.appliedIndex(), requiredIndex);
+          }
+        };
+    primary.execute(read);
+    simulation.scheduler().schedule(requiredIndex * 37 % 3000, () -> primary.execute(read));
   }
 
   private void requireFresh(String mode, long appliedIndex, long requiredIndex) {

@@ -34,6 +34,10 @@ final class HedgeScheduler {
     requests.add(new Request(link, correlationId, nowNanos, onLate));
   }
 
+  long getDelayNanos() {
+    return delay.getNanos();
+  }
+
   void hedgeLateRequests() {
     long nowNanos = loop.nanoTime();
     while (isOldestRequestLate(nowNanos)) {

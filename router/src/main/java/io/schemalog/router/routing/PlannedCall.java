@@ -12,6 +12,7 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.RequestId;
+import io.schemalog.protocol.transport.Connection;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PositionalInserts;
 import io.schemalog.sql.query.Query;
@@ -108,19 +109,19 @@ abstract class PlannedCall extends ShardCall {
 
   /** Sends the plan for the version of the table that has {@code fingerprint}. */
   final void sendRead(ServerLink link, ReadMode mode, Fingerprint fingerprint) {
-    sendRead(link, beginAttempt(link), mode, fingerprint);
-  }
-
-  /** Sends a read whose response goes to the receiver of {@code correlationId}. */
-  final void sendRead(ServerLink link, long correlationId, ReadMode mode, Fingerprint fingerprint) {
     send(
         link,
-        correlationId,
-        fingerprint,
-        mode,
-        null,
-        QueryRequest.AUTOCOMMIT,
-        /* beginsTransaction= */ false);
+        createRequest(beginAttempt(link), fingerprint, mode, null, QueryRequest.AUTOCOMMIT, false));
+  }
+
+  /** Returns an autocommit read of the current plan. */
+  final QueryRequest.Execute createRead(long correlationId, ReadMode mode) {
+    Fingerprint fingerprint = getPlan().definition().fingerprint();
+    return createRequest(correlationId, fingerprint, mode, null, QueryRequest.AUTOCOMMIT, false);
+  }
+
+  final boolean fitsInDatagram() {
+    return getPlan().encoded().length + parameters.length <= Connection.MAX_DATAGRAM_PAYLOAD_BYTES;
   }
 
   final void sendToPrimary(
@@ -130,7 +131,10 @@ abstract class PlannedCall extends ShardCall {
       long transactionId,
       boolean beginsTransaction) {
     Fingerprint fingerprint = getPlan().definition().fingerprint();
-    send(link, beginAttempt(link), fingerprint, mode, requestId, transactionId, beginsTransaction);
+    send(
+        link,
+        createRequest(
+            beginAttempt(link), fingerprint, mode, requestId, transactionId, beginsTransaction));
   }
 
   @Override
@@ -166,28 +170,30 @@ abstract class PlannedCall extends ShardCall {
             : new Outcome.Failed(refusal));
   }
 
-  private void send(
-      ServerLink link,
+  private QueryRequest.Execute createRequest(
       long correlationId,
       Fingerprint fingerprint,
       ReadMode mode,
       @Nullable RequestId requestId,
       long transactionId,
       boolean beginsTransaction) {
+    return new QueryRequest.Execute(
+        correlationId,
+        part.query().tableName(),
+        fingerprint,
+        viewSchemaIndex,
+        minimumSchemaIndex,
+        mode,
+        requestId,
+        transactionId,
+        beginsTransaction,
+        getPlan().encoded(),
+        parameters);
+  }
+
+  private void send(ServerLink link, QueryRequest.Execute request) {
     try {
-      link.send(
-          new QueryRequest.Execute(
-              correlationId,
-              part.query().tableName(),
-              fingerprint,
-              viewSchemaIndex,
-              minimumSchemaIndex,
-              mode,
-              requestId,
-              transactionId,
-              beginsTransaction,
-              getPlan().encoded(),
-              parameters));
+      link.send(request);
     } catch (IllegalArgumentException e) {
       fail(
           new SqlException(

@@ -2,16 +2,23 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A linearizable read. With a witness it costs one round trip; without one, or if the witness does
- * not confirm the rows, the primary confirms its leadership itself. Neither way trusts a clock.
+ * A linearizable read, for which a second server must be in the primary's term after the read has
+ * arrived. No way of showing that trusts a clock:
+ *
+ * <ul>
+ *   <li>A relay passes the read on with its term: three messages in sequence.
+ *   <li>A term witness is asked beside the primary: four messages, two in sequence.
+ *   <li>Otherwise, or if those fail, the primary asks a replica itself: four in sequence.
+ * </ul>
  */
-final class PrimaryRead extends PlannedCall {
+final class PrimaryRead extends ReadCall {
   private boolean usesWitness;
   private TermWitness.@Nullable Probe probe;
   private QueryResponse.@Nullable Rows unconfirmedRows;
@@ -20,7 +27,7 @@ final class PrimaryRead extends PlannedCall {
   PrimaryRead(
       ShardClient shard, QueryPart part, long deadlineNanos, Consumer<CallOutcome> listener) {
     super(shard, part, deadlineNanos, listener);
-    this.usesWitness = shard.getContext().settings().usesTermWitness();
+    this.usesWitness = getMode() == Settings.PrimaryReadMode.TERM_WITNESS;
   }
 
   @Override
@@ -32,6 +39,12 @@ final class PrimaryRead extends PlannedCall {
     primary = updatePlan() ? findWritablePrimary() : null;
     if (primary == null) {
       return;
+    }
+    if (getMode() == Settings.PrimaryReadMode.RELAY && isLookup()) {
+      ServerLink relay = shard.getReplicas().chooseWitness(primary.getMemberBit());
+      if (relay != null && trySendRelayedLookup(relay, primary)) {
+        return;
+      }
     }
     ServerLink witness =
         usesWitness ? shard.getReplicas().chooseWitness(primary.getMemberBit()) : null;
@@ -48,6 +61,15 @@ final class PrimaryRead extends PlannedCall {
     } else {
       super.handleResponse(source, response);
     }
+  }
+
+  @Override
+  @Nullable ServerLink chooseHedgeCarrier(ServerLink carrier, ServerLink executor) {
+    return shard.getReplicas().chooseWitness(carrier.getMemberBit() | executor.getMemberBit());
+  }
+
+  private Settings.PrimaryReadMode getMode() {
+    return shard.getContext().settings().primaryReadMode();
   }
 
   void releaseRowsIfDecided() {

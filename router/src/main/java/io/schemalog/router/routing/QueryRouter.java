@@ -26,6 +26,7 @@ public final class QueryRouter {
 
   private final RoutingContext context;
   private final HedgeScheduler hedges;
+  private final HedgeScheduler relayHedges;
   private final List<ShardClient> shards;
   private long lastTransactionId;
   private int definitionShard;
@@ -40,10 +41,12 @@ public final class QueryRouter {
   public QueryRouter(RoutingContext context, long sessionId) {
     this.context = context;
     this.hedges = new HedgeScheduler(context.loop());
+    this.relayHedges = new HedgeScheduler(context.loop());
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
     this.shards =
         IntStream.range(0, context.settings().shardCount())
-            .mapToObj(shard -> new ShardClient(context, shard, sessionId, hedges, pingDelay))
+            .mapToObj(
+                shard -> new ShardClient(context, shard, sessionId, hedges, relayHedges, pingDelay))
             .toList();
     this.lastAnyShard = Math.floorMod(sessionId, shards.size());
   }
@@ -200,6 +203,7 @@ public final class QueryRouter {
   private void onTick() {
     ticking = false;
     hedges.hedgeLateRequests();
+    relayHedges.hedgeLateRequests();
     long now = context.loop().nanoTime();
     for (ShardClient shard : shards) {
       if (shard.getCalls().size() > 0) {

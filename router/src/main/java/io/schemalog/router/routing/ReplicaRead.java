@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * columns are the same in its version; the result keeps the current labels. A point lookup that is
  * late is also sent to the other replica.
  */
-final class ReplicaRead extends PlannedCall {
+final class ReplicaRead extends ReadCall {
   private int triedMembers;
   private boolean triedOlderVersion;
   private boolean shed;
@@ -40,13 +40,17 @@ final class ReplicaRead extends PlannedCall {
     } else if (server.isWritable()) {
       triedMembers |= server.getMemberBit();
       triedOlderVersion = false;
-      sendRead(server, ReadMode.REPLICA, getPlan().definition().fingerprint());
-      if (getPlan().isPointLookup()) {
-        shard
-            .getHedges()
-            .addRequest(server, getCorrelationId(), new Hedge(server, getCorrelationId()));
+      if (isLookup()) {
+        sendReplicaLookup(server);
+      } else {
+        sendRead(server, ReadMode.REPLICA, getPlan().definition().fingerprint());
       }
     }
+  }
+
+  @Override
+  @Nullable ServerLink chooseHedgeCarrier(ServerLink carrier, ServerLink executor) {
+    return shard.getReplicas().chooseHedgeReader(triedMembers);
   }
 
   @Override
@@ -95,38 +99,5 @@ final class ReplicaRead extends PlannedCall {
     }
     ServerLink primary = shard.findPrimary();
     return primary == null || (triedMembers & primary.getMemberBit()) != 0 ? null : primary;
-  }
-
-  /** A copy of one attempt. Only its rows count, and only while that attempt is unanswered. */
-  private final class Hedge implements Runnable, ServerLink.Receiver {
-    private final ServerLink attemptLink;
-    private final long attemptCorrelationId;
-
-    Hedge(ServerLink attemptLink, long attemptCorrelationId) {
-      this.attemptLink = attemptLink;
-      this.attemptCorrelationId = attemptCorrelationId;
-    }
-
-    @Override
-    public void run() {
-      ServerLink other = shard.getReplicas().chooseHedgeReader(triedMembers);
-      if (other != null && other.isWritable()) {
-        shard.getContext().metrics().countRetry(RoutingMetrics.Retry.REPLICA_SLOW);
-        sendRead(
-            other, other.addReceiver(this), ReadMode.REPLICA, getPlan().definition().fingerprint());
-      }
-    }
-
-    @Override
-    public void onResponse(ServerLink source, QueryResponse response) {
-      if (response instanceof QueryResponse.Rows rows
-          && attemptLink.hasReceiver(attemptCorrelationId)) {
-        shard.getReplicas().markSlow(attemptLink);
-        finishWithRows(rows);
-      }
-    }
-
-    @Override
-    public void onConnectionLost() {}
   }
 }

@@ -2,6 +2,7 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.server.MemoryBudget;
+import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.tracker.ClusterView;
@@ -11,7 +12,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What every part of one loop's routing needs. All but {@code loop} are shared between loops.
+ * What every part of one loop's routing needs. All but the first two are shared between loops.
  *
  * @param resultBudget bounds the rows that are arriving from shards or waiting to be merged
  * @param mergeExecutor runs long merges and prepares large queries, which would stall the loop's
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RoutingContext(
     EventLoop loop,
+    Connector connector,
     SchemaSubscriber tracker,
     PlanCache plans,
     RoutingSettings settings,

@@ -21,7 +21,8 @@ public final class RoutingMetrics {
     NOT_PRIMARY,
     ATTEMPT_LOST,
     WITNESS_FAILED,
-    REPLICA_SLOW
+    REPLICA_SLOW,
+    DATAGRAM_LOST
   }
 
   private final Map<PlanKind, LongAdder> queries = createCounters(PlanKind.class);

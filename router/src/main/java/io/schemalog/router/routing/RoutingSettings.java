@@ -8,25 +8,25 @@ public record RoutingSettings(
     int shardCount,
     Duration queryTimeout,
     Duration maxReplicaLag,
-    boolean usesTermWitness,
+    Settings.PrimaryReadMode primaryReadMode,
     boolean allowsMultiShardWrites) {
-  /**
-   * A witness saves a round trip but adds half to a router's packets, on connections that are more
-   * idle the more shards there are. The modes tie at 64 shards, and the read index wins at 256; see
-   * journal/linearizable-reads.md.
-   */
-  private static final int MIN_SHARD_COUNT_FOR_READ_INDEX = 128;
-
   public static RoutingSettings of(int shardCount, Settings settings) {
     return new RoutingSettings(
         shardCount,
         settings.get(Settings.QUERY_TIMEOUT),
         settings.get(Settings.MAX_REPLICA_LAG),
-        switch (settings.get(Settings.PRIMARY_READ_MODE)) {
-          case AUTO -> shardCount < MIN_SHARD_COUNT_FOR_READ_INDEX;
-          case TERM_WITNESS -> true;
-          case READ_INDEX -> false;
-        },
+        choosePrimaryReadMode(settings),
         settings.get(Settings.TRANSACTION_MODE) == Settings.TransactionMode.MULTI);
+  }
+
+  /** Never returns {@code AUTO}. See journal/linearizable-reads.md. */
+  private static Settings.PrimaryReadMode choosePrimaryReadMode(Settings settings) {
+    Settings.PrimaryReadMode mode = settings.get(Settings.PRIMARY_READ_MODE);
+    if (mode != Settings.PrimaryReadMode.AUTO) {
+      return mode;
+    }
+    return settings.usesDatagrams()
+        ? Settings.PrimaryReadMode.RELAY
+        : Settings.PrimaryReadMode.TERM_WITNESS;
   }
 }

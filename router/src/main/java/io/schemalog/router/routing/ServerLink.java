@@ -55,6 +55,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   }
 
   private final EventLoop loop;
+  private final DatagramWindow window = new DatagramWindow();
   private final NodeName node;
   private final ShardClient shard;
   private final AdaptiveTimeout pingDelay;
@@ -64,6 +65,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private @Nullable Connection<QueryMessage> connection;
   private long lastCorrelationId;
   private int connectionCount;
+  private boolean datagramsPrepared;
   private int silentTicks;
 
   /** The value of {@link #silentTicks} when the unanswered ping was sent; 0 if there is none. */
@@ -109,7 +111,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   void connectIfIdle() {
     if (state == State.IDLE) {
       state = State.CONNECTING;
-      connection = loop.connect(node, QueryMessage.PROTOCOL, this);
+      connection = shard.getContext().connector().connect(node, QueryMessage.PROTOCOL, this);
     }
   }
 
@@ -129,6 +131,44 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   void send(QueryRequest request) {
     requireNonNull(connection).send(request);
+  }
+
+  void sendDatagram(QueryRequest request) {
+    requireNonNull(connection).sendDatagram(request);
+  }
+
+  /** Negotiates datagrams at their first use, since many links never need them. */
+  void prepareDatagrams() {
+    if (!datagramsPrepared) {
+      datagramsPrepared = true;
+      probeDatagrams();
+    }
+  }
+
+  boolean usesDatagrams() {
+    prepareDatagrams();
+    return requireNonNull(connection).usesDatagrams();
+  }
+
+  void probeDatagrams() {
+    requireNonNull(connection).probeDatagrams();
+  }
+
+  /** Returns whether a best-effort request may be sent, which {@link #releaseWindow} then ends. */
+  boolean tryAcquireWindow() {
+    return window.tryAcquire(loop.nanoTime());
+  }
+
+  void releaseWindow(boolean answered) {
+    if (window.release(answered)) {
+      probeDatagrams();
+    }
+  }
+
+  /** Reacts to a best-effort request that has timed out. */
+  void backOff() {
+    window.backOff(loop.nanoTime());
+    probeDatagrams();
   }
 
   /** Counts ticks, not time, so that a pause of the router itself blames no server. */
@@ -157,7 +197,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     connectionCount++;
     silentTicks = 0;
     pingTick = 0;
+    datagramsPrepared = false;
     backoff.reset();
+    opened.send(new QueryRequest.Identify(shard.getSessionId()));
     shard.onLinkRecovered(this);
   }
 

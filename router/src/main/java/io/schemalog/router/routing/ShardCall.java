@@ -55,6 +55,9 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     return false;
   }
 
+  /** Called when the attempt in flight is answered, lost or cancelled. */
+  void onAttemptEnded(boolean answered) {}
+
   /** Called once, before the listener. */
   void onFinished() {}
 
@@ -116,6 +119,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   @Override
   public final void onResponse(ServerLink source, QueryResponse response) {
     state = State.HELD;
+    onAttemptEnded(true);
     if (ticket != null) {
       ticket.onResponse(response);
     }
@@ -126,6 +130,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   public final void onConnectionLost() {
     if (state == State.IN_FLIGHT) {
       state = State.HELD;
+      onAttemptEnded(false);
       onAttemptLost();
       if (!isExpensive()) {
         retry(RoutingMetrics.Retry.ATTEMPT_LOST);
@@ -145,6 +150,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     }
     if (state == State.IN_FLIGHT) {
       requireNonNull(link).removeReceiver(correlationId);
+      onAttemptEnded(false);
     }
     state = State.FINISHED;
     shard.getCalls().remove(this);

@@ -25,6 +25,8 @@ final class ShardClient {
   private final WriteSequence writes;
   private final ReplicaSelector replicas;
   private final HedgeScheduler hedges;
+  private final HedgeScheduler relayHedges;
+  private final long sessionId;
   private final TermWitness witness;
   private final CallList calls = new CallList();
 
@@ -40,6 +42,7 @@ final class ShardClient {
       int number,
       long sessionId,
       HedgeScheduler hedges,
+      HedgeScheduler relayHedges,
       AdaptiveTimeout pingDelay) {
     this.context = context;
     this.number = number;
@@ -50,6 +53,8 @@ final class ShardClient {
     this.writes = new WriteSequence(sessionId);
     this.replicas = new ReplicaSelector(context, number, links);
     this.hedges = hedges;
+    this.relayHedges = relayHedges;
+    this.sessionId = sessionId;
     this.witness = new TermWitness(this);
   }
 
@@ -75,6 +80,15 @@ final class ShardClient {
 
   HedgeScheduler getHedges() {
     return hedges;
+  }
+
+  /** Returns the scheduler for relayed reads, which take half a round trip longer. */
+  HedgeScheduler getRelayHedges() {
+    return relayHedges;
+  }
+
+  long getSessionId() {
+    return sessionId;
   }
 
   TermWitness getWitness() {

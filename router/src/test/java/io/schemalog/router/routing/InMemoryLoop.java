@@ -14,6 +14,11 @@ final class InMemoryLoop extends SteppedLoop {
     ConnectionHandler<?> accept(NodeName node, Service service);
   }
 
+  /** Whether connections offer datagrams, which the test loses by not answering them. */
+  boolean usesDatagrams;
+
+  int probeCount;
+
   private final Acceptor acceptor;
 
   InMemoryLoop(Acceptor acceptor) {
@@ -55,6 +60,25 @@ final class InMemoryLoop extends SteppedLoop {
           peer.handler.onMessage(peer, message);
         }
       });
+    }
+
+    @Override
+    public void sendDatagram(M message) {
+      if (usesDatagrams) {
+        execute(() -> peer.handler.onDatagram(peer, message));
+      } else {
+        send(message);
+      }
+    }
+
+    @Override
+    public boolean usesDatagrams() {
+      return usesDatagrams;
+    }
+
+    @Override
+    public void probeDatagrams() {
+      probeCount++;
     }
 
     @Override

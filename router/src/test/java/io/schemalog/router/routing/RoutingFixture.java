@@ -43,6 +43,10 @@ final class RoutingFixture {
   private long lastLogIndex;
 
   RoutingFixture() {
+    this("term_witness");
+  }
+
+  RoutingFixture(String primaryReadMode) {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       NodeName.serversOf(shard)
           .forEach(name -> servers.put(name, new ScriptedQueryServer(loop, name)));
@@ -52,10 +56,15 @@ final class RoutingFixture {
     SchemaSubscriber tracker = new SchemaSubscriber(loop, SHARD_COUNT);
     tracker.start();
     RoutingSettings settings =
-        RoutingSettings.of(SHARD_COUNT, Settings.DEFAULTS.with("query_timeout", "10s"));
+        RoutingSettings.of(
+            SHARD_COUNT,
+            Settings.DEFAULTS
+                .with("query_timeout", "10s")
+                .with("primary_read_mode", primaryReadMode));
     router =
         new QueryRouter(
             new RoutingContext(
+                loop,
                 loop,
                 tracker,
                 plans,

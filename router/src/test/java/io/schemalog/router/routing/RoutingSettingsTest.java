@@ -3,21 +3,19 @@ package io.schemalog.router.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.cluster.Settings;
-import org.junit.jupiter.api.Test;
+import io.schemalog.protocol.cluster.Settings.PrimaryReadMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RoutingSettingsTest {
-  @Test
-  void defaultReadModeDependsOnTheShardCount() {
-    assertThat(RoutingSettings.of(127, Settings.DEFAULTS).usesTermWitness()).isTrue();
-    assertThat(RoutingSettings.of(128, Settings.DEFAULTS).usesTermWitness()).isFalse();
-  }
-
-  @Test
-  void explicitReadModeAppliesAtAnyShardCount() {
-    Settings termWitness = Settings.DEFAULTS.with("primary_read_mode", "term_witness");
-    Settings readIndex = Settings.DEFAULTS.with("primary_read_mode", "read_index");
-
-    assertThat(RoutingSettings.of(256, termWitness).usesTermWitness()).isTrue();
-    assertThat(RoutingSettings.of(1, readIndex).usesTermWitness()).isFalse();
+  @ParameterizedTest
+  @CsvSource({
+    "datagrams, auto, RELAY",
+    "datagrams, never, TERM_WITNESS",
+    "primary_read_mode, read_index, READ_INDEX"
+  })
+  void choosesThePrimaryReadMode(String key, String value, PrimaryReadMode expected) {
+    assertThat(RoutingSettings.of(4, Settings.DEFAULTS.with(key, value)).primaryReadMode())
+        .isEqualTo(expected);
   }
 }

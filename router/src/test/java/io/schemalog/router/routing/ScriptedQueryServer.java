@@ -27,6 +27,7 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   long term = 1;
   long lagMillis;
   int termRequestCount;
+  int datagramCount;
   Duration termResponseDelay = Duration.ZERO;
 
   /** Whether it ignores requests for its term, as a paused process does. */
@@ -96,6 +97,9 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
 
   @Override
   public void onMessage(Connection<QueryMessage> source, QueryMessage message) {
+    if (message instanceof QueryRequest.Identify) {
+      return;
+    }
     if (!(message instanceof QueryRequest.GetTerm probe)) {
       requests.add((QueryRequest) message);
       return;
@@ -105,6 +109,12 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
       QueryResponse response = new QueryResponse.Term(probe.correlationId(), term);
       loop.schedule(termResponseDelay, () -> source.send(response));
     }
+  }
+
+  @Override
+  public void onDatagram(Connection<QueryMessage> source, QueryMessage message) {
+    datagramCount++;
+    onMessage(source, message);
   }
 
   @Override

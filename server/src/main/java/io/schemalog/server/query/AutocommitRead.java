@@ -6,6 +6,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.transport.Connection;
 import io.schemalog.replication.Role;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.primary.ServerContext;
@@ -14,15 +15,24 @@ import io.schemalog.server.storage.StoredTable;
 
 /** A SELECT outside a transaction. It reads a snapshot of the applied state and takes no lock. */
 final class AutocommitRead extends StatementRun {
+  private final boolean bestEffort;
   private boolean confirmed;
   private long term;
 
-  AutocommitRead(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
+  /** {@code bestEffort} tells that the router repeats the request if the response is lost. */
+  AutocommitRead(
+      QueryService service,
+      RouterConnection connection,
+      QueryRequest.Execute request,
+      boolean bestEffort) {
     super(service, connection, request);
+    this.bestEffort = bestEffort;
   }
 
-  void start() {
-    if (request.readMode() == ReadMode.READ_INDEX) {
+  /** {@code witnessedTerm} is another member's term after the read arrived at its router, or 0. */
+  void start(long witnessedTerm) {
+    confirmed = witnessedTerm > 0 && witnessedTerm == service.context().log().term();
+    if (request.readMode() == ReadMode.READ_INDEX && !confirmed) {
       confirmAndRead();
     } else {
       read();
@@ -79,8 +89,13 @@ final class AutocommitRead extends StatementRun {
   @Override
   void onResult(ExecutionResult result) {
     ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
-    connection.respond(
-        new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.rows()));
+    QueryResponse response =
+        new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.rows());
+    if (bestEffort && rows.rows().length <= Connection.MAX_DATAGRAM_PAYLOAD_BYTES) {
+      connection.respondWithDatagram(response);
+    } else {
+      connection.respond(response);
+    }
   }
 
   @Override

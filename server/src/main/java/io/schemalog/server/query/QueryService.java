@@ -3,15 +3,19 @@ package io.schemalog.server.query;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.Connector;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.execution.PlanExecutor;
 import io.schemalog.server.primary.PrimaryTerm;
@@ -26,11 +30,14 @@ public final class QueryService {
   private final ServerContext context;
   private final PlanExecutor executor;
   private final StatementWorker worker;
+  private final ReadRelay relay;
   private final QueryCounters counters = new QueryCounters();
   private @Nullable WritePath writePath;
   private long connectionCount;
 
-  public QueryService(ServerContext context) {
+  /** {@code connector} opens the connections on which {@code name} relays reads to its peers. */
+  public QueryService(ServerContext context, NodeName name, Connector connector) {
+    this.relay = new ReadRelay(context.loop(), connector, context.log(), name);
     this.context = context;
     this.executor = new PlanExecutor(context.state().shard(), context.options().shardCount());
     this.worker =
@@ -91,13 +98,21 @@ public final class QueryService {
   }
 
   private void handleRequest(RouterConnection connection, QueryRequest request) {
-    if (!(request instanceof QueryRequest.Rollback)) {
-      counters.recordRequest();
-      context.slices().recordQuery();
-    }
     switch (request) {
-      case QueryRequest.Execute execute -> execute(connection, execute);
+      case QueryRequest.Execute execute -> execute(connection, execute, false, 0);
+      case QueryRequest.Identify(long sessionId) -> relay.addSession(sessionId, connection);
+      case QueryRequest.Relay read -> {
+        context.slices().recordQuery();
+        relay.forward(read);
+      }
+      case QueryRequest.Witnessed(long sessionId, long term, QueryRequest.Execute read) -> {
+        RouterConnection router = relay.findSession(sessionId);
+        if (router != null) {
+          execute(router, read, true, term);
+        }
+      }
       case QueryRequest.Commit commit -> {
+        recordRequest();
         WritePath path = requireWritePath(connection, commit.correlationId());
         if (path != null) {
           new CommitAttempt(path, connection, commit).run();
@@ -109,13 +124,26 @@ public final class QueryService {
           transaction.close();
         }
       }
-      case QueryRequest.GetTerm(long correlationId) ->
-          connection.respond(
-              new QueryResponse.Term(correlationId, Math.max(0, context.log().witnessTerm())));
+      case QueryRequest.GetTerm(long correlationId) -> {
+        recordRequest();
+        connection.respond(
+            new QueryResponse.Term(correlationId, Math.max(0, context.log().witnessTerm())));
+      }
     }
   }
 
-  private void execute(RouterConnection connection, QueryRequest.Execute request) {
+  private void recordRequest() {
+    counters.recordRequest();
+    context.slices().recordQuery();
+  }
+
+  /** A {@code bestEffort} request may be a duplicate or late, so it must be an autocommit read. */
+  private void execute(
+      RouterConnection connection,
+      QueryRequest.Execute request,
+      boolean bestEffort,
+      long witnessedTerm) {
+    recordRequest();
     boolean autocommit = request.transactionId() == QueryRequest.AUTOCOMMIT;
     // Open transactions are not shed, since finishing them releases their locks.
     if (counters.pendingCount() > MAX_PENDING_REQUESTS
@@ -136,7 +164,14 @@ public final class QueryService {
       return;
     }
     if (autocommit && kind == PlanKind.SELECT) {
-      new AutocommitRead(this, connection, request).start();
+      new AutocommitRead(this, connection, request, bestEffort).start(witnessedTerm);
+      return;
+    } else if (bestEffort) {
+      connection.respond(
+          new QueryResponse.Failed(
+              request.correlationId(),
+              new SqlException(
+                  SqlError.INTERNAL_ERROR, "Only an autocommit SELECT may be sent best-effort")));
       return;
     }
     WritePath path = requireWritePath(connection, request.correlationId());
@@ -196,6 +231,15 @@ public final class QueryService {
     }
 
     @Override
+    public void onDatagram(Connection<QueryMessage> connection, QueryMessage message) {
+      switch (message) {
+        case QueryRequest.Execute read -> execute(requireNonNull(router), read, true, 0);
+        case QueryRequest.Relay _, QueryRequest.Witnessed _ -> onMessage(connection, message);
+        default -> connection.close();
+      }
+    }
+
+    @Override
     public void onWritable(Connection<QueryMessage> connection) {
       connection.setReading(true);
       if (router != null) {
@@ -207,6 +251,7 @@ public final class QueryService {
     public void onClose(Connection<QueryMessage> connection, @Nullable Throwable cause) {
       if (router != null) {
         router.close();
+        relay.removeSession(router);
       }
     }
   }

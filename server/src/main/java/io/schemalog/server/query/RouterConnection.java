@@ -74,6 +74,16 @@ final class RouterConnection {
     }
   }
 
+  /** Does the same with a small response, which may then be lost. */
+  void respondWithDatagram(QueryResponse response) {
+    if (connection.usesDatagrams()) {
+      counters.recordResponse(response);
+      connection.sendDatagram(response);
+    } else {
+      respond(response);
+    }
+  }
+
   /** If the connection is congested, runs {@code retry} once it is not, and returns true. */
   boolean waitIfCongested(Runnable retry) {
     return isCongested() && deferredReads.add(retry);

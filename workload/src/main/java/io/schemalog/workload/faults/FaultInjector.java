@@ -133,7 +133,11 @@ public final class FaultInjector {
       case KILL_ALL_SERVERS -> pickServers(number, 0, 1, 2);
       case DELAY_REPLICAS ->
           random.nextBoolean() ? pickServers(number, replica) : pickServers(number, 1, 2);
-      case PARTITION_PRIMARY, PARTITION_ROUTER, PARTITION_READERS, PARTITION_RANDOM_LINKS ->
+      case PARTITION_PRIMARY,
+          PARTITION_ROUTER,
+          PARTITION_READERS,
+          PARTITION_RANDOM_LINKS,
+          DATAGRAM_FAULTS ->
           throw new IllegalArgumentException(kind + " needs a partitionable network");
     };
   }
@@ -150,7 +154,11 @@ public final class FaultInjector {
           cluster.kill(node);
       case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.pause(node);
       case STOP_PRIMARY -> cluster.stop(node);
-      case PARTITION_PRIMARY, PARTITION_ROUTER, PARTITION_READERS, PARTITION_RANDOM_LINKS -> {}
+      case PARTITION_PRIMARY,
+          PARTITION_ROUTER,
+          PARTITION_READERS,
+          PARTITION_RANDOM_LINKS,
+          DATAGRAM_FAULTS -> {}
       case DELAY_REPLICAS -> setApplyDelay(node, REPLICA_DELAY);
       case EMPTY_DISK -> {
         cluster.kill(node);
@@ -226,7 +234,8 @@ public final class FaultInjector {
           PARTITION_PRIMARY,
           PARTITION_ROUTER,
           PARTITION_READERS,
-          PARTITION_RANDOM_LINKS -> {}
+          PARTITION_RANDOM_LINKS,
+          DATAGRAM_FAULTS -> {}
       case DELAY_REPLICAS -> setApplyDelay(node, Duration.ZERO);
       case KILL_PRIMARY,
           STOP_PRIMARY,

@@ -1,5 +1,6 @@
 package io.schemalog.workload.faults;
 
+import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -8,13 +9,23 @@ import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Forwards one source's loopback connections to one node. Thread-safe. */
+/** Forwards one source's loopback connections and datagrams to one node. Thread-safe. */
 final class LinkRelay implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
 
   /** One direction of a link. While it is blocked, bytes and the end of a stream are held. */
   static final class Direction {
     private boolean blocked;
+    private volatile DatagramFaults datagramFaults = DatagramFaults.NONE;
+
+    void setDatagramFaults(DatagramFaults faults) {
+      datagramFaults = faults;
+    }
+
+    /** A blocked direction loses datagrams. */
+    DatagramFaults getDatagramFaults() {
+      return isBlocked() ? DatagramFaults.BLOCKED : datagramFaults;
+    }
 
     synchronized void setBlocked(boolean newBlocked) {
       blocked = newBlocked;
@@ -35,12 +46,17 @@ final class LinkRelay implements AutoCloseable {
   final Direction toTarget = new Direction();
   final Direction toSource = new Direction();
 
-  private final ServerSocket listener = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener;
+  private final DatagramRelay datagrams;
   private final Address target;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   LinkRelay(Address target) throws IOException {
     this.target = target;
+    listener = new ServerSocket(FreePorts.reservePorts(1), 200, InetAddress.getLoopbackAddress());
+    datagrams =
+        new DatagramRelay(
+            getAddress(), target, toTarget::getDatagramFaults, toSource::getDatagramFaults);
     Thread.startVirtualThread(this::acceptConnections);
   }
 
@@ -55,11 +71,14 @@ final class LinkRelay implements AutoCloseable {
     }
     toTarget.setBlocked(false);
     toSource.setBlocked(false);
+    toTarget.setDatagramFaults(DatagramFaults.NONE);
+    toSource.setDatagramFaults(DatagramFaults.NONE);
   }
 
   @Override
   public void close() throws IOException {
     listener.close();
+    datagrams.close();
     sockets.forEach(this::closeSocket);
     heal(false);
   }

@@ -2,6 +2,7 @@ package io.schemalog.workload.faults;
 
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.workload.history.FaultKind;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -40,8 +41,22 @@ final class PartitionInjector {
           }
         }
       }
+      case DATAGRAM_FAULTS -> {
+        for (NodeName server : servers) {
+          for (String source : network.listSources(server)) {
+            network.setDatagramFaults(source, server.toString(), drawDatagramFaults(random));
+            network.setDatagramFaults(server.toString(), source, drawDatagramFaults(random));
+          }
+        }
+      }
       default -> throw new IllegalArgumentException(kind + " is not a partition");
     }
+  }
+
+  private static DatagramFaults drawDatagramFaults(SplittableRandom random) {
+    return random.nextInt(6) == 0
+        ? DatagramFaults.BLOCKED
+        : new DatagramFaults(random.nextDouble(0.2), random.nextDouble(0.2), Duration.ofSeconds(5));
   }
 
   /** Blocks one direction, the other, or both, with equal probability. */

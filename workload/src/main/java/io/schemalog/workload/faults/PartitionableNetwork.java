@@ -41,13 +41,12 @@ public final class PartitionableNetwork implements AutoCloseable {
 
   /** Holds all that {@code sender} sends to {@code receiver}, on the connections of either. */
   public void block(String sender, String receiver) {
-    for (Link link : links) {
-      if (link.source.equals(sender) && link.server.toString().equals(receiver)) {
-        link.relay.toTarget.setBlocked(true);
-      } else if (link.source.equals(receiver) && link.server.toString().equals(sender)) {
-        link.relay.toSource.setBlocked(true);
-      }
-    }
+    listDirections(sender, receiver).forEach(direction -> direction.setBlocked(true));
+  }
+
+  /** Applies {@code faults} to the datagrams that {@code sender} sends to {@code receiver}. */
+  public void setDatagramFaults(String sender, String receiver, DatagramFaults faults) {
+    listDirections(sender, receiver).forEach(direction -> direction.setDatagramFaults(faults));
   }
 
   /** Blocks both directions. */
@@ -74,6 +73,18 @@ public final class PartitionableNetwork implements AutoCloseable {
     for (Link link : links) {
       link.relay.close();
     }
+  }
+
+  private List<LinkRelay.Direction> listDirections(String sender, String receiver) {
+    List<LinkRelay.Direction> directions = new ArrayList<>();
+    for (Link link : links) {
+      if (link.source.equals(sender) && link.server.toString().equals(receiver)) {
+        directions.add(link.relay.toTarget);
+      } else if (link.source.equals(receiver) && link.server.toString().equals(sender)) {
+        directions.add(link.relay.toSource);
+      }
+    }
+    return directions;
   }
 
   private static List<String> listSources(ClusterDirectory directory, NodeName server) {

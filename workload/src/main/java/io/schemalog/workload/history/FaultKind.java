@@ -35,8 +35,11 @@ public enum FaultKind {
   /** The stream readers are cut off likewise. */
   PARTITION_READERS,
   /** A third of the links to a shard's servers are cut, each in one direction or both. */
-  PARTITION_RANDOM_LINKS;
+  PARTITION_RANDOM_LINKS,
+  /** The links to a shard's servers each lose, duplicate and delay datagrams, or block them. */
+  DATAGRAM_FAULTS;
 
+  /** Returns whether the fault needs a relay on every link. */
   public boolean isPartition() {
     return compareTo(PARTITION_PRIMARY) >= 0;
   }

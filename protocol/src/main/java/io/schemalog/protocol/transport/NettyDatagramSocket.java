@@ -1,0 +1,108 @@
+package io.schemalog.protocol.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.schemalog.protocol.cluster.NodeName;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link DatagramSocket} of a real process. */
+final class NettyDatagramSocket extends ChannelInboundHandlerAdapter implements DatagramSocket {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyDatagramSocket.class);
+  private static final int MAX_RECEIVED_BYTES = 1500;
+  private static final int DATAGRAMS_PER_READ = 16;
+
+  /** Holds the arrivals during a pause of the process. The kernel's limit may be lower. */
+  private static final int RECEIVE_BUFFER_BYTES = 2 << 20;
+
+  private final NettyEventLoop loop;
+  private final Channel channel;
+  private final ByteBuffer input = ByteBuffer.allocate(MAX_RECEIVED_BYTES);
+  private volatile Receiver receiver = (_, _) -> {};
+
+  /** Binds {@code address}. Blocks; not for the loop. */
+  NettyDatagramSocket(NettyEventLoop loop, InetSocketAddress address) {
+    this.loop = loop;
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(loop.getThread().getNettyLoop())
+            .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .handler(this);
+    if (Epoll.isAvailable()) {
+      // One recvmmsg a wake-up, without a second call that finds the socket empty.
+      bootstrap
+          .channel(EpollDatagramChannel.class)
+          .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, MAX_RECEIVED_BYTES)
+          .option(
+              ChannelOption.RECVBUF_ALLOCATOR,
+              new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * MAX_RECEIVED_BYTES)
+                  .maxMessagesPerRead(1));
+    } else {
+      bootstrap.channel(NioDatagramChannel.class);
+    }
+    ChannelFuture bound = bootstrap.bind(address).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot receive datagrams on " + address + ": " + bound.cause(),
+          new IOException(bound.cause()));
+    }
+    channel = bound.channel();
+  }
+
+  @Override
+  public void setReceiver(Receiver newReceiver) {
+    receiver = newReceiver;
+  }
+
+  @Override
+  public SocketAddress resolve(NodeName node) {
+    return loop.resolve(loop.getDirectory().config().getNode(node));
+  }
+
+  @Override
+  public void send(SocketAddress recipient, ByteBuffer content) {
+    if (channel.isWritable()) {
+      loop.getTraffic().addSentDatagram(content.remaining());
+      ByteBuf bytes = channel.alloc().directBuffer(content.remaining()).writeBytes(content);
+      channel.writeAndFlush(
+          new DatagramPacket(bytes, (InetSocketAddress) recipient), channel.voidPromise());
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    DatagramPacket packet = (DatagramPacket) message;
+    try {
+      int length = Math.min(packet.content().readableBytes(), input.capacity());
+      loop.getTraffic().addReceived(Service.QUERY, length);
+      packet.content().readBytes(input.array(), 0, length);
+      receiver.onDatagram(packet.sender(), input.clear().limit(length));
+    } catch (RuntimeException | Error e) {
+      loop.reportFailure(e);
+    } finally {
+      packet.release();
+    }
+  }
+
+  /** A packet filter or a missing route fails a send, which is a lost datagram like any other. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("a datagram was lost", cause);
+  }
+}

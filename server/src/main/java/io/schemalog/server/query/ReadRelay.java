@@ -1,0 +1,118 @@
+package io.schemalog.server.query;
+
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.Connector;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.replication.ReplicatedLog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes routers' reads on to the primary, each with this server's term. It keeps no read and
+ * reports no failure, since a router repeats a read that gets no response. Owned by the event loop.
+ */
+final class ReadRelay {
+  private static final long RECONNECT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The primary answers the router, so only a probe shows that it no longer gets datagrams. */
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The reads that may wait for a connection to open. */
+  private static final int MAX_QUEUED_READS = 64;
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final ReplicatedLog log;
+  private final NodeName name;
+  private final List<Peer> peers;
+  private final Map<Long, RouterConnection> sessions = new HashMap<>();
+
+  ReadRelay(EventLoop loop, Connector connector, ReplicatedLog log, NodeName name) {
+    this.loop = loop;
+    this.connector = connector;
+    this.log = log;
+    this.name = name;
+    this.peers = NodeName.serversOf(name.shard()).stream().map(Peer::new).toList();
+  }
+
+  /** Of a session's connections, the newest gets the responses. */
+  void addSession(long sessionId, RouterConnection connection) {
+    sessions.merge(sessionId, connection, (old, added) -> added.isNewerThan(old) ? added : old);
+  }
+
+  void removeSession(RouterConnection connection) {
+    sessions.values().remove(connection);
+  }
+
+  /** Returns the open connection on which to answer a relayed read, if there is one. */
+  @Nullable RouterConnection findSession(long sessionId) {
+    RouterConnection connection = sessions.get(sessionId);
+    return connection == null || connection.isClosed() ? null : connection;
+  }
+
+  void forward(QueryRequest.Relay relay) {
+    if (relay.primaryMember() != name.member()) {
+      peers
+          .get(relay.primaryMember())
+          .send(
+              new QueryRequest.Witnessed(
+                  relay.sessionId(), Math.max(0, log.witnessTerm()), relay.read()));
+    }
+  }
+
+  private final class Peer implements ConnectionHandler<QueryMessage> {
+    private final NodeName node;
+    private @Nullable Connection<QueryMessage> connection;
+    private long reconnectNanos = loop.nanoTime();
+    private long probeNanos = loop.nanoTime();
+    private int queueCapacity;
+
+    Peer(NodeName node) {
+      this.node = node;
+    }
+
+    void send(QueryRequest.Witnessed read) {
+      long nowNanos = loop.nanoTime();
+      if (connection == null) {
+        if (nowNanos - reconnectNanos < 0) {
+          return;
+        }
+        connection = connector.connect(node, QueryMessage.PROTOCOL, this);
+        queueCapacity = MAX_QUEUED_READS;
+      }
+      if (queueCapacity > 0) {
+        queueCapacity--;
+      } else if (!connection.isWritable()) {
+        return;
+      }
+      connection.sendDatagram(read);
+      if (nowNanos - probeNanos >= 0) {
+        probeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        connection.probeDatagrams();
+      }
+    }
+
+    @Override
+    public void onOpen(Connection<QueryMessage> opened) {
+      queueCapacity = 0;
+    }
+
+    @Override
+    public void onMessage(Connection<QueryMessage> source, QueryMessage message) {
+      source.close();
+    }
+
+    @Override
+    public void onClose(Connection<QueryMessage> closed, @Nullable Throwable cause) {
+      connection = null;
+      reconnectNanos = loop.nanoTime() + RECONNECT_DELAY_NANOS;
+    }
+  }
+}
