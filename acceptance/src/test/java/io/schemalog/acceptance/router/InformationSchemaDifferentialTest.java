@@ -146,6 +146,7 @@ class InformationSchemaDifferentialTest {
     SELECT column_name FROM ~columns WHERE (table_name, LOWER(column_name)) IN (('Order_Item', 'id'))
     SELECT table_name FROM ~tables WHERE table_name = 'a'' OR ''1''=''1' OR table_name = '\\\\'
     SELECT table_name FROM ~tables WHERE table_name COLLATE utf8mb3_general_ci = 'ORDER_ITEM' ORDER BY 1
+    SELECT IFNULL(column_default, 0), COALESCE(numeric_scale, ''), IF(numeric_scale, '007', 1 = 1), CASE data_type WHEN 'int' THEN -1 ELSE column_type END FROM ~columns WHERE table_name = 'order_item' ORDER BY ordinal_position
     SELECT missing FROM ~tables
     SELECT table_name FROM ~tables, ~columns
     SHOW INDEX FROM order_item

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.h2.value.Value;
+import org.h2.value.ValueBoolean;
 import org.h2.value.ValueVarcharIgnoreCase;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,15 @@ public final class EngineFunctions {
     return "MYSQL_" + function;
   }
 
-  public static @Nullable String concatenate(@Nullable String... parts) {
+  public static @Nullable String concatenate(@Nullable Value... values) {
+    @Nullable String[] parts = new String[values.length];
+    for (int index = 0; index < parts.length; index++) {
+      Value value = values[index];
+      parts[index] =
+          value instanceof ValueBoolean
+              ? Integer.toString(value.getInt())
+              : value == null ? null : value.getString();
+    }
     return Arrays.asList(parts).contains(null) ? null : concatenateWithSeparator("", parts);
   }
 

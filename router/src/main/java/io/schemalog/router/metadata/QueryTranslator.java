@@ -97,8 +97,8 @@ final class QueryTranslator {
           case STRING -> quoteString(node.text());
           case PARAMETER -> formatArgument(arguments[Integer.parseInt(node.text())]);
           case GROUP -> "(" + translate(node.children()) + ")";
-          case CASE -> "CASE " + translate(node.children()) + " END";
-          case CALL -> translateCall(node);
+          case CASE -> "CASE " + translate(BranchTypes.unifyAlternatives(node).children()) + " END";
+          case CALL -> translateCall(BranchTypes.unifyAlternatives(node));
         };
     outputLength += node.children().isEmpty() ? text.length() : 1;
     if (outputLength > MAX_OUTPUT_LENGTH) {
