@@ -150,7 +150,17 @@ class MemoryBudgetTest {
   }
 
   @Test
-  void openTransactionsCannotExhaustTheHeapOrPreventDeletes() throws SQLException {
+void refusesLargeDocumentsAndDefinitionsOnFullShard() throws SQLException {
+  execute("ALTER TABLE item ADD document JSON");
+  insertRows(21_000, createLiteral(3000));
+  String document = "'[" + "{\"b\":1,\"a\":1e14},".repeat(160_000) + "1]'";
+  assertRefused(LIMIT_EXCEEDED, () -> execute("UPDATE item SET document = " + document + " WHERE id = 1"));
+  for (int length : new int[] {3 << 20, 6 << 20, 15 << 20}) {
+    assertRefused(LIMIT_EXCEEDED, () -> execute("ALTER TABLE item ADD extra LONGTEXT DEFAULT (" + createLiteral(length) + ")"));
+  }
+}
+
+@Test void openTransactionsCannotExhaustTheHeapOrPreventDeletes() throws SQLException {
     insertRows(20_000, createLiteral(3000));
     List<Connection> transactions = new ArrayList<>();
     for (int index = 0; index < 35; index++) {
@@ -214,14 +224,13 @@ class MemoryBudgetTest {
   }
 
   @Test
-  void fullReplicaRestoresCheckpointOfFullPrimary() throws SQLException {
-    insertRows(20_000, createLiteral(3000));
+  void fullReplicaRestoresCheckpointOfFullPrimary() throws SQLException { insertRows(21_500, createLiteral(3000));
     waitUntilReplicasAreCurrent();
     NodeName replica = cluster.findReplicas(0).getFirst();
     cluster.getNodes().pause(replica);
     try {
       updateAllRows(20_000, 500, "n = n + 1");
-      execute("ALTER TABLE item ADD marker INT");
+      execute("ALTER TABLE item ALTER n SET DEFAULT 1");
       String position = queryValue("SHOW SHARD VERSIONS").split("\\|", -1)[1];
       cluster.runCommand("prune", "--through", position).requireSuccess();
       NodeName primary = cluster.findPrimary(0);
@@ -231,9 +240,8 @@ class MemoryBudgetTest {
               cluster.getControl().getStatuses(List.of(primary)).get(primary).logBytes()
                   < 40 << 20);
     } finally {
-      cluster.getNodes().resume(replica);
-    }
-    waitUntilReplicasAreCurrent();
+      cluster.getNodes().resume(replica); } waitUntilReplicasAreCurrent();
+assertThat(cluster.getNodes().getLogFile(replica)).content().contains("Downloaded the checkpoint");
   }
 
   private void assertNoExitOrElection() {

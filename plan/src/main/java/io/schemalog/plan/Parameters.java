@@ -1,5 +1,6 @@
 package io.schemalog.plan;
 
+import java.util.function.IntConsumer;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.value.EncodedText;
@@ -75,7 +76,10 @@ public record Parameters(
     return writer.toByteArray();
   }
 
-  public static Parameters fromBytes(byte[] bytes) {
+  public static Parameters fromBytes(byte[] bytes) { return fromBytes(bytes, _ -> {}); }
+
+/** Gives {@code beforeValues} the number of values in each row, before it allocates them. */
+public static Parameters fromBytes(byte[] bytes, IntConsumer beforeValues) {
     ByteReader reader = new ByteReader(bytes);
     boolean countFoundRows = reader.readBoolean();
     boolean storesZeroKey = reader.readBoolean();
@@ -85,8 +89,8 @@ public record Parameters(
         collationIndex < COMMON_COLLATIONS.size()
             ? COMMON_COLLATIONS.get(collationIndex)
             : new Collation(reader.readString());
-    @Nullable Object[] values = decodeValues(reader, false);
-    List<@Nullable Object[]> rows = reader.readList(input -> decodeValues(input, true));
+    @Nullable Object[] values = decodeValues(reader, false, beforeValues);
+    List<@Nullable Object[]> rows = reader.readList(input -> decodeValues(input, true, beforeValues));
     reader.requireEnd();
     return new Parameters(values, rows, timestampMicros, collation, countFoundRows, storesZeroKey);
   }
@@ -110,8 +114,7 @@ public record Parameters(
     }
   }
 
-  private static @Nullable Object[] decodeValues(ByteReader reader, boolean defaultAllowed) {
-    @Nullable Object[] values = new Object[reader.readLength()];
+  private static @Nullable Object[] decodeValues(ByteReader reader, boolean defaultAllowed, IntConsumer beforeValues) { int valueCount = reader.readLength(); beforeValues.accept(valueCount); @Nullable Object[] values = new Object[valueCount];
     for (int index = 0; index < values.length; index++) {
       int tag = reader.readByte();
       if (tag == PLAIN_TAG) {

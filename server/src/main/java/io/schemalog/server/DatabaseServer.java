@@ -87,7 +87,7 @@ final class DatabaseServer {
             .add(TrackerMessage.PROTOCOL, machine.publisher()::newConnectionHandler)
             .add(StreamMessage.PROTOCOL, machine.streams()::newHandler);
     datagrams.register(services, QueryMessage.PROTOCOL, machine.queries()::newConnectionHandler);
-    ControlRequest.PROTOCOL.register(services, machine.control()::handleRequest);
+    ControlRequest.PROTOCOL.register(services, machine.control());
     loop.listen(name, services);
 
     MetricRegistry metrics = new MetricRegistry();

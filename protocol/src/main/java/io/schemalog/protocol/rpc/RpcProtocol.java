@@ -1,5 +1,8 @@
 package io.schemalog.protocol.rpc;
 
+import static java.util.Objects.requireNonNull;
+import io.schemalog.codec.ByteReader;
+import java.util.function.Supplier;
 import io.schemalog.codec.Codec;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
@@ -15,11 +18,20 @@ public record RpcProtocol<Q, R>(Service service, Codec<Q> requestCodec, Codec<R>
   public interface Handler<Q, R> {
     /** Calls {@code responder} once, now or later, on the event loop. */
     void handleRequest(Q request, Consumer<R> responder);
-  }
+
+/** Returns the response to a request of {@code length} bytes that must not be buffered. */
+default @Nullable R findSizeRefusal(int length) { return null; } }
 
   public void register(ServiceRegistry services, Handler<Q, R> handler) {
-    ConnectionHandler<RpcFrame> connectionHandler =
-        new ConnectionHandler<>() {
+    Supplier<ConnectionHandler<RpcFrame>> connectionHandlers = () -> new ConnectionHandler<>() {
+private @Nullable Connection<RpcFrame> opened;
+
+@Override public void onOpen(Connection<RpcFrame> connection) { opened = connection; }
+
+@Override public boolean admitLargeMessage(int length, ByteReader prefix) {
+R refusal = handler.findSizeRefusal(length);
+if (refusal != null) { requireNonNull(opened).send(new RpcFrame(prefix.readVarLong(), responseCodec.toBytes(refusal))); }
+return refusal == null; }
           @Override
           public void onMessage(Connection<RpcFrame> connection, RpcFrame frame) {
             long callId = frame.callId();
@@ -33,7 +45,7 @@ public record RpcProtocol<Q, R>(Service service, Codec<Q> requestCodec, Codec<R>
             // A request runs to its end whether or not the caller is still there.
           }
         };
-    services.add(getFrameProtocol(), () -> connectionHandler);
+    services.add(getFrameProtocol(), connectionHandlers);
   }
 
   Protocol<RpcFrame> getFrameProtocol() {

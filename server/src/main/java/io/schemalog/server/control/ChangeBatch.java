@@ -130,8 +130,9 @@ final class ChangeBatch implements SliceScheduler.Task {
           finishedCount++;
           resume();
         };
-    if (request.encodedChanges().get(ordinal).length > ControlService.MAX_RECORD_BYTES) {
-      listener.accept(new ChangeOutcome.Rejected(ControlService.createSizeError("schema change")));
+    int maxBytes = changer.context().memory().getLimits().statementBytes();
+if (request.encodedChanges().get(ordinal).length > maxBytes) {
+      listener.accept(new ChangeOutcome.Rejected(ControlService.createSizeError("schema change", maxBytes)));
       return;
     }
     SchemaChange change;

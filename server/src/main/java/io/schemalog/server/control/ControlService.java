@@ -1,5 +1,7 @@
 package io.schemalog.server.control;
 
+import io.schemalog.server.storage.StorageBudget;
+import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -22,9 +24,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the control requests of one server. Owned by the event loop. */
-public final class ControlService {
-  /** The limit on a system record or an encoded schema change, below that on a log entry. */
-  static final int MAX_RECORD_BYTES = 32 << 20;
+public final class ControlService implements RpcProtocol.Handler<ControlRequest, ControlResponse> {
+/** Smaller records need no room, so that a full shard can still run the rollout of a DROP. */
+private static final int MIN_ADMITTED_RECORD_BYTES = 64 << 10;
 
   /** What the service needs from the server that hosts it. */
   public interface Host {
@@ -53,7 +55,11 @@ public final class ControlService {
     }
   }
 
-  public void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+  @Override public @Nullable ControlResponse findSizeRefusal(int length) {
+long maxBytes = 2L * context.memory().getLimits().statementBytes();
+return length > maxBytes ? new ControlResponse.Failed(createSizeError("request", maxBytes)) : null; }
+
+@Override public void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     dispatch(
         request,
         response -> {
@@ -69,10 +75,10 @@ public final class ControlService {
         });
   }
 
-  static SqlException createSizeError(String subject) {
+  static SqlException createSizeError(String subject, long maxBytes) {
     return new SqlException(
         SqlError.LIMIT_EXCEEDED,
-        "The " + subject + " exceeds the limit of " + MAX_RECORD_BYTES + " bytes");
+        "The " + subject + " exceeds the limit of " + maxBytes + " bytes");
   }
 
   private void dispatch(ControlRequest request, Consumer<ControlResponse> responder) {
@@ -183,10 +189,14 @@ public final class ControlService {
 
   private void writeRecords(
       LogRecord record, String guardKey, Consumer<ControlResponse> responder) {
-    if (LogRecord.CODEC.toBytes(record).length > MAX_RECORD_BYTES) {
-      responder.accept(new ControlResponse.Failed(createSizeError("system record")));
-      return;
-    }
+    int length = LogRecord.CODEC.toBytes(record).length;
+int maxBytes = context.memory().getLimits().statementBytes();
+StorageBudget storage = context.state().rows().getBudget();
+if (length > maxBytes) { responder.accept(new ControlResponse.Failed(createSizeError("system record", maxBytes))); return; }
+else if (length >= MIN_ADMITTED_RECORD_BYTES && !storage.hasRoomForHistory(length)) {
+  if (!storage.waitForMaintenance(() -> writeRecords(record, guardKey, responder))) { responder.accept(new ControlResponse.Failed(storage.createHistoryFullError())); }
+  return;
+}
     write(
         responder,
         primary ->

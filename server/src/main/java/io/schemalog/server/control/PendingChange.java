@@ -136,12 +136,11 @@ final class PendingChange {
    */
   private @Nullable StorageGrowth admitGrowth(Runnable retry) {
     SpaceAdmission admission = SpaceAdmission.evaluate(state, change);
-    StorageBudget storage = state.rows().getBudget();
-    if (admission.hasRoom()) {
+    SqlException refusal = admission.refusal(); if (refusal == null) {
       return admission.growth();
     }
-    if (!storage.waitForMaintenance(retry)) {
-      finish(new ChangeOutcome.Rejected(storage.createFullError(tableNames.getFirst())));
+    if (!state.rows().getBudget().waitForMaintenance(retry)) {
+      finish(new ChangeOutcome.Rejected(refusal));
     }
     return null;
   }

@@ -1,5 +1,7 @@
 package io.schemalog.server.control;
 
+import org.jspecify.annotations.Nullable;
+import io.schemalog.catalog.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SchemaChange;
@@ -12,10 +14,12 @@ import io.schemalog.server.storage.StorageGrowth;
 import io.schemalog.server.storage.StoredTable;
 
 /**
- * What a schema change will add to the store, and whether the store has room for it. A change that
- * frees memory always has room for its definitions.
+ * What a schema change will add to the store. A change that frees memory always has room for its
+ * definitions.
+ *
+ * @param refusal null if the store has room
  */
-record SpaceAdmission(StorageGrowth growth, boolean hasRoom) {
+record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal) {
   /** The validations of {@code change} must have ended. */
   static SpaceAdmission evaluate(ShardState state, SchemaChange change) {
     long rowBytes = 0;
@@ -36,12 +40,11 @@ record SpaceAdmission(StorageGrowth growth, boolean hasRoom) {
       }
     }
     StorageBudget budget = state.rows().getBudget();
-    long byteCount = rowBytes + HistorySize.estimateGrowth(state.getHistory(), change);
-    return new SpaceAdmission(
-        new StorageGrowth(byteCount, 0),
-        rowBytes > 0
-            ? budget.hasRoomForRewrite(byteCount)
-            : freesMemory || budget.hasRoomForHistory(byteCount));
+    long historyBytes = HistorySize.estimateGrowth(state.getHistory(), change);
+SqlException refusal = null;
+if (rowBytes > 0 && !budget.hasRoomForRewrite(rowBytes + historyBytes)) { refusal = budget.createFullError(change.tables().getFirst().name()); }
+else if (!freesMemory && !budget.hasRoomForHistory(historyBytes)) { refusal = budget.createHistoryFullError(); }
+return new SpaceAdmission(new StorageGrowth(rowBytes + historyBytes, 0), refusal);
   }
 
   private static int countParts(TableDefinition definition) {

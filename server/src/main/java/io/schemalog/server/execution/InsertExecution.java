@@ -1,5 +1,6 @@
 package io.schemalog.server.execution;
 
+import io.schemalog.plan.WorkMeter;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -86,7 +87,7 @@ final class InsertExecution implements Execution {
       throw new MalformedDataException(
           "expected " + plan.columns().size() + " values in a row, found " + given.length);
     }
-    @Nullable Object[] values = omittedValues.clone();
+    @Nullable Object[] values = omittedValues.clone(); long rowLength = 0;
     try {
       for (int index = 0; index < given.length; index++) {
         int ordinal = plan.columns().get(index).ordinal();
@@ -94,10 +95,8 @@ final class InsertExecution implements Execution {
         if (Parameters.DEFAULT.equals(given[index])) {
           values[ordinal] = ColumnValues.getDefault(column, evaluator);
         } else if (given[index] != null || !column.autoIncrement()) {
-          values[ordinal] = ColumnValues.coerce(given[index], column);
-        }
-      }
-    } catch (SqlException invalid) {
+          values[ordinal] = coerceValue(given[index], column);
+        } rowLength += WorkMeter.measureValue(values[ordinal]); RowLocks.checkSize(rowLength, evaluator.getMemory()); } } catch (SqlException invalid) {
       if (invalid.error() == SqlError.NULL_NOT_ALLOWED
           || invalid.error() == SqlError.NO_DEFAULT_FOR_COLUMN) {
         throw invalid;
@@ -108,7 +107,13 @@ final class InsertExecution implements Execution {
     return values;
   }
 
-  private void insertRow(@Nullable Object[] values) {
+  private @Nullable Object coerceValue(@Nullable Object value, Column column) {
+long bufferBytes = ConversionMemory.reserveBuffers(value, column, evaluator.getMemory());
+Object coerced = ColumnValues.coerce(value, column);
+if (bufferBytes > 0) { evaluator.getMemory().release(bufferBytes); }
+return coerced; }
+
+private void insertRow(@Nullable Object[] values) {
     boolean generatesId =
         autoIncrementOrdinal >= 0
             && ColumnValues.requestsGeneratedValue(

@@ -38,8 +38,7 @@ public final class PlanExecutor {
             + (long) WORK_PER_PARAMETER_BYTE * parameters.length);
     memory.reserve((long) HEAP_BYTES_PER_PLAN_BYTE * plan.length);
     CompiledPlan compiled = cache.getPlan(plan, table.definition());
-    Parameters arguments = Parameters.fromBytes(parameters);
-    memory.reserve(estimateHeapBytes(arguments, parameters.length));
+    memory.reserve(parameters.length); Parameters arguments = Parameters.fromBytes(parameters, valueCount -> memory.reserve(HEAP_BYTES_PER_VALUE * (valueCount + 1L)));
     Evaluator evaluator = new Evaluator(arguments, compiled.plan().kind().isWrite(), meter, memory);
     Execution rows =
         switch (compiled.plan()) {
@@ -58,13 +57,5 @@ public final class PlanExecutor {
                   new ChangeSet(table, compiled.keys(), placement, evaluator));
         };
     return new MeteredExecution(rows, evaluator);
-  }
-
-  private static long estimateHeapBytes(Parameters parameters, int encodedBytes) {
-    long valueCount = parameters.values().length;
-    for (@Nullable Object[] row : parameters.rows()) {
-      valueCount += 1 + row.length;
-    }
-    return encodedBytes + HEAP_BYTES_PER_VALUE * valueCount;
   }
 }

@@ -79,11 +79,11 @@ final class RowUpdater implements FieldValues {
     evaluator
         .getMeter()
         .addWork((long) WORK_PER_ASSIGNED_CHARACTER * WorkMeter.measureValue(value));
-    if (value != null && expression instanceof Expression.Field field) {
-      // MySQL copies one column to another as ALTER TABLE would convert it.
-      return TypeConversion.convert(value, field.type(), column.type(), column.name());
-    }
-    return ColumnValues.coerce(value, column);
+    long bufferBytes = ConversionMemory.reserveBuffers(value, column, evaluator.getMemory());
+// MySQL copies one column to another as ALTER TABLE would convert it.
+Object converted = value != null && expression instanceof Expression.Field field ? TypeConversion.convert(value, field.type(), column.type(), column.name()) : ColumnValues.coerce(value, column);
+if (bufferBytes > 0) { evaluator.getMemory().release(bufferBytes); }
+return converted;
   }
 
   /** Applies ON UPDATE CURRENT_TIMESTAMP, and returns whether any column has it. */

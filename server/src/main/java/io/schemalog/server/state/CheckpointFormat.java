@@ -1,5 +1,7 @@
 package io.schemalog.server.state;
 
+import java.util.function.IntConsumer;
+import java.util.function.BiConsumer;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
@@ -59,11 +61,10 @@ final class CheckpointFormat {
     StoreSnapshot snapshot = state.rows().takeCheckpointSnapshot();
     List<Map.Entry<String, TableView>> tables = state.rows().captureTables(snapshot);
     return output -> {
-      systemRecords.encode(metadata);
-      rolloutArchive.encode(metadata);
+      SchemaHistory pruned = history.pruneThrough(pruneFloor.index());
       DataOutputStream data = new DataOutputStream(output);
       data.writeInt(FORMAT_VERSION);
-      writeMetadataBlock(metadata, history.pruneThrough(pruneFloor.index()), data);
+      writeMetadataBlock(metadata, (writer, drain) -> { systemRecords.encode(writer, drain); rolloutArchive.encode(writer); pruned.encode(writer, drain); }, data);
       ByteWriter block = new ByteWriter(2 * ROW_BLOCK_BYTES);
       for (Map.Entry<String, TableView> table : tables) {
         writeTable(table.getKey(), table.getValue(), block, data);
@@ -76,15 +77,15 @@ final class CheckpointFormat {
   }
 
   /**
-   * Reads a checkpoint into the empty store {@code rows}, and runs {@code beforeBlock} as it grows.
+   * Reads a checkpoint into the empty store {@code rows}, and gives {@code beforeBlock} the length of each block before it allocates that.
    */
-  static Metadata read(InputStream input, RowStore rows, Runnable beforeBlock) throws IOException {
+  static Metadata read(InputStream input, RowStore rows, IntConsumer beforeBlock) throws IOException {
     DataInputStream data = new DataInputStream(input);
     int version = data.readInt();
     if (version != FORMAT_VERSION && version != FIRST_FORMAT_VERSION) {
       throw new MalformedDataException("unsupported checkpoint format " + version);
     }
-    ByteReader reader = readBlock(data);
+    ByteReader reader = readBlock(data, beforeBlock);
     Metadata metadata =
         new Metadata(
             LogPosition.decode(reader),
@@ -94,9 +95,9 @@ final class CheckpointFormat {
             version == FIRST_FORMAT_VERSION ? RolloutArchive.EMPTY : RolloutArchive.decode(reader),
             SchemaHistory.decode(reader));
     reader.requireEnd();
-    rows.getBudget().setHistoryBytes(HistorySize.estimateBytes(metadata.history()));
-    for (ByteReader block = readBlock(data); block.remaining() > 0; block = readBlock(data)) {
-      beforeBlock.run();
+    rows.getBudget().setHistoryBytes(HistorySize.estimateBytes(metadata.history()) + metadata.systemRecords().getSizeBytes());
+    for (ByteReader block = readBlock(data, beforeBlock); block.remaining() > 0; block = readBlock(data, beforeBlock)) {
+      
       readRows(block, metadata.history(), rows);
     }
     if (rows.tableCount() != metadata.history().catalog().size()) {
@@ -108,23 +109,23 @@ final class CheckpointFormat {
   }
 
   /**
-   * Encodes {@code history} twice, first for its length. A buffer for all of it would go to the old
+   * Runs {@code encoder} twice, first for its length. A buffer for all of it would go to the old
    * generation and cause a full collection; see journal/server-allocation.md.
    */
   private static void writeMetadataBlock(
-      ByteWriter prefix, SchemaHistory history, DataOutputStream data) throws IOException {
-    int historyBytes = writeHistory(history, OutputStream.nullOutputStream());
-    data.writeInt(Math.addExact(prefix.size(), historyBytes));
+      ByteWriter prefix, BiConsumer<ByteWriter, Runnable> encoder, DataOutputStream data) throws IOException {
+    int encodedBytes = writeInParts(encoder, OutputStream.nullOutputStream());
+    data.writeInt(Math.addExact(prefix.size(), encodedBytes));
     data.write(prefix.array(), 0, prefix.size());
-    int writtenBytes = writeHistory(history, data);
-    if (writtenBytes != historyBytes) {
+    int writtenBytes = writeInParts(encoder, data);
+    if (writtenBytes != encodedBytes) {
       throw new IllegalStateException(
-          "expected a history of " + historyBytes + " bytes, wrote " + writtenBytes);
+          "expected metadata of " + encodedBytes + " bytes, wrote " + writtenBytes);
     }
   }
 
-  /** Returns the number of bytes written. */
-  private static int writeHistory(SchemaHistory history, OutputStream output) {
+  /** Gives {@code encoder} a buffer and a task that drains it, and returns the bytes written. */
+ private static int writeInParts(BiConsumer<ByteWriter, Runnable> encoder, OutputStream output) {
     DataOutputStream counted = new DataOutputStream(output);
     ByteWriter buffer = new ByteWriter();
     Runnable drainBuffer =
@@ -136,7 +137,7 @@ final class CheckpointFormat {
           }
           buffer.clear();
         };
-    history.encode(buffer, drainBuffer);
+    encoder.accept(buffer, drainBuffer);
     drainBuffer.run();
     return counted.size();
   }
@@ -176,8 +177,7 @@ final class CheckpointFormat {
     block.clear();
   }
 
-  private static ByteReader readBlock(DataInputStream data) throws IOException {
-    int length = data.readInt();
+  private static ByteReader readBlock(DataInputStream data, IntConsumer beforeBlock) throws IOException { int length = data.readInt(); beforeBlock.accept(length);
     // This allocates as bytes arrive, so a wrong length cannot exhaust the heap.
     byte[] bytes = data.readNBytes(Math.max(length, 0));
     if (bytes.length != length) {

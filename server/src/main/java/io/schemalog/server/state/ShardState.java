@@ -134,9 +134,9 @@ public final class ShardState {
           applySchemaChange(change, new LogPosition(shard, term, index));
       case LogRecord.PruneFloor(LogPosition floor) -> raisePruneFloor(floor);
       case LogRecord.RecordWrite recordWrite ->
-          systemRecords = systemRecords.apply(recordWrite.write(), List.of(), index);
+          setSystemRecords(systemRecords.apply(recordWrite.write(), List.of(), index));
       case LogRecord.RecordWrites(var writes) ->
-          systemRecords = systemRecords.apply(writes.guard(), writes.updates(), index);
+          setSystemRecords(systemRecords.apply(writes.guard(), writes.updates(), index));
       case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
       case LogRecord.RolloutsReleased(List<String> ids) ->
           rolloutArchive = rolloutArchive.release(ids);
@@ -155,7 +155,7 @@ public final class ShardState {
   public Runnable readCheckpoint(long index, long term, InputStream input) throws IOException {
     RowStore restoredRows = new RowStore(loop, slices, limits);
     CheckpointFormat.Metadata metadata =
-        CheckpointFormat.read(input, restoredRows, () -> makeRoomFor(restoredRows));
+        CheckpointFormat.read(input, restoredRows, length -> makeRoomFor(restoredRows, length));
     return () -> {
       appliedTerm = term;
       appliedIndex = index;
@@ -173,12 +173,12 @@ public final class ShardState {
    * Discards the live rows if the heap cannot hold them beside those of a checkpoint. No entry is
    * applied while one is read, so a live size that this thread sees is at worst too large.
    */
-  private void makeRoomFor(RowStore restoredRows) {
+  private void makeRoomFor(RowStore restoredRows, int blockLength) {
     reportOvercommitment(restoredRows);
     RowStore liveRows = rows;
     long liveBytes = liveRows.sizeBytes();
-    if (liveBytes > 0
-        && liveBytes + restoredRows.getBudget().getUsedBytes() > limits.storageBytes()) {
+    long restoredBytes = restoredRows.getBudget().getUsedBytes() + Math.min(blockLength, limits.storageBytes() / 2);
+ if (liveBytes > 0 && liveBytes + restoredBytes > limits.storageBytes()) {
       CompletableFuture.runAsync(liveRows::discardRows, loop)
           .orTimeout(DISCARD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .join();
@@ -223,7 +223,9 @@ public final class ShardState {
         name -> requireNonNull(requireNonNull(transitions.get(name)).after()));
   }
 
-  private void addHistoryBytes(long byteCount) {
+  private void setSystemRecords(SystemRecords records) { addHistoryBytes(records.getSizeBytes() - systemRecords.getSizeBytes()); systemRecords = records; }
+
+private void addHistoryBytes(long byteCount) {
     rows.getBudget().setHistoryBytes(Math.max(0, rows.getBudget().getHistoryBytes() + byteCount));
   }
 
@@ -237,7 +239,7 @@ public final class ShardState {
     rolloutArchive = rolloutArchive.addThrough(history, floor.index());
     SchemaHistory unpruned = history;
     RowStore store = rows;
-    long unprunedBytes = store.getBudget().getHistoryBytes();
+    long unprunedBytes = store.getBudget().getHistoryBytes() - systemRecords.getSizeBytes();
     long sequence = ++pruneCount;
     background.execute(() -> {
       SchemaHistory pruned = unpruned.pruneThrough(floor.index());
