@@ -48,6 +48,10 @@ in the middle of a read. A checkpoint's snapshot cannot be aborted, so applying 
 - Tree nodes were never merged, so deleting most rows freed far less than was counted.
 - Sixty indexes on one long column multiply a statement's writes, which the limit on row images did not see. The first version refused that with the
   retryable 9004, because the statement's own request counted as another's memory. A test expected 9008 and caught it.
+- The seeded test of extreme statements passed at once, but hardly ever filled the shard. With 43% of a 64 MB heap in a ballast table it ended the primary twice:
+  in the normalization of a JSON document, whose buffers are now charged, and in the decoding of a 3.7 MB string. The heap dump of the second showed
+  the accounting to be right (29.2 MB of rows) and the unbudgeted quarter to be wrong: an idle process keeps about 8 MB, half of that quarter. The process now
+  gets 16 MB beyond its servers' budgets.
 
 ## Shards that 0.2.0 left unable to start
 

@@ -56,7 +56,10 @@ final class NodeCommand {
   private static final List<String> ROUTER_OPTIONS =
       List.of("-XX:+UseZGC", "-Xms64m", "-XX:-ZUncommit");
 
-  private NodeCommand() {}
+  /** The young generation and what an idle process keeps, which no server's budget covers. */
+private static final long SERVER_PROCESS_HEAP_BYTES = 16 << 20;
+
+private NodeCommand() {}
 
   /** Returns the command for {@code nodes}: one router, or the servers that share a process. */
   static ProcessBuilder createBuilder(
@@ -73,7 +76,7 @@ final class NodeCommand {
     }
     long heapBytes =
         nodes.size() * settings.get(isServer ? Settings.SERVER_HEAP : Settings.ROUTER_HEAP);
-    command.add("-Xmx" + heapBytes);
+    command.add("-Xmx" + (heapBytes + (isServer ? SERVER_PROCESS_HEAP_BYTES : 0)));
     if (!isServer) {
       // ZGC otherwise fills the whole heap before it collects.
       command.add("-XX:SoftMaxHeapSize=" + heapBytes / 4);

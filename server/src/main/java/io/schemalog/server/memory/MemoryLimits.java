@@ -13,7 +13,7 @@ import io.schemalog.plan.HeapLimits;
  */
 public record MemoryLimits(
     long storageBytes, long snapshotBytes, long workingBytes, int statementBytes) {
-  /** Leaves a quarter for the process, the log and copies that do not outlive one event. */
+  /** Leaves a quarter for the log, caches and copies that do not outlive one event. */
   public static MemoryLimits forHeap(long heapBytes) {
     return new MemoryLimits(
         heapBytes / 2,
