@@ -150,17 +150,23 @@ class MemoryBudgetTest {
   }
 
   @Test
-void refusesLargeDocumentsAndDefinitionsOnFullShard() throws SQLException {
-  execute("ALTER TABLE item ADD document JSON");
-  insertRows(21_000, createLiteral(3000));
-  String document = "'[" + "{\"b\":1,\"a\":1e14},".repeat(160_000) + "1]'";
-  assertRefused(LIMIT_EXCEEDED, () -> execute("UPDATE item SET document = " + document + " WHERE id = 1"));
-  for (int length : new int[] {3 << 20, 6 << 20, 15 << 20}) {
-    assertRefused(LIMIT_EXCEEDED, () -> execute("ALTER TABLE item ADD extra LONGTEXT DEFAULT (" + createLiteral(length) + ")"));
+  void refusesLargeDocumentsAndDefinitionsOnFullShard() throws SQLException {
+    execute("ALTER TABLE item ADD document JSON");
+    insertRows(21_000, createLiteral(3000));
+    String document = "'[" + "{\"b\":1,\"a\":1e14},".repeat(160_000) + "1]'";
+    assertRefused(
+        LIMIT_EXCEEDED, () -> execute("UPDATE item SET document = " + document + " WHERE id = 1"));
+    for (int length : new int[] {3 << 20, 6 << 20, 15 << 20}) {
+      assertRefused(
+          LIMIT_EXCEEDED,
+          () ->
+              execute(
+                  "ALTER TABLE item ADD extra LONGTEXT DEFAULT (" + createLiteral(length) + ")"));
+    }
   }
-}
 
-@Test void openTransactionsCannotExhaustTheHeapOrPreventDeletes() throws SQLException {
+  @Test
+  void openTransactionsCannotExhaustTheHeapOrPreventDeletes() throws SQLException {
     insertRows(20_000, createLiteral(3000));
     List<Connection> transactions = new ArrayList<>();
     for (int index = 0; index < 35; index++) {
@@ -224,7 +230,8 @@ void refusesLargeDocumentsAndDefinitionsOnFullShard() throws SQLException {
   }
 
   @Test
-  void fullReplicaRestoresCheckpointOfFullPrimary() throws SQLException { insertRows(21_500, createLiteral(3000));
+  void fullReplicaRestoresCheckpointOfFullPrimary() throws SQLException {
+    insertRows(21_500, createLiteral(3000));
     waitUntilReplicasAreCurrent();
     NodeName replica = cluster.findReplicas(0).getFirst();
     cluster.getNodes().pause(replica);
@@ -240,8 +247,12 @@ void refusesLargeDocumentsAndDefinitionsOnFullShard() throws SQLException {
               cluster.getControl().getStatuses(List.of(primary)).get(primary).logBytes()
                   < 40 << 20);
     } finally {
-      cluster.getNodes().resume(replica); } waitUntilReplicasAreCurrent();
-assertThat(cluster.getNodes().getLogFile(replica)).content().contains("Downloaded the checkpoint");
+      cluster.getNodes().resume(replica);
+    }
+    waitUntilReplicasAreCurrent();
+    assertThat(cluster.getNodes().getLogFile(replica))
+        .content()
+        .contains("Downloaded the checkpoint");
   }
 
   private void assertNoExitOrElection() {

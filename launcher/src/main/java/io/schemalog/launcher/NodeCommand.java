@@ -57,9 +57,9 @@ final class NodeCommand {
       List.of("-XX:+UseZGC", "-Xms64m", "-XX:-ZUncommit");
 
   /** The young generation and what an idle process keeps, which no server's budget covers. */
-private static final long SERVER_PROCESS_HEAP_BYTES = 16 << 20;
+  private static final long SERVER_PROCESS_HEAP_BYTES = 16 << 20;
 
-private NodeCommand() {}
+  private NodeCommand() {}
 
   /** Returns the command for {@code nodes}: one router, or the servers that share a process. */
   static ProcessBuilder createBuilder(

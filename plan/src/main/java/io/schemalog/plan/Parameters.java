@@ -1,6 +1,5 @@
 package io.schemalog.plan;
 
-import java.util.function.IntConsumer;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.value.EncodedText;
@@ -8,6 +7,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +76,12 @@ public record Parameters(
     return writer.toByteArray();
   }
 
-  public static Parameters fromBytes(byte[] bytes) { return fromBytes(bytes, _ -> {}); }
+  public static Parameters fromBytes(byte[] bytes) {
+    return fromBytes(bytes, _ -> {});
+  }
 
-/** Gives {@code beforeValues} the number of values in each row, before it allocates them. */
-public static Parameters fromBytes(byte[] bytes, IntConsumer beforeValues) {
+  /** Gives {@code beforeValues} the number of values in each row, before it allocates them. */
+  public static Parameters fromBytes(byte[] bytes, IntConsumer beforeValues) {
     ByteReader reader = new ByteReader(bytes);
     boolean countFoundRows = reader.readBoolean();
     boolean storesZeroKey = reader.readBoolean();
@@ -90,7 +92,8 @@ public static Parameters fromBytes(byte[] bytes, IntConsumer beforeValues) {
             ? COMMON_COLLATIONS.get(collationIndex)
             : new Collation(reader.readString());
     @Nullable Object[] values = decodeValues(reader, false, beforeValues);
-    List<@Nullable Object[]> rows = reader.readList(input -> decodeValues(input, true, beforeValues));
+    List<@Nullable Object[]> rows =
+        reader.readList(input -> decodeValues(input, true, beforeValues));
     reader.requireEnd();
     return new Parameters(values, rows, timestampMicros, collation, countFoundRows, storesZeroKey);
   }
@@ -114,7 +117,11 @@ public static Parameters fromBytes(byte[] bytes, IntConsumer beforeValues) {
     }
   }
 
-  private static @Nullable Object[] decodeValues(ByteReader reader, boolean defaultAllowed, IntConsumer beforeValues) { int valueCount = reader.readLength(); beforeValues.accept(valueCount); @Nullable Object[] values = new Object[valueCount];
+  private static @Nullable Object[] decodeValues(
+      ByteReader reader, boolean defaultAllowed, IntConsumer beforeValues) {
+    int valueCount = reader.readLength();
+    beforeValues.accept(valueCount);
+    @Nullable Object[] values = new Object[valueCount];
     for (int index = 0; index < values.length; index++) {
       int tag = reader.readByte();
       if (tag == PLAIN_TAG) {

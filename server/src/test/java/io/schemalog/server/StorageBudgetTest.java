@@ -102,6 +102,7 @@ class StorageBudgetTest {
     } while (outcome instanceof ChangeOutcome.Saved && length > 15_000);
     assertFull(outcome);
     assertSaved("ALTER TABLE item DROP n");
+    assertSaved("TRUNCATE item");
     assertSaved("DROP TABLE item");
   }
 

@@ -131,8 +131,9 @@ final class ChangeBatch implements SliceScheduler.Task {
           resume();
         };
     int maxBytes = changer.context().memory().getLimits().statementBytes();
-if (request.encodedChanges().get(ordinal).length > maxBytes) {
-      listener.accept(new ChangeOutcome.Rejected(ControlService.createSizeError("schema change", maxBytes)));
+    if (request.encodedChanges().get(ordinal).length > maxBytes) {
+      listener.accept(
+          new ChangeOutcome.Rejected(ControlService.createSizeError("schema change", maxBytes)));
       return;
     }
     SchemaChange change;

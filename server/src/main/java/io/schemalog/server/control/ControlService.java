@@ -1,7 +1,5 @@
 package io.schemalog.server.control;
 
-import io.schemalog.server.storage.StorageBudget;
-import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -9,6 +7,7 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ControlResponse.Done;
+import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.server.log.LogRecord;
@@ -16,6 +15,7 @@ import io.schemalog.server.primary.PrimaryTerm;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.state.ShardState;
 import io.schemalog.server.state.SystemRecords;
+import io.schemalog.server.storage.StorageBudget;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the control requests of one server. Owned by the event loop. */
 public final class ControlService implements RpcProtocol.Handler<ControlRequest, ControlResponse> {
-/** Smaller records need no room, so that a full shard can still run the rollout of a DROP. */
-private static final int MIN_ADMITTED_RECORD_BYTES = 64 << 10;
+  /** Smaller records need no room, so that a full shard can still run the rollout of a DROP. */
+  private static final int MIN_ADMITTED_RECORD_BYTES = 64 << 10;
 
   /** What the service needs from the server that hosts it. */
   public interface Host {
@@ -55,11 +55,16 @@ private static final int MIN_ADMITTED_RECORD_BYTES = 64 << 10;
     }
   }
 
-  @Override public @Nullable ControlResponse findSizeRefusal(int length) {
-long maxBytes = 2L * context.memory().getLimits().statementBytes();
-return length > maxBytes ? new ControlResponse.Failed(createSizeError("request", maxBytes)) : null; }
+  @Override
+  public @Nullable ControlResponse findSizeRefusal(int length) {
+    long maxBytes = 2L * context.memory().getLimits().statementBytes();
+    return length > maxBytes
+        ? new ControlResponse.Failed(createSizeError("request", maxBytes))
+        : null;
+  }
 
-@Override public void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+  @Override
+  public void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     dispatch(
         request,
         response -> {
@@ -77,8 +82,7 @@ return length > maxBytes ? new ControlResponse.Failed(createSizeError("request",
 
   static SqlException createSizeError(String subject, long maxBytes) {
     return new SqlException(
-        SqlError.LIMIT_EXCEEDED,
-        "The " + subject + " exceeds the limit of " + maxBytes + " bytes");
+        SqlError.LIMIT_EXCEEDED, "The " + subject + " exceeds the limit of " + maxBytes + " bytes");
   }
 
   private void dispatch(ControlRequest request, Consumer<ControlResponse> responder) {
@@ -190,13 +194,17 @@ return length > maxBytes ? new ControlResponse.Failed(createSizeError("request",
   private void writeRecords(
       LogRecord record, String guardKey, Consumer<ControlResponse> responder) {
     int length = LogRecord.CODEC.toBytes(record).length;
-int maxBytes = context.memory().getLimits().statementBytes();
-StorageBudget storage = context.state().rows().getBudget();
-if (length > maxBytes) { responder.accept(new ControlResponse.Failed(createSizeError("system record", maxBytes))); return; }
-else if (length >= MIN_ADMITTED_RECORD_BYTES && !storage.hasRoomForHistory(length)) {
-  if (!storage.waitForMaintenance(() -> writeRecords(record, guardKey, responder))) { responder.accept(new ControlResponse.Failed(storage.createHistoryFullError())); }
-  return;
-}
+    int maxBytes = context.memory().getLimits().statementBytes();
+    StorageBudget storage = context.state().rows().getBudget();
+    if (length > maxBytes) {
+      responder.accept(new ControlResponse.Failed(createSizeError("system record", maxBytes)));
+      return;
+    } else if (length >= MIN_ADMITTED_RECORD_BYTES && !storage.hasRoomForHistory(length)) {
+      if (!storage.waitForMaintenance(() -> writeRecords(record, guardKey, responder))) {
+        responder.accept(new ControlResponse.Failed(storage.createHistoryFullError()));
+      }
+      return;
+    }
     write(
         responder,
         primary ->

@@ -136,7 +136,8 @@ final class PendingChange {
    */
   private @Nullable StorageGrowth admitGrowth(Runnable retry) {
     SpaceAdmission admission = SpaceAdmission.evaluate(state, change);
-    SqlException refusal = admission.refusal(); if (refusal == null) {
+    SqlException refusal = admission.refusal();
+    if (refusal == null) {
       return admission.growth();
     }
     if (!state.rows().getBudget().waitForMaintenance(retry)) {

@@ -1,10 +1,9 @@
 package io.schemalog.server.control;
 
-import org.jspecify.annotations.Nullable;
-import io.schemalog.catalog.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.server.state.HistorySize;
@@ -12,6 +11,7 @@ import io.schemalog.server.state.ShardState;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.StorageGrowth;
 import io.schemalog.server.storage.StoredTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a schema change will add to the store. A change that frees memory always has room for its
@@ -22,15 +22,17 @@ import io.schemalog.server.storage.StoredTable;
 record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal) {
   /** The validations of {@code change} must have ended. */
   static SpaceAdmission evaluate(ShardState state, SchemaChange change) {
+    StorageBudget budget = state.rows().getBudget();
     long rowBytes = 0;
     boolean freesMemory = true;
     for (TableChange table : change.tables()) {
       switch (table) {
         case TableChange.Drop _ -> {}
-        // With a table to replace, this is TRUNCATE.
+        // With a table to replace, this is TRUNCATE. That of an empty table only adds history.
         case TableChange.Create create -> {
           StoredTable replaced = state.rows().findTable(create.name());
-          freesMemory &= replaced != null && replaced.getRowCount() > 0;
+          freesMemory &=
+              replaced != null && (replaced.getRowCount() > 0 || !budget.isOvercommitted());
         }
         case TableChange.Alter alter -> {
           StoredTable source = requireNonNull(state.rows().findTable(alter.sourceName()));
@@ -39,12 +41,15 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal) {
         }
       }
     }
-    StorageBudget budget = state.rows().getBudget();
+
     long historyBytes = HistorySize.estimateGrowth(state.getHistory(), change);
-SqlException refusal = null;
-if (rowBytes > 0 && !budget.hasRoomForRewrite(rowBytes + historyBytes)) { refusal = budget.createFullError(change.tables().getFirst().name()); }
-else if (!freesMemory && !budget.hasRoomForHistory(historyBytes)) { refusal = budget.createHistoryFullError(); }
-return new SpaceAdmission(new StorageGrowth(rowBytes + historyBytes, 0), refusal);
+    SqlException refusal = null;
+    if (rowBytes > 0 && !budget.hasRoomForRewrite(rowBytes + historyBytes)) {
+      refusal = budget.createFullError(change.tables().getFirst().name());
+    } else if (!freesMemory && !budget.hasRoomForHistory(historyBytes)) {
+      refusal = budget.createHistoryFullError();
+    }
+    return new SpaceAdmission(new StorageGrowth(rowBytes + historyBytes, 0), refusal);
   }
 
   private static int countParts(TableDefinition definition) {

@@ -1,6 +1,5 @@
 package io.schemalog.server.execution;
 
-import io.schemalog.plan.WorkMeter;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -14,6 +13,7 @@ import io.schemalog.plan.Expression;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.WorkMeter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,8 @@ final class InsertExecution implements Execution {
       throw new MalformedDataException(
           "expected " + plan.columns().size() + " values in a row, found " + given.length);
     }
-    @Nullable Object[] values = omittedValues.clone(); long rowLength = 0;
+    @Nullable Object[] values = omittedValues.clone();
+    long rowLength = 0;
     try {
       for (int index = 0; index < given.length; index++) {
         int ordinal = plan.columns().get(index).ordinal();
@@ -96,7 +97,11 @@ final class InsertExecution implements Execution {
           values[ordinal] = ColumnValues.getDefault(column, evaluator);
         } else if (given[index] != null || !column.autoIncrement()) {
           values[ordinal] = coerceValue(given[index], column);
-        } rowLength += WorkMeter.measureValue(values[ordinal]); RowLocks.checkSize(rowLength, evaluator.getMemory()); } } catch (SqlException invalid) {
+        }
+        rowLength += WorkMeter.measureValue(values[ordinal]);
+        RowLocks.checkSize(rowLength, evaluator.getMemory());
+      }
+    } catch (SqlException invalid) {
       if (invalid.error() == SqlError.NULL_NOT_ALLOWED
           || invalid.error() == SqlError.NO_DEFAULT_FOR_COLUMN) {
         throw invalid;
@@ -108,12 +113,15 @@ final class InsertExecution implements Execution {
   }
 
   private @Nullable Object coerceValue(@Nullable Object value, Column column) {
-long bufferBytes = ConversionMemory.reserveBuffers(value, column, evaluator.getMemory());
-Object coerced = ColumnValues.coerce(value, column);
-if (bufferBytes > 0) { evaluator.getMemory().release(bufferBytes); }
-return coerced; }
+    long bufferBytes = ConversionMemory.reserveBuffers(value, column, evaluator.getMemory());
+    Object coerced = ColumnValues.coerce(value, column);
+    if (bufferBytes > 0) {
+      evaluator.getMemory().release(bufferBytes);
+    }
+    return coerced;
+  }
 
-private void insertRow(@Nullable Object[] values) {
+  private void insertRow(@Nullable Object[] values) {
     boolean generatesId =
         autoIncrementOrdinal >= 0
             && ColumnValues.requestsGeneratedValue(

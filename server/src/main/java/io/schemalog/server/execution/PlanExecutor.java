@@ -5,7 +5,6 @@ import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.plan.WorkMeter;
-import org.jspecify.annotations.Nullable;
 
 /** Starts the executions of one server. Confined to one thread. */
 public final class PlanExecutor {
@@ -38,7 +37,10 @@ public final class PlanExecutor {
             + (long) WORK_PER_PARAMETER_BYTE * parameters.length);
     memory.reserve((long) HEAP_BYTES_PER_PLAN_BYTE * plan.length);
     CompiledPlan compiled = cache.getPlan(plan, table.definition());
-    memory.reserve(parameters.length); Parameters arguments = Parameters.fromBytes(parameters, valueCount -> memory.reserve(HEAP_BYTES_PER_VALUE * (valueCount + 1L)));
+    memory.reserve(parameters.length);
+    Parameters arguments =
+        Parameters.fromBytes(
+            parameters, valueCount -> memory.reserve(HEAP_BYTES_PER_VALUE * (valueCount + 1L)));
     Evaluator evaluator = new Evaluator(arguments, compiled.plan().kind().isWrite(), meter, memory);
     Execution rows =
         switch (compiled.plan()) {

@@ -80,10 +80,15 @@ final class RowUpdater implements FieldValues {
         .getMeter()
         .addWork((long) WORK_PER_ASSIGNED_CHARACTER * WorkMeter.measureValue(value));
     long bufferBytes = ConversionMemory.reserveBuffers(value, column, evaluator.getMemory());
-// MySQL copies one column to another as ALTER TABLE would convert it.
-Object converted = value != null && expression instanceof Expression.Field field ? TypeConversion.convert(value, field.type(), column.type(), column.name()) : ColumnValues.coerce(value, column);
-if (bufferBytes > 0) { evaluator.getMemory().release(bufferBytes); }
-return converted;
+    // MySQL copies one column to another as ALTER TABLE would convert it.
+    Object converted =
+        value != null && expression instanceof Expression.Field field
+            ? TypeConversion.convert(value, field.type(), column.type(), column.name())
+            : ColumnValues.coerce(value, column);
+    if (bufferBytes > 0) {
+      evaluator.getMemory().release(bufferBytes);
+    }
+    return converted;
   }
 
   /** Applies ON UPDATE CURRENT_TIMESTAMP, and returns whether any column has it. */

@@ -1,7 +1,5 @@
 package io.schemalog.server.state;
 
-import java.util.function.IntConsumer;
-import java.util.function.BiConsumer;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
@@ -24,6 +22,8 @@ import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 
 /**
  * The content of a checkpoint, as described in docs/server-formats.md. Rows are written in their
@@ -64,7 +64,14 @@ final class CheckpointFormat {
       SchemaHistory pruned = history.pruneThrough(pruneFloor.index());
       DataOutputStream data = new DataOutputStream(output);
       data.writeInt(FORMAT_VERSION);
-      writeMetadataBlock(metadata, (writer, drain) -> { systemRecords.encode(writer, drain); rolloutArchive.encode(writer); pruned.encode(writer, drain); }, data);
+      writeMetadataBlock(
+          metadata,
+          (writer, drain) -> {
+            systemRecords.encode(writer, drain);
+            rolloutArchive.encode(writer);
+            pruned.encode(writer, drain);
+          },
+          data);
       ByteWriter block = new ByteWriter(2 * ROW_BLOCK_BYTES);
       for (Map.Entry<String, TableView> table : tables) {
         writeTable(table.getKey(), table.getValue(), block, data);
@@ -77,9 +84,11 @@ final class CheckpointFormat {
   }
 
   /**
-   * Reads a checkpoint into the empty store {@code rows}, and gives {@code beforeBlock} the length of each block before it allocates that.
+   * Reads a checkpoint into the empty store {@code rows}, and gives {@code beforeBlock} the length
+   * of each block before it allocates that.
    */
-  static Metadata read(InputStream input, RowStore rows, IntConsumer beforeBlock) throws IOException {
+  static Metadata read(InputStream input, RowStore rows, IntConsumer beforeBlock)
+      throws IOException {
     DataInputStream data = new DataInputStream(input);
     int version = data.readInt();
     if (version != FORMAT_VERSION && version != FIRST_FORMAT_VERSION) {
@@ -95,9 +104,14 @@ final class CheckpointFormat {
             version == FIRST_FORMAT_VERSION ? RolloutArchive.EMPTY : RolloutArchive.decode(reader),
             SchemaHistory.decode(reader));
     reader.requireEnd();
-    rows.getBudget().setHistoryBytes(HistorySize.estimateBytes(metadata.history()) + metadata.systemRecords().getSizeBytes());
-    for (ByteReader block = readBlock(data, beforeBlock); block.remaining() > 0; block = readBlock(data, beforeBlock)) {
-      
+    rows.getBudget()
+        .setHistoryBytes(
+            HistorySize.estimateBytes(metadata.history())
+                + metadata.systemRecords().getSizeBytes());
+    for (ByteReader block = readBlock(data, beforeBlock);
+        block.remaining() > 0;
+        block = readBlock(data, beforeBlock)) {
+
       readRows(block, metadata.history(), rows);
     }
     if (rows.tableCount() != metadata.history().catalog().size()) {
@@ -113,7 +127,8 @@ final class CheckpointFormat {
    * generation and cause a full collection; see journal/server-allocation.md.
    */
   private static void writeMetadataBlock(
-      ByteWriter prefix, BiConsumer<ByteWriter, Runnable> encoder, DataOutputStream data) throws IOException {
+      ByteWriter prefix, BiConsumer<ByteWriter, Runnable> encoder, DataOutputStream data)
+      throws IOException {
     int encodedBytes = writeInParts(encoder, OutputStream.nullOutputStream());
     data.writeInt(Math.addExact(prefix.size(), encodedBytes));
     data.write(prefix.array(), 0, prefix.size());
@@ -125,7 +140,7 @@ final class CheckpointFormat {
   }
 
   /** Gives {@code encoder} a buffer and a task that drains it, and returns the bytes written. */
- private static int writeInParts(BiConsumer<ByteWriter, Runnable> encoder, OutputStream output) {
+  private static int writeInParts(BiConsumer<ByteWriter, Runnable> encoder, OutputStream output) {
     DataOutputStream counted = new DataOutputStream(output);
     ByteWriter buffer = new ByteWriter();
     Runnable drainBuffer =
@@ -177,7 +192,10 @@ final class CheckpointFormat {
     block.clear();
   }
 
-  private static ByteReader readBlock(DataInputStream data, IntConsumer beforeBlock) throws IOException { int length = data.readInt(); beforeBlock.accept(length);
+  private static ByteReader readBlock(DataInputStream data, IntConsumer beforeBlock)
+      throws IOException {
+    int length = data.readInt();
+    beforeBlock.accept(length);
     // This allocates as bytes arrive, so a wrong length cannot exhaust the heap.
     byte[] bytes = data.readNBytes(Math.max(length, 0));
     if (bytes.length != length) {

@@ -177,8 +177,9 @@ public final class ShardState {
     reportOvercommitment(restoredRows);
     RowStore liveRows = rows;
     long liveBytes = liveRows.sizeBytes();
-    long restoredBytes = restoredRows.getBudget().getUsedBytes() + Math.min(blockLength, limits.storageBytes() / 2);
- if (liveBytes > 0 && liveBytes + restoredBytes > limits.storageBytes()) {
+    long restoredBytes =
+        restoredRows.getBudget().getUsedBytes() + Math.min(blockLength, limits.storageBytes() / 2);
+    if (liveBytes > 0 && liveBytes + restoredBytes > limits.storageBytes()) {
       CompletableFuture.runAsync(liveRows::discardRows, loop)
           .orTimeout(DISCARD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .join();
@@ -223,9 +224,12 @@ public final class ShardState {
         name -> requireNonNull(requireNonNull(transitions.get(name)).after()));
   }
 
-  private void setSystemRecords(SystemRecords records) { addHistoryBytes(records.getSizeBytes() - systemRecords.getSizeBytes()); systemRecords = records; }
+  private void setSystemRecords(SystemRecords records) {
+    addHistoryBytes(records.getSizeBytes() - systemRecords.getSizeBytes());
+    systemRecords = records;
+  }
 
-private void addHistoryBytes(long byteCount) {
+  private void addHistoryBytes(long byteCount) {
     rows.getBudget().setHistoryBytes(Math.max(0, rows.getBudget().getHistoryBytes() + byteCount));
   }
 

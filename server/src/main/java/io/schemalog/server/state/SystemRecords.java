@@ -13,14 +13,16 @@ import org.pcollections.TreePMap;
 public final class SystemRecords {
   static final SystemRecords EMPTY = new SystemRecords(TreePMap.empty(), 0, 0);
 
-/** A tree node, the record, its key and an array header. */
-private static final int RECORD_OVERHEAD_BYTES = 160;
+  /** A tree node, the record, its key and an array header. */
+  private static final int RECORD_OVERHEAD_BYTES = 160;
 
   private final TreePMap<String, SystemRecord> records;
   private final long lastWrittenIndex;
-private final long sizeBytes;
+  private final long sizeBytes;
 
-  private SystemRecords(TreePMap<String, SystemRecord> records, long lastWrittenIndex, long sizeBytes) { this.sizeBytes = sizeBytes;
+  private SystemRecords(
+      TreePMap<String, SystemRecord> records, long lastWrittenIndex, long sizeBytes) {
+    this.sizeBytes = sizeBytes;
     this.records = records;
     this.lastWrittenIndex = lastWrittenIndex;
   }
@@ -40,9 +42,11 @@ private final long sizeBytes;
     return lastWrittenIndex == index;
   }
 
-  long getSizeBytes() { return sizeBytes; }
+  long getSizeBytes() {
+    return sizeBytes;
+  }
 
-SystemRecords apply(WriteRecord guard, List<RecordUpdate> updates, long index) {
+  SystemRecords apply(WriteRecord guard, List<RecordUpdate> updates, long index) {
     SystemRecord current = find(guard.key());
     if (guard.expectedVersion() != (current == null ? SystemRecord.ABSENT : current.version())) {
       return this;
@@ -55,22 +59,38 @@ SystemRecords apply(WriteRecord guard, List<RecordUpdate> updates, long index) {
   }
 
   private SystemRecords applyUpdate(RecordUpdate update, long index) {
-    byte[] value = update.value(); SystemRecord previous = find(update.key());
+    byte[] value = update.value();
+    SystemRecord previous = find(update.key());
     return new SystemRecords(
         value == null
             ? records.minus(update.key())
-            : records.plus(update.key(), new SystemRecord(update.key(), index, value)), index, sizeBytes + estimateBytes(value) - estimateBytes(previous == null ? null : previous.value()));
+            : records.plus(update.key(), new SystemRecord(update.key(), index, value)),
+        index,
+        sizeBytes
+            + estimateBytes(value)
+            - estimateBytes(previous == null ? null : previous.value()));
   }
 
-  private static long estimateBytes(byte @Nullable [] value) { return value == null ? 0 : (long) RECORD_OVERHEAD_BYTES + value.length; }
+  private static long estimateBytes(byte @Nullable [] value) {
+    return value == null ? 0 : (long) RECORD_OVERHEAD_BYTES + value.length;
+  }
 
-/** Runs {@code afterRecord}, which may drain {@code writer}, after each record. */
-void encode(ByteWriter writer, Runnable afterRecord) { writer.writeList(records.values(), (record, output) -> { record.encode(output); afterRecord.run(); }); }
+  /** Runs {@code afterRecord}, which may drain {@code writer}, after each record. */
+  void encode(ByteWriter writer, Runnable afterRecord) {
+    writer.writeList(
+        records.values(),
+        (record, output) -> {
+          record.encode(output);
+          afterRecord.run();
+        });
+  }
 
   static SystemRecords decode(ByteReader reader) {
-    TreePMap<String, SystemRecord> records = TreePMap.empty(); long sizeBytes = 0;
+    TreePMap<String, SystemRecord> records = TreePMap.empty();
+    long sizeBytes = 0;
     for (SystemRecord record : reader.readList(SystemRecord::decode)) {
-      records = records.plus(record.key(), record); sizeBytes += estimateBytes(record.value());
+      records = records.plus(record.key(), record);
+      sizeBytes += estimateBytes(record.value());
     }
     return new SystemRecords(records, 0, sizeBytes);
   }

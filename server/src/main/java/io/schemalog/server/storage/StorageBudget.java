@@ -87,11 +87,12 @@ public final class StorageBudget {
   }
 
   /**
- * Definitions and rollout records may use the margin, so that a full shard can still rename its
- * tables. They may take only half of the limit, because a checkpoint holds them in one block.
- */
+   * Definitions and rollout records may use the margin, so that a full shard can still rename its
+   * tables. They may take only half of the limit, because a checkpoint holds them in one block.
+   */
   public boolean hasRoomForHistory(long byteCount) {
-    return getHistoryBytes() + byteCount <= limitBytes / 2 && hasRoom(byteCount, limitBytes + marginBytes);
+    return getHistoryBytes() + byteCount <= limitBytes / 2
+        && hasRoom(byteCount, limitBytes + marginBytes);
   }
 
   /** Counts a logged entry until {@link #release}, when it is applied or its term has ended. */
@@ -114,9 +115,13 @@ public final class StorageBudget {
   }
 
   public SqlException createHistoryFullError() {
-return new SqlException(SqlError.TABLE_FULL, "The shard is full: its tables take %d of %d bytes, of which schema history and rollouts take %d and may take half; delete rows, prune, or raise server_heap".formatted(getUsedBytes(), limitBytes, getHistoryBytes())); }
+    return new SqlException(
+        SqlError.TABLE_FULL,
+        "The shard is full: its tables take %d of %d bytes, of which schema history and rollouts take %d and may take half; delete rows, prune, or raise server_heap"
+            .formatted(getUsedBytes(), limitBytes, getHistoryBytes()));
+  }
 
-/** If maintenance may make room, runs it at full speed, then {@code retry}, and returns true. */
+  /** If maintenance may make room, runs it at full speed, then {@code retry}, and returns true. */
   public boolean waitForMaintenance(Runnable retry) {
     if (reclamations.isEmpty() && compactableTables.isEmpty() && unmeasuredTables.isEmpty()) {
       return false;
