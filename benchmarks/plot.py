@@ -27,7 +27,7 @@ def read_series(path):
     return rows_by_series
 
 
-def plot_series(axes, name, rows, origin_second, marks):
+def plot_series(axes, rows, origin_second, marks):
     seconds = [int(row["epoch_second"]) - origin_second for row in rows]
     for column, label in PERCENTILES.items():
         axes.plot(seconds, [float(row[column]) for row in rows], label=label, linewidth=0.9)
@@ -36,32 +36,48 @@ def plot_series(axes, name, rows, origin_second, marks):
         axes.annotate(label, (epoch_second - origin_second, 0.97), xycoords=("data", "axes fraction"),
                       rotation=90, fontsize=7, ha="right", va="top")
     axes.set_yscale("log")
-    axes.set_ylim(bottom=0.1)
     axes.yaxis.set_major_formatter(FuncFormatter(lambda value, _: f"{value:g}"))
-    axes.set_ylabel(f"{name} (ms)")
     axes.grid(alpha=0.3)
+
+
+def parse_run(text):
+    label, _, path = text.rpartition("=")
+    return label, path
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("series_file", help="the CSV to read")
+    parser.add_argument("runs", nargs="+", type=parse_run, metavar="[LABEL=]CSV",
+                        help="each run gets a column, with its own time origin and common scales")
     parser.add_argument("image_file", help="the image to write; its extension selects the format")
     parser.add_argument("--title", default="")
+    parser.add_argument("--series", action="append", metavar="NAME",
+                        help="draws only this series, such as reads; repeatable")
     parser.add_argument("--mark", type=parse_mark, action="append", default=[],
-                        metavar="EPOCH_SECOND=LABEL", help="draws a vertical line; repeatable")
+                        metavar="EPOCH_SECOND=LABEL",
+                        help="draws a vertical line in the run that has that second; repeatable")
     arguments = parser.parse_args()
 
-    rows_by_series = read_series(arguments.series_file)
-    if not rows_by_series:
-        parser.error(f"{arguments.series_file} has no rows")
-    origin_second = min(int(rows[0]["epoch_second"]) for rows in rows_by_series.values())
-    figure, grid = plt.subplots(len(rows_by_series), sharex=True, squeeze=False,
-                                figsize=(10, 1 + 2.2 * len(rows_by_series)), layout="constrained")
-    for axes, (name, rows) in zip(grid[:, 0], rows_by_series.items()):
-        plot_series(axes, name, rows, origin_second, arguments.mark)
-    grid[0, 0].set_title(arguments.title)
-    grid[-1, 0].set_xlabel("seconds")
-    grid[0, 0].legend(loc="upper left", bbox_to_anchor=(1, 1))
+    runs = [(label, path, read_series(path)) for label, path in arguments.runs]
+    names = arguments.series or list(dict.fromkeys(name for _, _, run in runs for name in run))
+    for _, path, rows_by_series in runs:
+        if not any(name in rows_by_series for name in names):
+            parser.error(f"{path} has no rows of the series {names}")
+    figure, grid = plt.subplots(len(names), len(runs), sharex=True, sharey="row", squeeze=False,
+                                figsize=(6 + 4 * len(runs), 1 + 2.2 * len(names)),
+                                layout="constrained")
+    for column, (label, _, rows_by_series) in zip(grid.T, runs):
+        seconds = [int(row["epoch_second"]) for rows in rows_by_series.values() for row in rows]
+        marks = [mark for mark in arguments.mark if min(seconds) <= mark[0] <= max(seconds) + 1]
+        for axes, name in zip(column, names):
+            plot_series(axes, rows_by_series.get(name, []), min(seconds), marks)
+        column[0].set_title(label)
+        column[-1].set_xlabel("seconds")
+    for axes, name in zip(grid[:, 0], names):
+        axes.set_ylabel(f"{name} (ms)")
+        axes.set_ylim(bottom=0.1)
+    figure.suptitle(arguments.title)
+    grid[0, -1].legend(loc="upper left", bbox_to_anchor=(1, 1))
     figure.savefig(arguments.image_file, dpi=120)
 
 

@@ -5,6 +5,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.workload.client.MysqlEndpoint;
 import io.schemalog.workload.dataset.DatasetLoader;
+import io.schemalog.workload.load.ClientSettings;
 import io.schemalog.workload.load.LoadGenerator;
 import io.schemalog.workload.load.LoadSettings;
 import io.schemalog.workload.load.Workload;
@@ -52,6 +53,19 @@ final class RunCommand implements Callable<Integer> {
   private int connectionCount = 256;
 
   @Option(
+      names = "--pool-size",
+      paramLabel = "N",
+      description =
+          "Splits the connections into pools of N, each shared by all shards, as in applications"
+              + " that use HikariCP (default: one pool a thread, with a cap for each shard).")
+  private int poolSize = ClientSettings.CAPPED_POOL;
+
+  @Option(
+      names = "--no-overload-retry",
+      description = "Counts a request that gets error 9004 as failed, instead of retrying it.")
+  private boolean skipOverloadRetry;
+
+  @Option(
       names = "--changing-tables",
       paramLabel = "N",
       description = "How many of the busiest tables are reported as changing (default: 10).")
@@ -86,7 +100,7 @@ final class RunCommand implements Callable<Integer> {
             workload,
             totalRate / share.getCount(),
             threadCount,
-            connectionCount,
+            new ClientSettings(connectionCount, poolSize, !skipOverloadRetry),
             changingTableCount,
             0,
             share.getIndex(),

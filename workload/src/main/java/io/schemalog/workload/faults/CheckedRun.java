@@ -22,6 +22,7 @@ import io.schemalog.workload.history.History;
 import io.schemalog.workload.history.HistoryChecker;
 import io.schemalog.workload.history.ReaderSession;
 import io.schemalog.workload.history.SeenEvent;
+import io.schemalog.workload.load.ClientSettings;
 import io.schemalog.workload.load.LoadGenerator;
 import io.schemalog.workload.load.LoadSettings;
 import io.schemalog.workload.load.Workload;
@@ -84,7 +85,15 @@ public final class CheckedRun implements AutoCloseable {
     loader.loadShards(IntStream.range(0, dataset.getShardCount()).boxed().toList(), 2);
     settings =
         new LoadSettings(
-            workload, requestsPerSecond, 1, CONNECTION_COUNT, CHANGING_TABLE_COUNT, 1, 0, 1, seed);
+            workload,
+            requestsPerSecond,
+            1,
+            ClientSettings.createCapped(CONNECTION_COUNT),
+            CHANGING_TABLE_COUNT,
+            1,
+            0,
+            1,
+            seed);
     generator = new LoadGenerator(routers, dataset, settings, history::addOperation);
     generator.beginAudit();
     startPositions = new FinalStateReader(this).readPositions();

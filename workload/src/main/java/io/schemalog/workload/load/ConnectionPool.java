@@ -21,6 +21,7 @@ final class ConnectionPool {
 
   private final IoThread loop;
   private final List<MysqlEndpoint> routers;
+  private final int firstRouterIndex;
   private final String database;
   private final RequestTracker tracker;
   private final Set<LoadSession> sessions = new HashSet<>();
@@ -34,9 +35,14 @@ final class ConnectionPool {
   private boolean closed;
 
   ConnectionPool(
-      IoThread loop, List<MysqlEndpoint> routers, String database, RequestTracker tracker) {
+      IoThread loop,
+      List<MysqlEndpoint> routers,
+      int firstRouterIndex,
+      String database,
+      RequestTracker tracker) {
     this.loop = loop;
     this.routers = routers;
+    this.firstRouterIndex = firstRouterIndex;
     this.database = database;
     this.tracker = tracker;
     this.idleSessions = routers.stream().map(_ -> new ArrayDeque<LoadSession>()).toList();
@@ -46,7 +52,7 @@ final class ConnectionPool {
   CompletableFuture<?> open(int connectionCount) {
     return CompletableFuture.allOf(
         IntStream.range(0, connectionCount)
-            .mapToObj(index -> connect(index % routers.size()))
+            .mapToObj(index -> connect((firstRouterIndex + index) % routers.size()))
             .toArray(CompletableFuture<?>[]::new));
   }
 

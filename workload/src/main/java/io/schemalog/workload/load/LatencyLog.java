@@ -17,6 +17,7 @@ final class LatencyLog {
 
   private static final int CHUNK_LENGTH = 1 << 16;
   private static final int MAX_24_BITS = (1 << 24) - 1;
+  private static final long TIMEOUT_MICROS = RequestTracker.REQUEST_TIMEOUT.toMillis() * 1000;
   private static final int WRITE = 1;
   private static final int CHANGING_TABLE = 2;
   private static final int REPLICA = 4;
@@ -92,9 +93,11 @@ final class LatencyLog {
       boolean write = (entry & WRITE) != 0;
       Histogram[] histograms = write ? writeHistograms : readHistograms;
       histograms[Category.ALL.ordinal()].recordValue(micros);
-      target
-          .getHistogram(write ? Metric.WRITES : Metric.READS, (originEpochMillis + millis) / 1000)
-          .recordValue(micros);
+      long epochSecond = (originEpochMillis + millis) / 1000;
+      target.getHistogram(write ? Metric.WRITES : Metric.READS, epochSecond).recordValue(micros);
+      if (micros < TIMEOUT_MICROS) {
+        target.getHistogram(Metric.SERVED, epochSecond).recordValue(micros);
+      }
       if ((entry & MULTI_SHARD) != 0
           ? timeline.isAnyShardFailingOver(nanos)
           : timeline.isFailingOver(shard, nanos)) {

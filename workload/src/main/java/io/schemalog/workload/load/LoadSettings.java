@@ -4,7 +4,6 @@ package io.schemalog.workload.load;
  * The parameters of one generator process.
  *
  * @param requestsPerSecond this process's mean arrival rate
- * @param connectionCount this process's connections to primaries; it opens half as many to replicas
  * @param changingTableCount how many of the busiest tables are reported as changing
  * @param readOnlyTableCount how many of the least busy tables get no writes, so that they can be
  *     swapped with their shadow tables
@@ -14,17 +13,19 @@ public record LoadSettings(
     Workload workload,
     double requestsPerSecond,
     int threadCount,
-    int connectionCount,
+    ClientSettings clients,
     int changingTableCount,
     int readOnlyTableCount,
     int generatorIndex,
     int generatorCount,
     long seed) {
   public LoadSettings {
-    if (!(requestsPerSecond > 0) || threadCount < 1 || connectionCount < 2 * threadCount) {
+    if (!(requestsPerSecond > 0)
+        || threadCount < 1
+        || clients.connectionCount() < 2 * threadCount) {
       throw new IllegalArgumentException(
           "expected a positive rate, at least one thread and two connections per thread; got rate %s, %d threads and %d connections"
-              .formatted(requestsPerSecond, threadCount, connectionCount));
+              .formatted(requestsPerSecond, threadCount, clients.connectionCount()));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.schemalog.workload.load;
 
 import io.schemalog.workload.dataset.Table;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One request across all its attempts. Owned by one generator thread. */
 final class Operation {
@@ -21,6 +22,7 @@ final class Operation {
   /** For each key, the revision that was known to be committed when the attempt was sent. */
   final int[] minRevisions;
 
+  @Nullable ConnectionPool pool;
   long intendedNanos;
   long sentNanos;
   int routerIndex;

@@ -1,7 +1,9 @@
 package io.schemalog.workload.load;
 
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlError;
 import io.schemalog.codec.MalformedDataException;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.workload.client.ServerError;
 import io.schemalog.workload.dataset.Dataset;
@@ -43,12 +45,11 @@ final class RequestTracker {
   private final Measurements measurements;
   private final Violations violations;
   private final Consumer<CompletedOperation> listener;
-  private final ConnectionPool primaryPool;
-  private final ConnectionPool replicaPool;
-  private final int connectionCount;
+  private final Applications applications;
+  private final boolean retryOverload;
   private final @Nullable TableStatements[] statements;
 
-  /** A stalled shard may hold only this many connections, so that it stalls no other. */
+  /** In a capped pool, a stalled shard may hold only this many connections. */
   private final int maxAdmittedPerShard;
 
   private final int[] admittedCounts;
@@ -73,13 +74,14 @@ final class RequestTracker {
             context.violations());
     this.measurements = measurements;
     this.listener = listener;
-    this.primaryPool = new ConnectionPool(loop, context.routers(), ClusterDirectory.DATABASE, this);
-    this.replicaPool =
-        new ConnectionPool(loop, context.routers(), ClusterDirectory.DATABASE + "@replica", this);
-    this.connectionCount = settings.connectionCount() / settings.threadCount();
+    this.applications = new Applications(loop, context, this);
+    this.retryOverload = settings.clients().retryOverload();
     this.statements = new TableStatements[getTableCount()];
     boolean singleShard = settings.workload() == Workload.HOT_SHARD || dataset.getShardCount() == 1;
-    this.maxAdmittedPerShard = singleShard ? Integer.MAX_VALUE : Math.max(1, connectionCount / 4);
+    this.maxAdmittedPerShard =
+        singleShard || settings.clients().poolSize() != ClientSettings.CAPPED_POOL
+            ? Integer.MAX_VALUE
+            : Math.max(1, settings.clients().connectionCount() / settings.threadCount() / 4);
     this.admittedCounts = new int[dataset.getShardCount() + 1];
     this.admissionQueues =
         Stream.generate(ArrayDeque<Operation>::new).limit(admittedCounts.length).toList();
@@ -91,18 +93,15 @@ final class RequestTracker {
   }
 
   CompletableFuture<?> openConnections() {
-    return CompletableFuture.allOf(
-        primaryPool.open(connectionCount), replicaPool.open(connectionCount / 2));
+    return applications.openConnections();
   }
 
   void closeConnections() {
-    primaryPool.close();
-    replicaPool.close();
+    applications.closeConnections();
   }
 
   void enforceTimeouts() {
-    primaryPool.enforceTimeouts(System.nanoTime());
-    replicaPool.enforceTimeouts(System.nanoTime());
+    applications.enforceTimeouts(System.nanoTime());
   }
 
   int getUnfinishedCount() {
@@ -130,6 +129,7 @@ final class RequestTracker {
 
   void submit(Operation operation) {
     unfinishedCount++;
+    operation.pool = applications.drawPool(operation);
     int queueIndex = getAdmissionQueueIndex(operation);
     if (admittedCounts[queueIndex] < maxAdmittedPerShard) {
       admittedCounts[queueIndex]++;
@@ -145,6 +145,10 @@ final class RequestTracker {
     if (reportedErrorNumbers.add(error.number())) {
       measurements.addWarning(
           "first client " + error + " (" + operation + " at " + Instant.now() + ")");
+    }
+    if (!retryOverload && error.number() == SqlError.OVERLOADED.number()) {
+      complete(operation, RequestOutcome.FAILED);
+      return;
     }
     if (error.isRetryable()) {
       scheduleRetry(operation);
@@ -198,6 +202,6 @@ final class RequestTracker {
   }
 
   private void submitToPool(Operation operation) {
-    (operation.onReplica ? replicaPool : primaryPool).submit(operation);
+    requireNonNull(operation.pool).submit(operation);
   }
 }

@@ -4,6 +4,10 @@ package io.schemalog.workload.result;
 public final class Metric {
   public static final String READS = "reads";
   public static final String WRITES = "writes";
+
+  /** Reads and writes that succeeded before their timeout. A series only. */
+  public static final String SERVED = "served";
+
   public static final String SEND_DELAY = "generator send delay";
   public static final String STREAM_LAG = "stream lag";
 

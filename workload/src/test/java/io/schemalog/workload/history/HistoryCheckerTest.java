@@ -10,6 +10,7 @@ import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.dataset.Table;
+import io.schemalog.workload.load.ClientSettings;
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.load.LoadSettings;
 import io.schemalog.workload.load.OperationKind;
@@ -39,7 +40,7 @@ final class HistoryCheckerTest {
   private static final long SECOND = 1_000_000_000;
   private static final Dataset DATASET = new Dataset(1, 3, 3);
   private static final LoadSettings SETTINGS =
-      new LoadSettings(Workload.MIXED, 1, 1, 2, 1, 1, 0, 1, 0);
+      new LoadSettings(Workload.MIXED, 1, 1, ClientSettings.createCapped(2), 1, 1, 0, 1, 0);
   private static final String ALTERED = Table.ofIndex(0).name();
   private static final String SWAPPED = Table.ofIndex(2).name();
   private static final String SHADOW = SWAPPED + Table.SHADOW_SUFFIX;

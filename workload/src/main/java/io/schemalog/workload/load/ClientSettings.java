@@ -1,0 +1,26 @@
+package io.schemalog.workload.load;
+
+/**
+ * How one generator process's clients use their connections.
+ *
+ * @param connectionCount connections to primaries; half as many more read replicas
+ * @param poolSize the connections to primaries in each of the pools that all shards share, or
+ *     {@link #CAPPED_POOL}
+ * @param retryOverload whether a request that is refused with error 9004 is sent again
+ */
+public record ClientSettings(int connectionCount, int poolSize, boolean retryOverload) {
+  /** One pool for each thread, of which one shard may hold a quarter. */
+  public static final int CAPPED_POOL = 0;
+
+  public ClientSettings {
+    if (poolSize < 0 || poolSize > connectionCount) {
+      throw new IllegalArgumentException(
+          "expected a pool size from 1 to the connection count %d; got %d"
+              .formatted(connectionCount, poolSize));
+    }
+  }
+
+  public static ClientSettings createCapped(int connectionCount) {
+    return new ClientSettings(connectionCount, CAPPED_POOL, true);
+  }
+}
