@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,30 @@ class StorageBudgetTest {
         new RouterFixture(successor)
             .call("INSERT INTO document VALUES (1, '" + "x".repeat(5 << 20) + "')");
     assertThat(((QueryResponse.Failed) response).error().error()).isEqualTo(SqlError.TABLE_FULL);
+  }
+
+  @Test
+  void writesDuringValidationCannotFillItsIndexesBeyondTheLimit() {
+    assertSaved("CREATE TABLE note (id INT PRIMARY KEY, body VARBINARY(1000))");
+    router.insertRows("note", 100, "%1$d, ''");
+    var insert =
+        router.submit(
+            IntStream.range(1, 3000)
+                .mapToObj(id -> "(" + -id + ", '" + "x".repeat(1000) + "')")
+                .collect(Collectors.joining(",", "INSERT INTO note VALUES ", "")));
+    server.runWithoutCommitting();
+    var change =
+        server.submitDdl(
+            IntStream.range(980, 1000)
+                .mapToObj(length -> "ADD KEY (body(" + length + "))")
+                .collect(Collectors.joining(",", "ALTER TABLE note ", "")));
+    server.runWithoutCommitting();
+    do {
+      assertThat(server.state.rows().sizeBytes())
+          .isLessThan(ServerFixture.MAX_STORED_BYTES * 9 / 8);
+    } while (server.log.commitAndConfirm() || server.loop.runIteration());
+    assertFull(change.join());
+    assertThat(insert.join()).isInstanceOf(QueryResponse.Written.class);
   }
 
   @Test

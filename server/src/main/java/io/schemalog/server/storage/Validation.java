@@ -155,7 +155,12 @@ public final class Validation {
 
   void onRowChanged(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
     if (nextKey == null || Arrays.compareUnsigned(key, nextKey) < 0) {
+      long sizeBytes = map.sizeBytes();
       checkRow(key, before, after);
+      // The write was admitted without its entries in these indexes.
+      if (violation == null && map.sizeBytes() > sizeBytes && !budget.hasPhysicalRoom(1)) {
+        violation = budget.createFullError(alter.name());
+      }
     }
   }
 
