@@ -28,7 +28,7 @@ public final class FreePorts {
 
   private static final int LAST_PORT = 13_299;
   private static final int MAX_ATTEMPTS = 100;
-  private static final InetAddress RESERVATION_ADDRESS = InetAddress.ofLiteral("127.0.0.2");
+  private static final InetAddress RESERVATION_ADDRESS = InetAddress.ofLiteral("127.255.255.254");
 
   /** Keeps the sockets reachable, since garbage collection would close them. */
   private static final List<DatagramSocket> reservations = new ArrayList<>();

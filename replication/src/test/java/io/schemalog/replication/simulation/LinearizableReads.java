@@ -46,17 +46,22 @@ final class LinearizableReads implements Invariant {
     }
   }
 
-  /** The datagram arrives twice, and the second copy may be seconds late. */
+  /**
+   * The datagram arrives twice, and the second copy may be seconds late. It only observes the
+   * primary, even a paused one, and so changes no run.
+   */
   private void relayRead(SimulatedProcess primary, long witnessedTerm, long requiredIndex) {
     Runnable read =
         () -> {
           Member member = primary.member();
-          if (member.role() == Role.PRIMARY && member.term() == witnessedTerm) {
+          if (primary.isAlive()
+              && member.role() == Role.PRIMARY
+              && member.term() == witnessedTerm) {
             requireFresh("relay", member.appliedIndex(), requiredIndex);
           }
         };
-    primary.execute(read);
-    simulation.scheduler().schedule(requiredIndex * 37 % 3000, () -> primary.execute(read));
+    read.run();
+    simulation.scheduler().schedule(requiredIndex * 37 % 3000, read);
   }
 
   private void requireFresh(String mode, long appliedIndex, long requiredIndex) {
