@@ -61,6 +61,12 @@ public interface ReplicatedLog {
    */
   long witnessTerm();
 
+  /**
+   * Reports that a client is waiting for the leader. For half an election timeout, a follower then
+   * replaces a silent leader several times sooner. A leader that answers is not disturbed.
+   */
+  void checkLeader();
+
   /** Offers the entry that {@link StateMachine#apply} declined again. */
   void resumeApply();
 

@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * Timeouts and sizes of one member. No safety property depends on them.
  *
- * @param electionTimeoutMillis a follower starts an election after 1 to 1.5 times this long without
- *     a message from its leader; the other timeouts are fractions of it
+ * @param electionTimeoutMillis the longest that a follower waits for a message from its leader
+ *     before it starts an election; the other timeouts are fractions of it
  * @param hedgeDelayMillis the least time that a leader waits for one follower before it also asks
  *     the other; 0 asks both at once
  * @param segmentBytes the size at which a log segment is sealed
@@ -54,6 +54,11 @@ public record ReplicationSettings(
   /** Returns the interval of heartbeats, and of retries of unanswered requests. */
   public int heartbeatMillis() {
     return electionTimeoutMillis / 4;
+  }
+
+  /** Returns the interval at which a follower pings a silent leader. */
+  public int pingIntervalMillis() {
+    return electionTimeoutMillis / 30;
   }
 
   /** Returns how long a leader may defer what no commit waits for. */

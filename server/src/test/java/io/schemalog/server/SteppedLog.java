@@ -136,6 +136,9 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   }
 
   @Override
+  public void checkLeader() {}
+
+  @Override
   public void resumeApply() {}
 
   @Override

@@ -72,7 +72,7 @@ public final class Settings {
           Setting.ofDuration(
               "election_timeout",
               "1500ms",
-              "Silence after which a replica starts to replace its primary."));
+              "Longest silence before replicas replace their primary; about a quarter of it while statements wait."));
 
   /** 0ms costs more CPU per write and shortens its tail: journal/replication-cost.md. */
   public static final Setting<Duration> REPLICATION_HEDGE_DELAY =

@@ -2,6 +2,7 @@ package io.schemalog.protocol.query;
 
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.query.QueryRequest.CheckPrimary;
 import io.schemalog.protocol.query.QueryRequest.Commit;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryRequest.GetTerm;
@@ -33,6 +34,7 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(5, Identify.class, Identify::encode, Identify::decode)
           .add(6, Relay.class, Relay::encode, Relay::decode)
           .add(7, Witnessed.class, Witnessed::encode, Witnessed::decode)
+          .add(8, CheckPrimary.class, (_, _) -> {}, _ -> new CheckPrimary())
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)

@@ -108,6 +108,9 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
+  /** Tells a replica that a statement is waiting for the primary. It has no response. */
+  record CheckPrimary() implements QueryRequest {}
+
   /** Tells a server on which connection to answer the {@link Relay}s of {@code sessionId}. */
   record Identify(long sessionId) implements QueryRequest {
     void encode(ByteWriter writer) {

@@ -185,6 +185,11 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
+  public void checkLeader() {
+    runtime.handleInput(() -> consensus.raft().checkLeader());
+  }
+
+  @Override
   public void resumeApply() {
     applier.resume();
     runtime.requestStep();

@@ -14,6 +14,8 @@ import io.schemalog.replication.message.PeerMessage.AppendRejected;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.message.PeerMessage.Hello;
+import io.schemalog.replication.message.PeerMessage.LargeAppendNotice;
+import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
@@ -157,6 +159,8 @@ final class EnvelopeCodec implements Codec<Envelope> {
                 long index = readNumber(reader);
                 return new RepairReply(index, readNumber(reader), readEntries(index, reader));
               })
+          .add(14, Ping.class, (_, _) -> {}, _ -> new Ping())
+          .add(15, LargeAppendNotice.class, (_, _) -> {}, _ -> new LargeAppendNotice())
           .build();
 
   @Override

@@ -10,6 +10,7 @@ public sealed interface PeerMessage {
     return this instanceof Append
         || this instanceof VoteRequest
         || this instanceof Probe
+        || this instanceof Ping
         || this instanceof CheckpointRequest
         || this instanceof RepairRequest;
   }
@@ -24,6 +25,12 @@ public sealed interface PeerMessage {
   record Probe() implements RaftMessage {}
 
   record ProbeReply(long recipientIncarnation, long term) implements RaftMessage {}
+
+  /** Asks a silent leader for a heartbeat. */
+  record Ping() implements RaftMessage {}
+
+  /** Precedes an {@link Append} so large that its transfer may look like silence. */
+  record LargeAppendNotice() implements RaftMessage {}
 
   /** Asks for a vote in {@code term}. A pre-vote changes no member's term. */
   record VoteRequest(long term, boolean preVote, long lastIndex, long lastTerm)

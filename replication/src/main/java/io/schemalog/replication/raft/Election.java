@@ -47,7 +47,6 @@ final class Election {
   private int remainingFastAttempts;
   private int leaderlessTermCount;
   private boolean liveLeader;
-  private long leaderContactMillis;
 
   Election(RaftContext context, RandomGenerator random) {
     this.context = context;
@@ -66,8 +65,6 @@ final class Election {
     phase = Phase.IDLE;
     liveLeader = true;
     leaderlessTermCount = 0;
-    leaderContactMillis = context.nowMillis();
-    restartTimer();
   }
 
   /** Forgets the old term's vote. A member that had no leader keeps its running timer. */
@@ -93,11 +90,11 @@ final class Election {
     deadlineMillis = context.nowMillis();
   }
 
+  /** Called only without a live leader. */
   void startPreVoteIfDue() {
     if (context.nowMillis() < deadlineMillis) {
       return;
     }
-    liveLeader = false;
     if (remainingFastAttempts > 0) {
       remainingFastAttempts--;
       deadlineMillis = drawFastDeadline();
@@ -153,8 +150,7 @@ final class Election {
 
   private boolean decidePreVote(
       int candidate, VoteRequest request, boolean eligible, int comparison) {
-    if (liveLeader
-        && context.nowMillis() - leaderContactMillis < context.settings.electionTimeoutMillis()) {
+    if (liveLeader) {
       return false;
     }
     if (comparison < 0 && phase != Phase.VOTE) {

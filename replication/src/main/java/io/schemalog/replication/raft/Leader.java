@@ -7,6 +7,7 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
+import io.schemalog.replication.message.PeerMessage.LargeAppendNotice;
 import io.schemalog.replication.message.PeerMessage.TimeoutNow;
 import java.util.Arrays;
 import java.util.List;
@@ -270,6 +271,9 @@ public final class Leader {
       List<LogEntry> entries = log.readEntries(follower.nextIndex, context.settings.batchBytes());
       if (entries.isEmpty()) {
         return;
+      }
+      if (entries.getLast().footprintBytes() > context.settings.maxInFlightBytes()) {
+        context.host.send(peer, new LargeAppendNotice());
       }
       sendAppend(peer, entries);
       follower.recordSent(entries);

@@ -8,6 +8,8 @@ import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
+import io.schemalog.replication.message.PeerMessage.LargeAppendNotice;
+import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * probing   -> follower   both peers have told this incarnation their terms
- * follower  -> candidate  election timeout, lost leader, or leadership transfer
+ * follower  -> candidate  a silent or lost leader, or leadership transfer
  * candidate -> leader     two votes of recovered members, or all three votes
  * any       -> follower   a higher term; a leader also on losing its quorum or fencing a peer
  * </pre>
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class RaftNode {
   private final RaftContext context;
   private final Election election;
+  private final FailureDetector detector;
   private final boolean[] probeAnswered = new boolean[MEMBER_COUNT];
   private boolean probing = true;
   private long probeDeadlineMillis;
@@ -63,6 +66,7 @@ public final class RaftNode {
     context.term = savedTerm;
     context.commitIndex = commitIndex;
     election = new Election(context, random);
+    detector = new FailureDetector(settings, context.nowMillis());
     probeDeadlineMillis = context.nowMillis();
     lastLeaderContactMillis = context.nowMillis();
   }
@@ -133,6 +137,12 @@ public final class RaftNode {
         suspectIfLeader(sender);
       }
       case ProbeReply reply -> onProbeReply(sender, reply);
+      case Ping _ -> {
+        if (leader != null) {
+          leader.sendHeartbeat(sender);
+        }
+      }
+      case LargeAppendNotice _ -> detector.expectDelay(context.nowMillis());
       case VoteRequest request -> onVoteRequest(sender, incarnation, request);
       case VoteReply reply -> {
         adoptTerm(reply.term());
@@ -166,6 +176,11 @@ public final class RaftNode {
     }
   }
 
+  /** Implements {@link ReplicatedLog#checkLeader}. */
+  public void checkLeader() {
+    detector.onClientWaiting(context.nowMillis());
+  }
+
   /** Treats a closed connection as a sign that {@code peer} has stopped. */
   public void onPeerDisconnected(int peer) {
     suspectIfLeader(peer);
@@ -197,15 +212,34 @@ public final class RaftNode {
     }
     if (follower != null) {
       follower.advance();
+      pingLeaderIfDue();
     }
-    election.startPreVoteIfDue();
+    if (!election.hasLiveLeader()) {
+      election.startPreVoteIfDue();
+    }
   }
 
   public long nextDeadlineMillis() {
     if (probing) {
       return probeDeadlineMillis;
     }
-    return leader != null ? leader.nextDeadlineMillis() : election.deadlineMillis();
+    if (leader != null) {
+      return leader.nextDeadlineMillis();
+    }
+    return election.hasLiveLeader() ? detector.getDeadlineMillis() : election.deadlineMillis();
+  }
+
+  private void pingLeaderIfDue() {
+    long nowMillis = context.nowMillis();
+    if (!election.hasLiveLeader() || nowMillis < detector.getDeadlineMillis()) {
+      return;
+    }
+    if (detector.hasExpired(nowMillis)) {
+      election.suspectLeader();
+    } else {
+      detector.onPingSent(nowMillis);
+      context.host.send(leaderMember(), new Ping());
+    }
   }
 
   private void sendProbesIfDue() {
@@ -244,6 +278,8 @@ public final class RaftNode {
       return;
     } else if (request.term() > context.term) {
       suspectIfLeader(sender);
+      // The candidate may be the only one that a waiting client can reach.
+      checkLeader();
     }
     election.answerVoteRequest(sender, incarnation, request);
   }
@@ -276,6 +312,7 @@ public final class RaftNode {
     }
     lastLeaderContactMillis = context.nowMillis();
     election.onLeaderContact();
+    detector.onContact(lastLeaderContactMillis);
     follower.onAppend(append);
   }
 

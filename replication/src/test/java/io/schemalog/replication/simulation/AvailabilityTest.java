@@ -25,6 +25,9 @@ final class AvailabilityTest {
   private static final int TIMEOUT = Simulation.ELECTION_TIMEOUT_MILLIS;
   private static final int SEED_COUNT = 100;
 
+  /** A member that has just started gives its leader the whole election timeout. */
+  private static final int WARM_UP_MILLIS = 7 * TIMEOUT;
+
   private Simulation simulation;
   private SimulatedProcess primary;
   private List<SimulatedProcess> replicas;
@@ -49,6 +52,55 @@ final class AvailabilityTest {
       assertThat(measureMillisUntilCommit()).isLessThan(2 * TIMEOUT);
       runFor(TIMEOUT);
       assertThat(primary.member().role()).isEqualTo(Role.REPLICA);
+    });
+  }
+
+  @Test
+  void silentPrimaryIsReplacedSoonerWhileAClientWaits() {
+    runScenario(() -> {
+      runFor(WARM_UP_MILLIS);
+      setIsolated(primary, true);
+      replicas.forEach(replica -> replica.member().checkLeader());
+      assertThat(measureMillisUntilCommit()).isLessThan(TIMEOUT / 2);
+    });
+  }
+
+  @Test
+  void clientThatReachesOneReplicaSufficesForAnEarlyElection() {
+    runScenario(() -> {
+      runFor(WARM_UP_MILLIS);
+      setIsolated(primary, true);
+      replicas.get(simulation.random().nextInt(2)).member().checkLeader();
+      assertThat(measureMillisUntilCommit()).isLessThan(TIMEOUT * 3 / 4);
+    });
+  }
+
+  @Test
+  void pausedReplicasDoNotBlameTheirPrimary() {
+    runScenario(() -> {
+      runFor(WARM_UP_MILLIS);
+      long term = primary.member().term();
+      replicas.forEach(replica -> replica.member().checkLeader());
+      simulation.processes().forEach(process -> process.pause(3 * TIMEOUT, false));
+      runFor(5 * TIMEOUT);
+      assertThat(simulation.processes()).allMatch(process -> process.member().term() == term);
+    });
+  }
+
+  @Test
+  void primaryThatHasBeenSlowGetsMoreTime() {
+    runScenario(() -> {
+      runFor(WARM_UP_MILLIS);
+      long term = primary.member().term();
+      int intervalMillis = simulation.settings().pingIntervalMillis();
+      for (int intervalCount : new int[] {4, 5, 6, 7, 8, 10}) {
+        replicas.forEach(replica -> replica.member().checkLeader());
+        runFor(4L * intervalMillis);
+        primary.pause((long) intervalCount * intervalMillis - 4, false);
+        runFor((long) intervalCount * intervalMillis);
+      }
+      runFor(TIMEOUT);
+      assertThat(simulation.processes()).allMatch(process -> process.member().term() == term);
     });
   }
 

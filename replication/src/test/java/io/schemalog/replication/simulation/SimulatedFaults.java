@@ -32,6 +32,7 @@ final class SimulatedFaults {
     CUT_ONE_WAY,
     HEAL,
     CLOSE_CONNECTION,
+    CLIENT_WAITS,
     OLD_DISK,
     EMPTY_DISK,
     FLIP_BIT,
@@ -171,6 +172,7 @@ final class SimulatedFaults {
       case CUT_ONE_WAY -> cutLink(index, peer, 0);
       case HEAL -> simulation.network().heal();
       case CLOSE_CONNECTION -> runOn(machine, process -> process.member().onPeerDisconnected(peer));
+      case CLIENT_WAITS -> runOn(machine, process -> process.member().checkLeader());
       case TRANSFER_LEADERSHIP ->
           runOn(
               machine,

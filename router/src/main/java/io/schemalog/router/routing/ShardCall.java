@@ -37,6 +37,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   private @Nullable ServerLink link;
   private long correlationId;
   private long attemptTerm;
+  private int tickCount;
 
   ShardCall(ShardClient shard, long deadlineNanos, Consumer<CallOutcome> listener) {
     this.shard = shard;
@@ -98,7 +99,13 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     }
   }
 
+  /** Returns the number of the router's ticks since the call started. */
+  final int getTickCount() {
+    return tickCount;
+  }
+
   final void onTick(long nowNanos) {
+    tickCount++;
     if (state == State.FINISHED || nowNanos - deadlineNanos < 0) {
       review();
       return;

@@ -1,6 +1,7 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,11 @@ final class ShardClient {
   /** An outage is over once no call has noticed it for this long. */
   private static final long OUTAGE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** The replicas check their primary once a call has waited for this many ticks. */
+  private static final int CHECK_DELAY_TICKS = 4;
+
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
+
   private final RoutingContext context;
   private final int number;
   private final List<ServerLink> links;
@@ -36,6 +42,7 @@ final class ShardClient {
   private @Nullable ServerLink primary;
   private long unavailableSinceNanos = AVAILABLE;
   private long lastUnavailableNanos;
+  private long nextCheckNanos;
 
   ShardClient(
       RoutingContext context,
@@ -56,6 +63,7 @@ final class ShardClient {
     this.relayHedges = relayHedges;
     this.sessionId = sessionId;
     this.witness = new TermWitness(this);
+    this.nextCheckNanos = context.loop().nanoTime();
   }
 
   RoutingContext getContext() {
@@ -170,6 +178,24 @@ final class ShardClient {
 
   void onTick(long nowNanos) {
     links.forEach(ServerLink::onTick);
-    calls.copy().forEach(call -> call.onTick(nowNanos));
+    for (ShardCall call : calls.copy()) {
+      call.onTick(nowNanos);
+      if (call.getTickCount() >= CHECK_DELAY_TICKS && !call.isFinished()) {
+        requestPrimaryCheck(nowNanos);
+      }
+    }
+  }
+
+  /** Whatever delays the call, a primary that answers its replicas stays. */
+  private void requestPrimaryCheck(long nowNanos) {
+    if (nowNanos - nextCheckNanos < 0) {
+      return;
+    }
+    nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+    for (ServerLink link : links) {
+      if (!link.equals(primary) && link.isResponsive() && link.isWritable()) {
+        link.send(new QueryRequest.CheckPrimary());
+      }
+    }
   }
 }

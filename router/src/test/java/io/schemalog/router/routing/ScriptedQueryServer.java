@@ -28,6 +28,7 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   long lagMillis;
   int termRequestCount;
   int datagramCount;
+  int primaryCheckCount;
   Duration termResponseDelay = Duration.ZERO;
 
   /** Whether it ignores requests for its term, as a paused process does. */
@@ -98,6 +99,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   @Override
   public void onMessage(Connection<QueryMessage> source, QueryMessage message) {
     if (message instanceof QueryRequest.Identify) {
+      return;
+    }
+    if (message instanceof QueryRequest.CheckPrimary) {
+      primaryCheckCount++;
       return;
     }
     if (!(message instanceof QueryRequest.GetTerm probe)) {

@@ -35,6 +35,22 @@ class WriteRoutingTest {
   }
 
   @Test
+  void onlyAWriteThatWaitsMakesTheReplicasCheckTheirPrimary() {
+    fixture.execute(PRIMARY, UPDATE);
+    fixture.loop.runFor(Duration.ofMillis(60));
+    primary.respond(new QueryResponse.Written(primary.takeExecute().correlationId(), 1, 0));
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    assertThat(successor.primaryCheckCount).isZero();
+
+    fixture.execute(PRIMARY, UPDATE);
+    fixture.execute(PRIMARY, UPDATE);
+    fixture.loop.runFor(Duration.ofMillis(110));
+    assertThat(successor.primaryCheckCount).isEqualTo(1);
+    assertThat(fixture.getServer(0, 2).primaryCheckCount).isEqualTo(1);
+    assertThat(primary.primaryCheckCount).isZero();
+  }
+
+  @Test
   void aWriteOfUnknownOutcomeIsResolvedEvenIfItsTableIsGone() {
     var outcome = fixture.execute(PRIMARY, UPDATE);
     primary.takeExecute();

@@ -101,6 +101,7 @@ public final class QueryService {
     switch (request) {
       case QueryRequest.Execute execute -> execute(connection, execute, false, 0);
       case QueryRequest.Identify(long sessionId) -> relay.addSession(sessionId, connection);
+      case QueryRequest.CheckPrimary _ -> context.log().checkLeader();
       case QueryRequest.Relay read -> {
         context.slices().recordQuery();
         relay.forward(read);
