@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A statement with expensive rows, or with many changes, leaves the event loop to other tables. */
 class LargeStatementTest {
   private static final int ROW_COUNT = 10_000;
-  private static final String NEGATE = "UPDATE item SET code = -code";
+  private static final String NEGATE = "UPDATE item SET code = -code WHERE id > 0";
   private static final String COUNT_NEGATED = "SELECT COUNT(*) FROM item WHERE code < 0";
   private static final String COUNT_BY_SCAN = "SELECT COUNT(*) FROM item WHERE code + 0 < 0";
 
