@@ -6,7 +6,15 @@ public final class HeapLimits {
   public static final int MAX_STATEMENT_BYTES =
       computeStatementLimit(Runtime.getRuntime().maxMemory());
 
+  private static final long FULL_COUNT_HEAP_BYTES = 256 << 20;
+
   private HeapLimits() {}
+
+  /** Scales a limit on a statement's tokens or values down to a heap of less than 256 MiB. */
+  public static int scaleCountLimit(int count) {
+    long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), FULL_COUNT_HEAP_BYTES);
+    return (int) (count * heapBytes / FULL_COUNT_HEAP_BYTES);
+  }
 
   /**
    * Returns the limit on a result, a sort buffer or a transaction's row changes: 32 MiB, or less on

@@ -102,6 +102,11 @@ public final class ClientConnection {
     return lastAffectedRows;
   }
 
+  /** Charges further memory to the current command until its reply, or throws error 9004. */
+  public void reserveCommandMemory(long byteCount) {
+    commands.reserveCommandMemory(byteCount);
+  }
+
   public void sendOk(long affectedRows, long lastInsertId) {
     lastAffectedRows = affectedRows;
     StatusPackets.writeOk(beginReply(), affectedRows, lastInsertId, getStatusFlags());

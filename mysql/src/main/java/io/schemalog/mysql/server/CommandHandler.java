@@ -36,6 +36,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private static final Pattern INTRODUCED_STRING =
       Pattern.compile("(?i)\\b_(binary|latin1|ucs2|utf[0-9mble]{1,4})\\s*['\"]");
 
+  /** A buffer that is being doubled occupies three times its length. */
+  private static final int ASSEMBLY_EXPANSION = 4;
+
   private final Channel channel;
   private final MemoryBudget budget;
   private final int maxPacketLength;
@@ -127,7 +130,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         }
         if (packet != null) {
           dispatchCommand(packet);
-        } else if (!tryReserve(assembler.getBufferedLength(), 1)) {
+        } else if (!tryReserve(assembler.getBufferedLength(), ASSEMBLY_EXPANSION)) {
           assembler.truncatePacket(MemoryBudget.EXEMPT_LENGTH);
           truncated = true;
         }
@@ -188,6 +191,13 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     return true;
   }
 
+  void reserveCommandMemory(long byteCount) {
+    if (!budget.tryReserve(byteCount)) {
+      throw budget.createOverloadError("the parsed statement");
+    }
+    reservedBytes += byteCount;
+  }
+
   private void releaseReservation() {
     if (reservedBytes > 0) {
       budget.release(reservedBytes);
@@ -219,7 +229,8 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       case Command.STMT_PREPARE -> {
         PacketReader sql = convertToUtf8(packet);
         int length = sql.remaining();
-        statements.add(session.prepare(sql.array(), sql.skip(length), length), length);
+        session.startPrepare(
+            sql.array(), sql.skip(length), length, statement -> statements.add(statement, length));
       }
       case Command.STMT_SEND_LONG_DATA -> {
         connection.skipReply();

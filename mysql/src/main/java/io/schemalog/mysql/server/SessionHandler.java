@@ -1,6 +1,7 @@
 package io.schemalog.mysql.server;
 
 import java.util.BitSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,11 @@ public interface SessionHandler {
   void execute(byte[] sql, int offset, int length);
 
   Statement prepare(byte[] sql, int offset, int length);
+
+  /** Like {@link #prepare}, but may call {@code listener}, or send an error, in a later event. */
+  default void startPrepare(byte[] sql, int offset, int length, Consumer<Statement> listener) {
+    listener.accept(prepare(sql, offset, length));
+  }
 
   void useDatabase(String name);
 

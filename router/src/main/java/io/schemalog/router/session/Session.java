@@ -18,7 +18,6 @@ import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryOptions;
 import io.schemalog.router.routing.QueryRouter;
-import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
@@ -28,7 +27,6 @@ import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.query.KeyGeneration;
 import io.schemalog.sql.query.MergedResult;
-import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;
@@ -36,11 +34,9 @@ import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.sql.query.StatementClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.time.InstantSource;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,12 +87,10 @@ final class Session implements SessionHandler {
     }
   }
 
-  /** Parsing a longer text can take milliseconds, so the worker thread does it. */
-  private static final int MAX_INLINE_TEXT_BYTES = 16 << 10;
-
   private final SessionContext context;
   private final ClientConnection connection;
   private SessionState state;
+  private final BackgroundParser backgroundParser;
 
   /** Also read by the thread that runs this session's schema change. */
   private volatile boolean closed;
@@ -104,57 +98,33 @@ final class Session implements SessionHandler {
   Session(SessionContext context, ClientConnection connection) {
     this.context = context;
     this.connection = connection;
+    this.backgroundParser = new BackgroundParser(context.getRouter().getContext(), connection);
     this.state = new SessionState(context.getRouter(), connection);
   }
 
   @Override
   public void execute(byte[] sql, int offset, int length) {
     Collation collation = state.getVariables().getCollation();
-    if (length <= MAX_INLINE_TEXT_BYTES) {
+    if (length <= BackgroundParser.MAX_INLINE_TEXT_BYTES) {
       executeParsed(
-          parseQuery(context.getParser(), sql, offset, length, collation), sql, offset, length);
+          QueryText.parse(context.getParser(), sql, offset, length, collation),
+          sql,
+          offset,
+          length);
       return;
     }
-    byte[] text = Arrays.copyOfRange(sql, offset, offset + length);
-    RoutingContext routing = context.getRouter().getContext();
-    QueryParser parser = new QueryParser(routing.plans(), InstantSource.system());
-    CompletableFuture.supplyAsync(
-            () -> parseQuery(parser, text, 0, length, collation), routing.mergeExecutor())
-        .thenAcceptAsync(
-            query -> {
-              if (closed) {
-                // It must not begin a transaction that nothing would end.
-                throw new SqlException(SqlError.CONFLICT, "The connection has closed");
-              }
-              executeParsed(query, text, 0, length);
-            },
-            routing.loop())
-        .exceptionallyAsync(
-            failure -> {
-              connection.sendError(RoutingErrors.toSqlException(failure));
-              return null;
-            },
-            routing.loop());
-  }
-
-  /** Returns null if the text is not a query on a table, or needs the metadata engine's dialect. */
-  private static @Nullable Query parseQuery(
-      QueryParser parser, byte[] sql, int offset, int length, Collation collation) {
-    try {
-      return parser.parse(sql, offset, length, collation);
-    } catch (SqlException refusal) {
-      MetadataStatement.requireRecognized(sql, offset, length, () -> refusal);
-      return null;
-    }
+    backgroundParser.<@Nullable Query>parseText(
+        sql,
+        offset,
+        length,
+        (parser, text) -> QueryText.parse(parser, text, 0, length, collation),
+        (query, text) -> executeParsed(query, text, 0, length));
   }
 
   private void executeParsed(@Nullable Query query, byte[] sql, int offset, int length) {
     if (query != null) {
-      if (!MetadataQuery.isInformationSchema(query.databaseName())) {
-        executeQuery(query, state.getTarget());
-        return;
-      }
-      MetadataStatement.requireRecognized(sql, offset, length, MetadataQuery::createAccessError);
+      executeQuery(query, state.getTarget());
+      return;
     }
     OtherStatement statement = prepareOther(sql, offset, length);
     if (statement.parameterCount() > 0) {
@@ -165,22 +135,30 @@ final class Session implements SessionHandler {
 
   @Override
   public Statement prepare(byte[] sql, int offset, int length) {
-    // Pooled connections prepare the same statements, and only the first has to parse each.
-    long parsedBytes =
-        context.isPrepared(sql, offset, length) ? 0 : (long) PlanCache.BYTES_PER_TEXT_BYTE * length;
-    PreparedQuery query = null;
-    try {
-      query = context.prepareQuery(sql, offset, length);
-    } catch (SqlException refusal) {
-      MetadataStatement.requireRecognized(sql, offset, length, () -> refusal);
-    }
-    if (query != null && MetadataQuery.isInformationSchema(query.databaseName())) {
-      MetadataStatement.requireRecognized(sql, offset, length, MetadataQuery::createAccessError);
-      query = null;
-    }
+    long parsedBytes = context.estimateParsedBytes(sql, offset, length);
+    PreparedQuery query = QueryText.prepare(context, context.getParser(), sql, offset, length);
     return query == null
         ? prepareOther(sql, offset, length)
         : new QueryStatement(query, parsedBytes);
+  }
+
+  @Override
+  public void startPrepare(byte[] sql, int offset, int length, Consumer<Statement> listener) {
+    if (length <= BackgroundParser.MAX_INLINE_TEXT_BYTES) {
+      listener.accept(prepare(sql, offset, length));
+      return;
+    }
+    long parsedBytes = context.estimateParsedBytes(sql, offset, length);
+    backgroundParser.<@Nullable PreparedQuery>parseText(
+        sql,
+        offset,
+        length,
+        (parser, text) -> QueryText.prepare(context, parser, text, 0, length),
+        (query, text) ->
+            listener.accept(
+                query == null
+                    ? prepareOther(text, 0, length)
+                    : new QueryStatement(query, parsedBytes)));
   }
 
   @Override
@@ -209,6 +187,7 @@ final class Session implements SessionHandler {
   @Override
   public void close() {
     closed = true;
+    backgroundParser.close();
     state.rollBack();
   }
 
@@ -271,6 +250,9 @@ final class Session implements SessionHandler {
     }
     if (connection.isStatementTranscoded()) {
       requireNoBinaryColumn(query.tableName());
+    }
+    if (query.isLarge()) {
+      connection.reserveCommandMemory(query.estimateHeapBytes());
     }
     Transaction transaction = state.joinTransaction();
     QueryOptions options =

@@ -13,6 +13,7 @@ import io.schemalog.mysql.server.SessionHandler;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.QueryParser;
 import io.schemalog.sql.query.QueryPlan;
@@ -60,16 +61,22 @@ public final class SessionContext {
     return parser;
   }
 
-  /** Returns null if the statement is not a query on a table. */
-  @Nullable PreparedQuery prepareQuery(byte[] sql, int offset, int length) {
+  /**
+   * Returns null if the statement is not a query on a table. Callable on the thread that owns
+   * {@code textParser}.
+   */
+  @Nullable PreparedQuery prepareQuery(QueryParser textParser, byte[] sql, int offset, int length) {
     return preparedQueries
         .asMap()
-        .computeIfAbsent(createKey(sql, offset, length), _ -> parser.prepare(sql, offset, length));
+        .computeIfAbsent(
+            createKey(sql, offset, length), _ -> textParser.prepare(sql, offset, length));
   }
 
-  /** Returns whether {@link #prepareQuery} would share an earlier result instead of parsing. */
-  boolean isPrepared(byte[] sql, int offset, int length) {
-    return preparedQueries.asMap().containsKey(createKey(sql, offset, length));
+  /** Pooled connections prepare the same statements, and only the first has to parse each. */
+  long estimateParsedBytes(byte[] sql, int offset, int length) {
+    return preparedQueries.asMap().containsKey(createKey(sql, offset, length))
+        ? 0
+        : (long) PlanCache.BYTES_PER_TEXT_BYTE * length;
   }
 
   /** One character per byte, so that the key is lossless even where the text is not valid UTF-8. */

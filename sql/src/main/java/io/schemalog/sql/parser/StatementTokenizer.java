@@ -2,6 +2,7 @@ package io.schemalog.sql.parser;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.HeapLimits;
 import io.schemalog.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ final class StatementTokenizer {
   static final int MAX_NESTING_DEPTH = 100;
 
   /** Bounds the memory of one statement's tokens, about 80 bytes each. */
-  static final int MAX_TOKEN_COUNT = 200_000;
+  static final int MAX_TOKEN_COUNT = HeapLimits.scaleCountLimit(200_000);
 
   private StatementTokenizer() {}
 

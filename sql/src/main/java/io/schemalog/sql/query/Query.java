@@ -27,6 +27,8 @@ public final class Query {
   /** More rows take about a millisecond to route and encode. */
   private static final int MAX_SMALL_ROW_COUNT = 2048;
 
+  private static final int HEAP_BYTES_PER_VALUE = 48;
+
   private record Encoding(boolean countFoundRows, byte[] bytes) {}
 
   private record Routing(TableDefinition definition, int shardCount, Route route) {}
@@ -92,6 +94,16 @@ public final class Query {
   /** Returns whether routing, planning or encoding this query would stall an event loop. */
   public boolean isLarge() {
     return !shape.isCacheable() || parameters.rows().size() > MAX_SMALL_ROW_COUNT;
+  }
+
+  /** Estimates the heap of the parsed query and its plan, without the contents of its strings. */
+  public long estimateHeapBytes() {
+    long valueCount = parameters.values().length;
+    for (@Nullable Object[] row : parameters.rows()) {
+      valueCount += 1 + row.length;
+    }
+    return HEAP_BYTES_PER_VALUE * valueCount
+        + (long) PlanCache.BYTES_PER_TEXT_BYTE * shape.textLength();
   }
 
   public boolean insertsManyRows() {

@@ -3,6 +3,7 @@ package io.schemalog.sql.query;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.plan.HeapLimits;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Refusals;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class ShapeScanner {
   private static final int MAX_COMPARED_TEMPLATES = 16;
 
   /** With the packet limit, these two bound the memory and the time that one statement takes. */
-  static final int MAX_VALUE_COUNT = 500_000;
+  static final int MAX_VALUE_COUNT = HeapLimits.scaleCountLimit(500_000);
 
   static final int MAX_SHAPE_BYTES = 256 * 1024;
 

@@ -1,0 +1,63 @@
+package io.schemalog.router.session;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.server.ClientConnection;
+import io.schemalog.router.routing.RoutingContext;
+import io.schemalog.router.routing.RoutingErrors;
+import io.schemalog.sql.query.QueryParser;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one connection's long statements on the worker thread. Owned by its event loop. */
+final class BackgroundParser {
+  /** Parsing a longer text can take milliseconds. */
+  static final int MAX_INLINE_TEXT_BYTES = 16 << 10;
+
+  private final RoutingContext routing;
+  private final ClientConnection connection;
+  private boolean closed;
+
+  BackgroundParser(RoutingContext routing, ClientConnection connection) {
+    this.routing = routing;
+    this.connection = connection;
+  }
+
+  /**
+   * Runs {@code parse} on a copy of the text, and then {@code continuation} on the event loop. An
+   * exception of either becomes the command's reply.
+   */
+  <T extends @Nullable Object> void parseText(
+      byte[] sql,
+      int offset,
+      int length,
+      BiFunction<QueryParser, byte[], T> parse,
+      BiConsumer<T, byte[]> continuation) {
+    byte[] text = Arrays.copyOfRange(sql, offset, offset + length);
+    QueryParser parser = new QueryParser(routing.plans(), InstantSource.system());
+    CompletableFuture.supplyAsync(() -> parse.apply(parser, text), routing.mergeExecutor())
+        .thenAcceptAsync(
+            parsed -> {
+              if (closed) {
+                // The statement must not begin a transaction that nothing would end.
+                throw new SqlException(SqlError.CONFLICT, "The connection has closed");
+              }
+              continuation.accept(parsed, text);
+            },
+            routing.loop())
+        .exceptionallyAsync(
+            failure -> {
+              connection.sendError(RoutingErrors.toSqlException(failure));
+              return null;
+            },
+            routing.loop());
+  }
+
+  void close() {
+    closed = true;
+  }
+}
