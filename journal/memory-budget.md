@@ -52,6 +52,8 @@ in the middle of a read. A checkpoint's snapshot cannot be aborted, so applying 
   in the normalization of a JSON document, whose buffers are now charged, and in the decoding of a 3.7 MB string. The heap dump of the second showed
   the accounting to be right (29.2 MB of rows) and the unbudgeted quarter to be wrong: an idle process keeps about 8 MB, half of that quarter. The process now
   gets 16 MB beyond its servers' budgets.
+- A write is admitted for the indexes that its table has, but also fills those that a pending change is validating: 95 MB in a store of 16 MB. The change now
+  fails instead. Comparing only the stored bytes with the limit was not enough, since the rest of the write was still to come.
 
 ## Shards that 0.2.0 left unable to start
 

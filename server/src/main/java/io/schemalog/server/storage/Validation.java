@@ -158,7 +158,7 @@ public final class Validation {
       long sizeBytes = map.sizeBytes();
       checkRow(key, before, after);
       // The write was admitted without its entries in these indexes.
-      if (violation == null && map.sizeBytes() > sizeBytes && !budget.hasPhysicalRoom(1)) {
+      if (violation == null && map.sizeBytes() > sizeBytes && !budget.hasRoomForRewrite(0)) {
         violation = budget.createFullError(alter.name());
       }
     }
