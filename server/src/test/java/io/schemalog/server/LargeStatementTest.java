@@ -48,6 +48,21 @@ class LargeStatementTest {
   }
 
   @Test
+  void aSuspendedScanIsChargedForTheRowsThatItRetains() {
+    int bodyLength = 1 << 20;
+    router.write("UPDATE item SET body = '" + "a".repeat(bodyLength) + "' WHERE id <= 12");
+    server.heldWorkerTasks = workerTasks;
+    var scan = router.submit("SELECT COUNT(*) FROM item WHERE CONCAT(body, 'b') = 'c'");
+    server.runUntilIdle();
+    workerTasks.remove().run();
+
+    assertThat(server.context.memory().getReservedBytes()).isGreaterThan(bodyLength);
+    releaseWorker();
+    assertThat(router.decodeRows(server.await(scan))).containsExactly("0");
+    assertThat(server.context.memory().getReservedBytes()).isZero();
+  }
+
+  @Test
   void aStatementEndsBeforeTheQueryTimeout() {
     var slow = submitExpensiveRead();
     server.loop.advanceClock(Duration.ofMillis(9500));

@@ -141,9 +141,11 @@ final class ExtremeStatementBenchmark {
             "SELECT COUNT(*) FROM item WHERE body LIKE '%" + "a".repeat(998) + "b'");
       }
       case MANY_VERSIONS ->
-          writeVersions(10_000, 1000, n -> n % 2 == 0 ? "ADD added INT DEFAULT 1" : "DROP added");
+          writeVersions(
+              10_000, 1000, 10_000, n -> n % 2 == 0 ? "ADD added INT DEFAULT 1" : "DROP added");
       case MANY_TYPE_CHANGES ->
-          writeVersions(2000, 250, n -> "MODIFY n " + (n % 2 == 0 ? "VARCHAR(20)" : "INT"));
+          // A change of type validates every row, so their number is kept constant.
+          writeVersions(1000, 250, 250, n -> "MODIFY n " + (n % 2 == 0 ? "VARCHAR(20)" : "INT"));
       case LARGE_REQUESTS -> {
         run.createItems(100_000, 10);
         run.measureStatement(
@@ -242,7 +244,8 @@ final class ExtremeStatementBenchmark {
   }
 
   /** Writes one row under each version, and restarts after the first step and after the last. */
-  private void writeVersions(int versionCount, int stepSize, IntFunction<String> clause)
+  private void writeVersions(
+      int versionCount, int stepSize, int maxRowCount, IntFunction<String> clause)
       throws Exception {
     run.createItems(0, 1);
     for (int done = 0; done < versionCount; done += stepSize) {
@@ -253,12 +256,13 @@ final class ExtremeStatementBenchmark {
             for (int version = first; version < first + stepSize; version++) {
               run.execute(
                   "ALTER TABLE item " + clause.apply(version),
-                  "INSERT INTO item (id, n) VALUES (" + version + ", " + version + ")");
+                  "INSERT INTO item (id, n) VALUES (" + version + ", " + version + ")",
+                  "DELETE FROM item WHERE id = " + (version - maxRowCount));
             }
             return "ok";
           });
       if (first == 0 || first + stepSize == versionCount) {
-        run.measureRestart(first + stepSize);
+        run.measureRestart(Math.min(first + stepSize, maxRowCount));
       }
     }
   }

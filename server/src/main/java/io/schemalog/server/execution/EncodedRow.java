@@ -14,6 +14,8 @@ final class EncodedRow implements FieldValues {
   /** A longer field is decoded once for each row, however many expressions read it. */
   private static final int MAX_UNCACHED_FIELD_BYTES = 256;
 
+  private static final byte[] NO_FIELDS = {};
+
   private final RowCursor cursor = new RowCursor();
   private final WorkMeter meter;
   private @Nullable Map<Integer, @Nullable Object> longValuesByOrdinal;
@@ -26,6 +28,11 @@ final class EncodedRow implements FieldValues {
     cursor.reset(row);
     longValuesByOrdinal = null;
     return this;
+  }
+
+  /** Drops the references to the row and to its decoded values. */
+  void clear() {
+    reset(NO_FIELDS);
   }
 
   @Override

@@ -18,6 +18,14 @@ public interface Execution {
   @Nullable ExecutionResult resume(int rowBudget);
 
   /**
+   * Ends a step. Many executions can be between steps at once, so this drops the last row's copies
+   * and charges those that must stay.
+   *
+   * @throws SqlException if there is no memory for them
+   */
+  default void suspend() {}
+
+  /**
    * Returns the condition that a finished execution must lock so that its selection stays complete,
    * or null if the locks on its rows suffice. {@code parameters} are those that it was started
    * with.

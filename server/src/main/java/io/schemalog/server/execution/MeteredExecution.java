@@ -26,6 +26,7 @@ record MeteredExecution(Execution rows, Evaluator evaluator) implements Executio
         return result;
       }
     }
+    rows.suspend();
     return null;
   }
 

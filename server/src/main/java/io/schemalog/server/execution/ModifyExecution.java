@@ -51,6 +51,11 @@ final class ModifyExecution implements Execution, RowSelector.Sink {
   }
 
   @Override
+  public void suspend() {
+    selector.suspend();
+  }
+
+  @Override
   public boolean isFull() {
     return matchedRows >= limit;
   }

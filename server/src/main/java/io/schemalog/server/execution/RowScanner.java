@@ -13,6 +13,7 @@ final class RowScanner {
   private final boolean descending;
   private int startedRangeCount;
   private @Nullable Iterator<StoredRow> rangeRows;
+  private @Nullable StoredRow prefetchedRow;
 
   RowScanner(TableReader table, AccessPath path, boolean descending) {
     this.table = table;
@@ -21,11 +22,26 @@ final class RowScanner {
   }
 
   boolean hasNext() {
-    return startedRangeCount < path.ranges().size() || (rangeRows != null && rangeRows.hasNext());
+    return prefetchedRow != null
+        || startedRangeCount < path.ranges().size()
+        || (rangeRows != null && rangeRows.hasNext());
+  }
+
+  /** Returns the size of the next row of the current range, of which a copy is retained. */
+  int prefetchRow() {
+    if (prefetchedRow == null && rangeRows != null && rangeRows.hasNext()) {
+      prefetchedRow = rangeRows.next();
+    }
+    return prefetchedRow == null ? 0 : prefetchedRow.row().length;
   }
 
   /** Returns the next row, or null if this step found a key or a range to be empty. */
   @Nullable StoredRow readNext() {
+    if (prefetchedRow != null) {
+      StoredRow row = prefetchedRow;
+      prefetchedRow = null;
+      return row;
+    }
     if (rangeRows == null || !rangeRows.hasNext()) {
       List<KeyRange> ranges = path.ranges();
       int index = startedRangeCount++;

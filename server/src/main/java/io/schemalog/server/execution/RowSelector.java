@@ -50,6 +50,7 @@ final class RowSelector {
 
   private long sortedRowCount;
   private long sortBufferBytes;
+  private long suspendedRowBytes;
   private long selectedRowCount;
   private byte @Nullable [] lastSelectedRow;
   private boolean reachedLimit;
@@ -109,6 +110,15 @@ final class RowSelector {
     selectedRowCount++;
     lastSelectedRow = stored.row();
     sink.acceptRow(stored);
+  }
+
+  /** Implements {@link Execution#suspend}. */
+  void suspend() {
+    row.clear();
+    evaluator.getMemory().release(suspendedRowBytes);
+    suspendedRowBytes =
+        (long) scanner.prefetchRow() + (lastSelectedRow == null ? 0 : lastSelectedRow.length);
+    evaluator.getMemory().reserve(suspendedRowBytes);
   }
 
   private void scanRow(Sink sink) {

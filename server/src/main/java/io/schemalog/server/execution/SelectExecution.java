@@ -83,6 +83,12 @@ final class SelectExecution implements Execution, RowSelector.Sink {
   }
 
   @Override
+  public void suspend() {
+    row.clear();
+    selector.suspend();
+  }
+
+  @Override
   public boolean isFull() {
     return result.isFull();
   }

@@ -1,0 +1,46 @@
+# Bounding a statement's slices
+
+## Problem
+
+A slice was 128 rows, whatever a row cost. A `LIKE` with a worst-case pattern over 60 KB values, a hundred `MAX`es of
+one 15 MB value and an `IN` list of 99,000 keys each held the event loop for seconds, and some caused elections.
+
+## Options for one expensive row
+
+| Option | Why not |
+|---|---|
+| A resumable evaluator | Every operator, `LIKE` and JSON normalization would need explicit state, on the hot path. |
+| A virtual thread for each slow statement | Fair, but 64 of them hold 64 rows' intermediate values at once. |
+| All multi-step statements on a worker thread | One slow row would delay every ordinary range scan. |
+| **Count work; restart on one worker thread when a row exceeds half a millisecond** | Chosen. An execution changes nothing, so restarting it at most doubles its cost. |
+
+The count, not a clock, ends a slice, so simulated tests are deterministic. A row may take 2^30 units on the worker, which
+bounds how long other slow statements wait.
+
+## Large transactions
+
+The benchmark then showed stalls that the slices did not cover. The probe's worst read and write, in milliseconds, for 200,000
+rows with a unique index (one run each, on 32 cores with a load average of 25 to 35):
+
+| | Insert | Update in a transaction | Commit | Delete |
+|---|---|---|---|---|
+| Staged and applied in one event | 441, 1,121 | 878, 898 | 1,842, 2,788 | 618, 624 |
+| Staged in slices, applied as an overlay | 109, 255 | 503, 513 | 369, 490 | 39, 79 |
+| With a better hash for lock keys | 205, 225 | 283, 294 | 326, 481 | 48, 74 |
+
+Pausing the application of an entry halfway was rejected: checkpoints and snapshots would see half a transaction, and every
+later entry would wait. The overlay is the write set that the primary has built anyway. What remains is taking and
+releasing the locks in one event, encoding the entry, and collections of 40 to 90 ms in quick succession.
+
+## A 16 MB value
+
+Inserting one delayed the probe by 625 and 1,000 ms. The guess was the collector, but its longest pause was 40 ms. A profile showed
+about a dozen copies between the socket and the tree, each into memory that the heap had just acquired. With
+`-Xms1g -XX:+AlwaysPreTouch` the delays were 82 and 163 ms. Separate servers start small on purpose, so this is not fixed.
+
+## What the random test found
+
+- A router with 64 MB ended on two long statements: a packet was charged its length while its buffer doubled.
+- A primary ended under concurrent scans of large rows. Bounding one row's evaluation was not enough, because each statement kept its
+  last row, that row's decoded values and the next row between its steps. The first guess was the index builds that ran at the
+  time. The cause was found by reading, since three reruns passed.
