@@ -43,4 +43,4 @@ about a dozen copies between the socket and the tree, each into memory that the 
 - A router with 64 MB ended on two long statements: a packet was charged its length while its buffer doubled.
 - A primary ended under concurrent scans of large rows. Bounding one row's evaluation was not enough, because each statement kept its
   last row, that row's decoded values and the next row between its steps. The first guess was the index builds that ran at the
-  time. The cause was found by reading, since three reruns passed.
+  time. Three reruns passed, so the cause was found by reading; a heap dump later showed 400 MB under suspended scans.

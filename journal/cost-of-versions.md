@@ -20,4 +20,5 @@ Each thousand of 10,000 added and dropped columns now takes 5 to 11 s, the last 
 
 These do not compose, since rounding twice differs from rounding once. So every sixteenth starts a rewrite of the old rows. Each
 also validates every row, which is paced beside other queries. With one more row for each version, successive sets of 250
-`MODIFY`s took 12, 26, 39 and, at 2,000 rows, 119 s: in proportion to the rows. A restart took 2.3 s after 250 and 2.2 s after 2,000.
+`MODIFY`s took 12, 26, 39 and, at 2,000 rows, 119 s: in proportion to the rows. With the table kept at 250 rows, the second
+to fourth sets took 19, 17 and 15 s. A restart took 2.3 s after 250 and 2.2 s after 2,000.

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.Deadline;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +25,19 @@ import org.junit.jupiter.api.Test;
  * process may exit, no election may happen without a restart of the primary, every error must be
  * documented, and every acknowledged write must remain.
  *
- * <p>The properties {@code extreme.seed}, {@code extreme.seconds} and {@code extreme.heap} select
- * the run. A seed fixes each client's random choices, but not how the clients interleave.
+ * <p>The properties {@code extreme.seed}, {@code extreme.seconds}, {@code extreme.heap} and {@code
+ * extreme.ballastPercent} select the run. A seed fixes each client's random choices, but not how
+ * the clients interleave.
  */
 class ExtremeStatementTest {
   private static final long SEED = Long.getLong("extreme.seed", 1);
   private static final Duration DURATION = Duration.ofSeconds(Long.getLong("extreme.seconds", 60));
   private static final String HEAP = System.getProperty("extreme.heap", "128MB");
+
+  /** The share of the heap that an unchanging table fills, so that the shard is often full. */
+  private static final int BALLAST_PERCENT = Integer.getInteger("extreme.ballastPercent", 35);
+
+  private static final int BALLAST_ROW_BYTES = 100_000;
   private static final int CLIENT_COUNT = 4;
   private static final int MAX_SECONDS_BETWEEN_RESTARTS = 30;
 
@@ -44,6 +54,7 @@ class ExtremeStatementTest {
         TestCluster.start(
             1, 1, "server_heap=" + HEAP, "router_heap=" + HEAP, "log_size_limit=512MB")) {
       ShardMonitor monitor = new ShardMonitor(cluster);
+      long ballastRowCount = insertBallast(cluster);
       for (int index = 0; index < CLIENT_COUNT; index++) {
         clients.add(new ExtremeClient(cluster, "table" + index, random.nextLong(), outcomeCounts));
       }
@@ -65,6 +76,8 @@ class ExtremeStatementTest {
         client.checkRows();
       }
       checkShard(monitor);
+      assertThat(cluster.queryRows("orders", "SELECT COUNT(*) FROM ballast"))
+          .containsExactly(Long.toString(ballastRowCount));
       assertThat(outcomeCounts).containsKeys("INSERT", "SELECT");
     } finally {
       executor.shutdownNow();
@@ -73,6 +86,20 @@ class ExtremeStatementTest {
       }
       System.out.println("seed " + SEED + ", heap " + HEAP + ": " + outcomeCounts);
     }
+  }
+
+  private static long insertBallast(TestCluster cluster) throws SQLException {
+    long heapBytes = cluster.getDirectory().config().settings().get(Settings.SERVER_HEAP);
+    long rowCount = heapBytes * BALLAST_PERCENT / 100 / BALLAST_ROW_BYTES;
+    String body = "b".repeat(BALLAST_ROW_BYTES);
+    try (Connection connection = cluster.connect("orders");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE ballast (id INT PRIMARY KEY, body LONGTEXT)");
+      for (long id = 0; id < rowCount; id++) {
+        statement.execute("INSERT INTO ballast VALUES (" + id + ", '" + body + "')");
+      }
+    }
+    return rowCount;
   }
 
   private static ExtremeClient runClient(ExtremeClient client, Deadline end) throws Exception {
