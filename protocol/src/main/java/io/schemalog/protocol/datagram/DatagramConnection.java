@@ -160,7 +160,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
       case Frame.Message<M> message -> handler.onMessage(this, message.content());
       case Frame.Offer<M> offer -> onOffer(offer);
       case Frame.Handshake<M> handshake -> advanceHandshake(handshake.record());
-      case Frame.PathState<M> state -> pathUsable = state.usable() && peerAddress != null;
+      case Frame.PathState<M> state -> onPathState(state.usable());
     }
   }
 
@@ -175,7 +175,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     handler.onClose(this, cause);
   }
 
-  void receiveDatagram(SocketAddress sender, ByteBuffer record) {
+  void receiveDatagram(@Nullable SocketAddress sender, ByteBuffer record) {
     if (cipher == null) {
       return;
     }
@@ -190,7 +190,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     }
   }
 
-  private void handleContent(SocketAddress sender, ByteReader content) {
+  private void handleContent(@Nullable SocketAddress sender, ByteReader content) {
     int kind = content.readByte();
     if (kind == MESSAGES) {
       // Dropping is the only backpressure that datagrams have.
@@ -198,11 +198,21 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
         handler.onDatagram(this, codec.decode(content));
       }
     } else if (kind == PING && server == null) {
-      peerAddress = sender;
-      sendProbe(PONG);
+      if (sender != null) {
+        peerAddress = sender;
+      }
+      if (peerAddress != null) {
+        sendProbe(PONG);
+      }
     } else if (kind == PONG && probe != null) {
       probe.onPong();
     }
+  }
+
+  /** A path may have failed because the client's address has changed. */
+  private void onPathState(boolean usable) {
+    pathUsable = usable && peerAddress != null;
+    endpoint.setNeedsSender(this, cipher != null && !closed && !pathUsable);
   }
 
   private void onOffer(Frame.Offer<M> offer) {
@@ -213,6 +223,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
         && endpoint.addAssociation(offer.associationId(), this)) {
       offered = true;
       associationId = offer.associationId();
+      endpoint.setNeedsSender(this, true);
       advanceHandshake(null);
     }
   }
@@ -296,6 +307,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     pathUsable = false;
     peerAddress = null;
     endpoint.removeAssociation(associationId, this);
+    endpoint.setNeedsSender(this, false);
     if (probe != null) {
       probe.close();
     }

@@ -17,7 +17,9 @@ import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -63,6 +65,7 @@ public final class DatagramEndpoint implements Connector {
   final ByteWriter encoded = new ByteWriter(MAX_CONTENT_BYTES);
 
   private final Map<Long, DatagramConnection<?>> associations = new HashMap<>();
+  private final Set<DatagramConnection<?>> connectionsNeedingSender = new HashSet<>();
   private final ByteBuffer output = ByteBuffer.allocate(BUFFER_BYTES);
   private final ByteBuffer input = ByteBuffer.allocate(BUFFER_BYTES);
 
@@ -126,6 +129,15 @@ public final class DatagramEndpoint implements Connector {
     associations.remove(id, connection);
   }
 
+  /** Sets whether {@code connection} must learn its peer's address from a datagram. */
+  void setNeedsSender(DatagramConnection<?> connection, boolean needsSender) {
+    boolean changed =
+        needsSender ? connectionsNeedingSender.add(connection) : connectionsNeedingSender.remove(connection);
+    if (changed && resources != null) {
+      resources.socket().setReportsSenders(!connectionsNeedingSender.isEmpty());
+    }
+  }
+
   ByteBuffer encrypt(long id, DatagramCipher cipher, ByteBuffer content) throws SSLException {
     cipher.encrypt(content, output.clear().putLong(id));
     return output.flip();
@@ -137,7 +149,7 @@ public final class DatagramEndpoint implements Connector {
     return input.flip();
   }
 
-  private void onDatagram(SocketAddress sender, ByteBuffer datagram) {
+  private void onDatagram(@Nullable SocketAddress sender, ByteBuffer datagram) {
     if (datagram.remaining() > Long.BYTES) {
       DatagramConnection<?> connection = associations.get(datagram.getLong());
       if (connection != null) {

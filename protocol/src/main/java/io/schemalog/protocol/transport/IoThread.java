@@ -29,6 +29,7 @@ public final class IoThread implements AutoCloseable {
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
   private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 8_000;
 
+  private final PollPacer pacer = new PollPacer();
   private final MultiThreadIoEventLoopGroup group;
   private final SingleThreadEventLoop loop;
 
@@ -37,12 +38,20 @@ public final class IoThread implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(threadName, true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> pacer) : NioIoHandler.newFactory());
     loop = (SingleThreadEventLoop) group.next();
   }
 
   public SingleThreadEventLoop getNettyLoop() {
     return loop;
+  }
+
+  /**
+   * Makes this thread poll its sockets at most once in {@code intervalNanos}, or as soon as one is
+   * ready if that is 0. Call it on the thread. It has no effect without epoll.
+   */
+  void setPollIntervalNanos(long intervalNanos) {
+    pacer.setIntervalNanos(intervalNanos);
   }
 
   /** Returns a bootstrap for outgoing connections on this thread; the caller adds the handler. */

@@ -1,6 +1,7 @@
 package io.schemalog.protocol.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -89,7 +90,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Binds a UDP socket, which closes with this loop's thread. Blocks; not for the loop. */
   public DatagramSocket openDatagramSocket(InetSocketAddress address) {
-    return new NettyDatagramSocket(this, address);
+    return Epoll.isAvailable()
+        ? new EpollDatagramSocket(this, address).register()
+        : new NioDatagramSocket(this, address);
   }
 
   @Override
@@ -152,6 +155,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             .getNettyLoop()
             .schedule(() -> runGuarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public void setPollIntervalNanos(long intervalNanos) {
+    thread.setPollIntervalNanos(intervalNanos);
   }
 
   @Override

@@ -200,6 +200,12 @@ final class DatagramSimulationTest {
       Socket peer;
       int lossPercent;
       private Receiver receiver;
+      private boolean reportsSenders;
+
+      @Override
+      public void setReportsSenders(boolean newReportsSenders) {
+        reportsSenders = newReportsSenders;
+      }
 
       @Override
       public void setReceiver(Receiver newReceiver) {
@@ -216,7 +222,7 @@ final class DatagramSimulationTest {
         assertThat(content.remaining()).isLessThanOrEqualTo(DatagramEndpoint.MAX_DATAGRAM_BYTES);
         byte[] bytes = new byte[content.remaining()];
         content.get(bytes);
-        Runnable delivery = () -> peer.receiver.onDatagram(ADDRESS, ByteBuffer.wrap(bytes));
+        Runnable delivery = () -> peer.receiver.onDatagram(peer.reportsSenders ? ADDRESS : null, ByteBuffer.wrap(bytes));
         if (random.nextInt(100) >= lossPercent) {
           schedule(Duration.ofMillis(random.nextInt(10)), delivery);
           if (random.nextInt(10) == 0) {

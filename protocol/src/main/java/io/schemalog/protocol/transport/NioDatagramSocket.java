@@ -7,10 +7,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.schemalog.protocol.cluster.NodeName;
@@ -22,40 +18,24 @@ import java.nio.ByteBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The {@link DatagramSocket} of a real process. */
-final class NettyDatagramSocket extends ChannelInboundHandlerAdapter implements DatagramSocket {
-  private static final Logger LOG = LoggerFactory.getLogger(NettyDatagramSocket.class);
-  private static final int MAX_RECEIVED_BYTES = 1500;
-  private static final int DATAGRAMS_PER_READ = 16;
-
-  /** Holds the arrivals during a pause of the process. The kernel's limit may be lower. */
-  private static final int RECEIVE_BUFFER_BYTES = 2 << 20;
+/** The {@link DatagramSocket} of a real process without epoll. */
+final class NioDatagramSocket extends ChannelInboundHandlerAdapter implements DatagramSocket {
+  private static final Logger LOG = LoggerFactory.getLogger(NioDatagramSocket.class);
 
   private final NettyEventLoop loop;
   private final Channel channel;
-  private final ByteBuffer input = ByteBuffer.allocate(MAX_RECEIVED_BYTES);
+  private final ByteBuffer input = ByteBuffer.allocate(MAX_BYTES);
   private volatile Receiver receiver = (_, _) -> {};
 
   /** Binds {@code address}. Blocks; not for the loop. */
-  NettyDatagramSocket(NettyEventLoop loop, InetSocketAddress address) {
+  NioDatagramSocket(NettyEventLoop loop, InetSocketAddress address) {
     this.loop = loop;
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop.getThread().getNettyLoop())
             .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .channel(NioDatagramChannel.class)
             .handler(this);
-    if (Epoll.isAvailable()) {
-      // One recvmmsg a wake-up, without a second call that finds the socket empty.
-      bootstrap
-          .channel(EpollDatagramChannel.class)
-          .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, MAX_RECEIVED_BYTES)
-          .option(
-              ChannelOption.RECVBUF_ALLOCATOR,
-              new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * MAX_RECEIVED_BYTES)
-                  .maxMessagesPerRead(1));
-    } else {
-      bootstrap.channel(NioDatagramChannel.class);
-    }
     ChannelFuture bound = bootstrap.bind(address).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new UncheckedIOException(
