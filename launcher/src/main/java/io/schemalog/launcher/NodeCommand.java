@@ -37,6 +37,14 @@ final class NodeCommand {
           // What survives two young collections is a stored row; see journal/server-allocation.md.
           "-XX:MaxTenuringThreshold=1",
           "-XX:CICompilerCount=2",
+          // A server runs its write path a few times a second, so the default thresholds would
+          // leave it in profiling code for minutes; see journal/cold-path.md.
+          "-XX:Tier0InvokeNotifyFreqLog=5",
+          "-XX:Tier3InvocationThreshold=60",
+          "-XX:Tier3InvokeNotifyFreqLog=7",
+          "-XX:Tier4InvocationThreshold=300",
+          "-XX:Tier4MinInvocationThreshold=100",
+          "-XX:Tier4CompileThreshold=1000",
           // Less inlining halves C2's compile time and peak memory, for 4% slower code.
           "-XX:InlineSmallCode=1000",
           "-XX:FreqInlineSize=100",
@@ -54,7 +62,12 @@ final class NodeCommand {
 
   /** Every query passes through a router, so its collector must not pause it. */
   private static final List<String> ROUTER_OPTIONS =
-      List.of("-XX:+UseZGC", "-Xms64m", "-XX:-ZUncommit");
+      List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-XX:-ZUncommit");
+
+  /** A router with this many shards touches its whole soft heap limit at start. */
+  private static final int LARGE_CLUSTER_SHARD_COUNT = 32;
+
+  private static final long SMALL_ROUTER_INITIAL_HEAP_BYTES = 64 << 20;
 
   /** The young generation and what an idle process keeps, which no server's budget covers. */
   private static final long SERVER_PROCESS_HEAP_BYTES = 16 << 20;
@@ -80,6 +93,9 @@ final class NodeCommand {
     if (!isServer) {
       // ZGC otherwise fills the whole heap before it collects.
       command.add("-XX:SoftMaxHeapSize=" + heapBytes / 4);
+      // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.
+      boolean isLarge = directory.config().shardCount() >= LARGE_CLUSTER_SHARD_COUNT;
+      command.add("-Xms" + (isLarge ? heapBytes / 4 : SMALL_ROUTER_INITIAL_HEAP_BYTES));
     }
     String extraOptions =
         System.getenv(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS");

@@ -132,7 +132,9 @@ public final class DatagramEndpoint implements Connector {
   /** Sets whether {@code connection} must learn its peer's address from a datagram. */
   void setNeedsSender(DatagramConnection<?> connection, boolean needsSender) {
     boolean changed =
-        needsSender ? connectionsNeedingSender.add(connection) : connectionsNeedingSender.remove(connection);
+        needsSender
+            ? connectionsNeedingSender.add(connection)
+            : connectionsNeedingSender.remove(connection);
     if (changed && resources != null) {
       resources.socket().setReportsSenders(!connectionsNeedingSender.isEmpty());
     }

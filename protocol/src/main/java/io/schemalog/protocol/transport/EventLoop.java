@@ -22,8 +22,8 @@ public interface EventLoop extends Executor, Connector {
   Timer schedule(Duration delay, Runnable task);
 
   /**
-   * Lets the loop delay events by up to {@code intervalNanos}, so that several share a wake-up. It is
-   * 0 at first.
+   * Lets the loop delay events by up to {@code intervalNanos}, so that several share a wake-up. It
+   * is 0 at first.
    */
   default void setPollIntervalNanos(long intervalNanos) {}
 

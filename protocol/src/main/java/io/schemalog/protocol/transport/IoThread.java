@@ -38,7 +38,9 @@ public final class IoThread implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(threadName, true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> pacer) : NioIoHandler.newFactory());
+            Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(0, () -> pacer)
+                : NioIoHandler.newFactory());
     loop = (SingleThreadEventLoop) group.next();
   }
 

@@ -6,8 +6,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Keeps a minimum interval between an event loop's polls, so that the events of that interval share
- * one wake-up, and their senders wake no thread. Owned by the event loop. See
- * journal/cold-path.md.
+ * one wake-up, and their senders wake no thread. Owned by the event loop. See journal/cold-path.md.
  */
 final class PollPacer implements SelectStrategy {
   /** Linux extends each sleep by up to this much. */

@@ -222,7 +222,10 @@ final class DatagramSimulationTest {
         assertThat(content.remaining()).isLessThanOrEqualTo(DatagramEndpoint.MAX_DATAGRAM_BYTES);
         byte[] bytes = new byte[content.remaining()];
         content.get(bytes);
-        Runnable delivery = () -> peer.receiver.onDatagram(peer.reportsSenders ? ADDRESS : null, ByteBuffer.wrap(bytes));
+        Runnable delivery =
+            () ->
+                peer.receiver.onDatagram(
+                    peer.reportsSenders ? ADDRESS : null, ByteBuffer.wrap(bytes));
         if (random.nextInt(100) >= lossPercent) {
           schedule(Duration.ofMillis(random.nextInt(10)), delivery);
           if (random.nextInt(10) == 0) {
