@@ -43,6 +43,13 @@ final class RunCommand implements Callable<Integer> {
       description = "Requests a second, from all generators together (default: 2000).")
   private double totalRate = 2_000;
 
+  @Option(
+      names = "--surge",
+      paramLabel = "FACTOR",
+      description =
+          "Multiplies the rate during the middle third of the measured time (default: 1).")
+  private double surgeFactor = 1;
+
   @Option(names = "--threads", paramLabel = "N", description = "Generator threads (default: 1).")
   private int threadCount = 1;
 
@@ -64,6 +71,9 @@ final class RunCommand implements Callable<Integer> {
       names = "--no-overload-retry",
       description = "Counts a request that gets error 9004 as failed, instead of retrying it.")
   private boolean skipOverloadRetry;
+
+  @Option(names = "--no-prepare", description = "Sends every statement as text.")
+  private boolean skipPrepare;
 
   @Option(
       names = "--changing-tables",
@@ -100,7 +110,7 @@ final class RunCommand implements Callable<Integer> {
             workload,
             totalRate / share.getCount(),
             threadCount,
-            new ClientSettings(connectionCount, poolSize, !skipOverloadRetry),
+            new ClientSettings(connectionCount, poolSize, !skipOverloadRetry, !skipPrepare),
             changingTableCount,
             0,
             share.getIndex(),
@@ -114,6 +124,7 @@ final class RunCommand implements Callable<Integer> {
                     loop, routers.getFirst(), directory.config().shardCount()),
                 settings,
                 _ -> {})) {
+      generator.setSurgeFactor(surgeFactor);
       if (!skipAudit) {
         generator.beginAudit();
       }

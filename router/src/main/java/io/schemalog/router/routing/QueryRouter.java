@@ -28,6 +28,7 @@ public final class QueryRouter {
   private final HedgeScheduler hedges;
   private final HedgeScheduler relayHedges;
   private final List<ShardClient> shards;
+  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
   private long lastTransactionId;
   private int definitionShard;
   private int lastAnyShard;
@@ -45,8 +46,8 @@ public final class QueryRouter {
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
     this.shards =
         IntStream.range(0, context.settings().shardCount())
-            .mapToObj(
-                shard -> new ShardClient(context, shard, sessionId, hedges, relayHedges, pingDelay))
+            .mapToObj(shard ->
+                new ShardClient(context, shard, sessionId, hedges, relayHedges, pingDelay, limiter))
             .toList();
     this.lastAnyShard = Math.floorMod(sessionId, shards.size());
   }
@@ -185,6 +186,15 @@ public final class QueryRouter {
       }
     }
     return lastAnyShard;
+  }
+
+  /** Returns the limiter of all of this loop's statements. */
+  ConcurrencyLimiter getLimiter() {
+    return limiter;
+  }
+
+  ShardLimiters getLimiters(int shard) {
+    return shards.get(shard).getLimiters();
   }
 
   /** Returns a shard on which a call is about to start, and so makes sure of the tick. */

@@ -22,6 +22,10 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private final long startNanos;
   private final ResultReservation reservation;
   private boolean viewsRefreshed;
+  private boolean admitted;
+
+  /** Null unless the statement was admitted to one shard. */
+  private @Nullable ConcurrencyLimiter shardLimiter;
 
   RoutedStatement(
       QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
@@ -85,6 +89,9 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       finish(new Outcome.Failed(RoutingErrors.createCrossShard("The transaction")));
       return;
     }
+    if (!tryAdmit(selectLimiter(shard))) {
+      return;
+    }
     QueryPart part =
         new QueryPart(
             query, routedWith, /* partial= */ false, options.countFoundRows(), reservation);
@@ -103,6 +110,8 @@ final class RoutedStatement implements Consumer<CallOutcome> {
               SqlError.CROSS_SHARD_WRITE,
               "LIMIT of a write cannot span shards, since each would apply it separately; restrict the write to one"
                   + " value of the first primary-key column, or run it on each shard's target, such as orders:0"));
+    } else if (!tryAdmit(null)) {
+      return;
     } else if (query.kind().isWrite()) {
       String partialEffect =
           transaction == null ? "was applied on the others" : "the transaction was rolled back";
@@ -133,6 +142,37 @@ final class RoutedStatement implements Consumer<CallOutcome> {
             partListener -> createCall(routed.shard(), part, transaction, partListener));
       }
     }
+  }
+
+  private ConcurrencyLimiter selectLimiter(int shard) {
+    ShardLimiters limiters = router.getLimiters(shard);
+    if (options.transaction() != null || query.kind().isWrite()) {
+      return limiters.writes();
+    }
+    return options.target().replica() ? limiters.replicaReads() : limiters.primaryReads();
+  }
+
+  /**
+   * Counts the statement as unfinished, or sheds it before any shard has seen it. A transaction
+   * that has reached a shard is never shed, since finishing it releases its locks.
+   */
+  private boolean tryAdmit(@Nullable ConcurrencyLimiter limiter) {
+    if (admitted) {
+      return true;
+    }
+    Transaction transaction = options.transaction();
+    if ((transaction == null || transaction.getShards().isEmpty())
+        && ((limiter != null && limiter.shouldRefuse()) || router.getLimiter().shouldRefuse())) {
+      finish(new Outcome.Failed(RoutingErrors.createShed()));
+      return false;
+    }
+    admitted = true;
+    shardLimiter = limiter;
+    router.getLimiter().onStarted();
+    if (limiter != null) {
+      limiter.onStarted();
+    }
+    return true;
   }
 
   private ShardCall createCall(
@@ -188,7 +228,14 @@ final class RoutedStatement implements Consumer<CallOutcome> {
 
   private void finish(Outcome outcome) {
     reservation.release();
-    context.metrics().countQuery(query.kind(), context.loop().nanoTime() - startNanos);
+    long nowNanos = context.loop().nanoTime();
+    context.metrics().countQuery(query.kind(), nowNanos - startNanos);
+    if (admitted) {
+      router.getLimiter().onFinished(startNanos, nowNanos);
+    }
+    if (shardLimiter != null) {
+      shardLimiter.onFinished(startNanos, nowNanos);
+    }
     if (outcome instanceof Outcome.Failed(SqlException failure)) {
       SqlError error = failure.error();
       context.metrics().countError(error);

@@ -45,6 +45,12 @@ public final class RoutingErrors {
     return new SqlException(SqlError.OVERLOADED, "Shard " + shard + " is overloaded: " + reason);
   }
 
+  static SqlException createShed() {
+    return new SqlException(
+        SqlError.OVERLOADED,
+        "Overloaded: statements are queueing, so this one was not run; retry after a delay");
+  }
+
   static SqlException createOutcomeUnknown(int shard) {
     return new SqlException(
         SqlError.OUTCOME_UNKNOWN,

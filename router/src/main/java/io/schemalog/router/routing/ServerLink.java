@@ -199,6 +199,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     pingTick = 0;
     datagramsPrepared = false;
     backoff.reset();
+    shard.getLimiters().restartWarmUp();
     opened.send(new QueryRequest.Identify(shard.getSessionId()));
     shard.onLinkRecovered(this);
   }

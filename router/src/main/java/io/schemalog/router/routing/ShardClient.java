@@ -34,6 +34,7 @@ final class ShardClient {
   private final HedgeScheduler relayHedges;
   private final long sessionId;
   private final TermWitness witness;
+  private final ShardLimiters limiters;
   private final CallList calls = new CallList();
 
   /** Never lowered: {@link RequestId} relies on it. */
@@ -50,7 +51,9 @@ final class ShardClient {
       long sessionId,
       HedgeScheduler hedges,
       HedgeScheduler relayHedges,
-      AdaptiveTimeout pingDelay) {
+      AdaptiveTimeout pingDelay,
+      ConcurrencyLimiter loopLimiter) {
+    this.limiters = new ShardLimiters(loopLimiter);
     this.context = context;
     this.number = number;
     this.links =
@@ -103,6 +106,10 @@ final class ShardClient {
     return witness;
   }
 
+  ShardLimiters getLimiters() {
+    return limiters;
+  }
+
   CallList getCalls() {
     return calls;
   }
@@ -122,6 +129,7 @@ final class ShardClient {
       return false;
     }
     term = newTerm;
+    limiters.restartWarmUp();
     primary = links.get(member);
     replicas.setPrimaryMember(member);
     markAvailable();

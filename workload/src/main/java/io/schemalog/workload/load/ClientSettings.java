@@ -7,8 +7,10 @@ package io.schemalog.workload.load;
  * @param poolSize the connections to primaries in each of the pools that all shards share, or
  *     {@link #CAPPED_POOL}
  * @param retryOverload whether a request that is refused with error 9004 is sent again
+ * @param prepareStatements false to send every statement as text
  */
-public record ClientSettings(int connectionCount, int poolSize, boolean retryOverload) {
+public record ClientSettings(
+    int connectionCount, int poolSize, boolean retryOverload, boolean prepareStatements) {
   /** One pool for each thread, of which one shard may hold a quarter. */
   public static final int CAPPED_POOL = 0;
 
@@ -21,6 +23,6 @@ public record ClientSettings(int connectionCount, int poolSize, boolean retryOve
   }
 
   public static ClientSettings createCapped(int connectionCount) {
-    return new ClientSettings(connectionCount, CAPPED_POOL, true);
+    return new ClientSettings(connectionCount, CAPPED_POOL, true, true);
   }
 }

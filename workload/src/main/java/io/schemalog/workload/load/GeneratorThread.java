@@ -43,6 +43,8 @@ final class GeneratorThread implements AutoCloseable {
   private long measurementStartNanos;
   private long nextArrivalNanos;
   private long endNanos;
+  private long surgeNanos;
+  private double surgeFactor;
   private long startCpuNanos;
   private long cpuNanos;
   private long answerCount;
@@ -61,12 +63,14 @@ final class GeneratorThread implements AutoCloseable {
     tracker.openConnections().join();
   }
 
-  void start(long startNanos, long measurementStartNanos, long endNanos) {
+  void start(long startNanos, long measurementStartNanos, long endNanos, double surgeFactor) {
     loop.getNettyLoop()
         .execute(() -> {
           this.startNanos = startNanos;
           this.measurementStartNanos = measurementStartNanos;
           this.endNanos = endNanos;
+          this.surgeFactor = surgeFactor;
+          surgeNanos = (endNanos - measurementStartNanos) / 3;
           latencies =
               new LatencyLog(
                   startNanos, measurementStartNanos, context.settings().changingTableCount());
@@ -128,7 +132,11 @@ final class GeneratorThread implements AutoCloseable {
       Operation operation = source.drawOperation(nextArrivalNanos - startNanos);
       operation.intendedNanos = nextArrivalNanos;
       tracker.submit(operation);
-      nextArrivalNanos += source.drawIntervalNanos(nextArrivalNanos - startNanos);
+      boolean surging = (nextArrivalNanos - measurementStartNanos) / Math.max(1, surgeNanos) == 1;
+      nextArrivalNanos +=
+          (long)
+              (source.drawIntervalNanos(nextArrivalNanos - startNanos)
+                  / (surging ? surgeFactor : 1));
       nowNanos = System.nanoTime();
     }
     if (nextArrivalNanos > endNanos) {

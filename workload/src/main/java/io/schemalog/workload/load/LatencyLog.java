@@ -96,7 +96,9 @@ final class LatencyLog {
       long epochSecond = (originEpochMillis + millis) / 1000;
       target.getHistogram(write ? Metric.WRITES : Metric.READS, epochSecond).recordValue(micros);
       if (micros < TIMEOUT_MICROS) {
-        target.getHistogram(Metric.SERVED, epochSecond).recordValue(micros);
+        target
+            .getHistogram(Metric.SERVED, (originEpochMillis + millis + micros / 1000) / 1000)
+            .recordValue(micros);
       }
       if ((entry & MULTI_SHARD) != 0
           ? timeline.isAnyShardFailingOver(nanos)

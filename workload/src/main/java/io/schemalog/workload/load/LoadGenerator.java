@@ -39,6 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final ShardTimeline timeline;
   private @Nullable TableAudit audit;
   private Instant measurementStart = Instant.EPOCH;
+  private double surgeFactor = 1;
   private Instant end = Instant.EPOCH;
 
   /** {@code listener} is called on the generator's threads and must not block. */
@@ -116,7 +117,16 @@ public final class LoadGenerator implements AutoCloseable {
         thread.start(
             Math.max(startNanos, nowNanos),
             measurementStartNanos,
-            measurementStartNanos + duration.toNanos()));
+            measurementStartNanos + duration.toNanos(),
+            surgeFactor));
+  }
+
+  /** Multiplies the rate during the middle third of the measured time. Precedes {@link #start}. */
+  public void setSurgeFactor(double factor) {
+    if (!(factor > 0)) {
+      throw new IllegalArgumentException("expected a positive surge factor; got " + factor);
+    }
+    surgeFactor = factor;
   }
 
   /** Ends the arrivals early. Thread-safe. */

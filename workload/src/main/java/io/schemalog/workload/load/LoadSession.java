@@ -145,7 +145,9 @@ final class LoadSession implements ResponseHandler {
 
   /** One request in seven on a prepared table is sent as text, so a small dataset has both. */
   private void send(Operation current, SqlTemplate template, long[] values) {
-    if (current.table.index() < PREPARED_TABLE_COUNT && current.intendedNanos % 7 != 0) {
+    if (tracker.preparesStatements()
+        && current.table.index() < PREPARED_TABLE_COUNT
+        && current.intendedNanos % 7 != 0) {
       connection.sendPrepared(template, values, this);
     } else {
       connection.sendText(template, values, this);

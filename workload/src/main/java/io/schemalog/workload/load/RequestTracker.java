@@ -46,7 +46,7 @@ final class RequestTracker {
   private final Violations violations;
   private final Consumer<CompletedOperation> listener;
   private final Applications applications;
-  private final boolean retryOverload;
+  private final ClientSettings clients;
   private final @Nullable TableStatements[] statements;
 
   /** In a capped pool, a stalled shard may hold only this many connections. */
@@ -75,7 +75,7 @@ final class RequestTracker {
     this.measurements = measurements;
     this.listener = listener;
     this.applications = new Applications(loop, context, this);
-    this.retryOverload = settings.clients().retryOverload();
+    this.clients = settings.clients();
     this.statements = new TableStatements[getTableCount()];
     boolean singleShard = settings.workload() == Workload.HOT_SHARD || dataset.getShardCount() == 1;
     this.maxAdmittedPerShard =
@@ -102,6 +102,10 @@ final class RequestTracker {
 
   void enforceTimeouts() {
     applications.enforceTimeouts(System.nanoTime());
+  }
+
+  boolean preparesStatements() {
+    return clients.prepareStatements();
   }
 
   int getUnfinishedCount() {
@@ -146,7 +150,7 @@ final class RequestTracker {
       measurements.addWarning(
           "first client " + error + " (" + operation + " at " + Instant.now() + ")");
     }
-    if (!retryOverload && error.number() == SqlError.OVERLOADED.number()) {
+    if (!clients.retryOverload() && error.number() == SqlError.OVERLOADED.number()) {
       complete(operation, RequestOutcome.FAILED);
       return;
     }

@@ -5,7 +5,7 @@ public final class Metric {
   public static final String READS = "reads";
   public static final String WRITES = "writes";
 
-  /** Reads and writes that succeeded before their timeout. A series only. */
+  /** Reads and writes that succeeded before their timeout, by the second of the answer. */
   public static final String SERVED = "served";
 
   public static final String SEND_DELAY = "generator send delay";

@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Measures a cluster's capacity, and then what it serves at half of that rate, at twice that rate
+# and at half again. Clients do not retry error 9004. The servers are pinned to SERVER_CORES, the
+# router to ROUTER_CORES and the generator to GENERATOR_CORES, which selects the bottleneck.
+#
+# Capacity is the rate of answers while 256 connections to primaries are always busy.
+#
+# Usage: benchmarks/overload.sh [OPTION OF 'cluster up']...
+set -euo pipefail
+
+server_cores=${SERVER_CORES:-0}
+router_cores=${ROUTER_CORES:-1-3}
+generator_cores=${GENERATOR_CORES:-4-$(($(nproc) - 1))}
+workload=${WORKLOAD:-steady}
+connections=${CONNECTIONS:-3000}
+phase_seconds=${SECONDS_PER_PHASE:-8}
+rounds=${ROUNDS:-3}
+
+schemalog=$(dirname "$0")/../bin/schemalog
+generator=${GENERATOR:-$schemalog}
+work=$(mktemp -d)
+cluster=(--cluster "$work/cluster")
+trap '"$schemalog" cluster down "${cluster[@]}" >&2; rm -rf "$work"' EXIT
+
+# Runs a load, and prints the count, p50 and p99 of the answers in each second.
+run_load() {
+  taskset -c "$generator_cores" "$generator" bench run "${cluster[@]}" --workload "$workload" \
+    --threads 6 --no-prepare --no-audit --output "$work/run.json" "$@" >"$work/report" 2>"$work/log" ||
+    { cat "$work/report" "$work/log" >&2; return 1; }
+  "$generator" bench report "$work/run.json" --series "$work/series.csv" >/dev/null
+  awk -F, '$1 == "served" { print $3, $4, $5 }' "$work/series.csv"
+}
+
+pin_processes() {
+  for pid in $(pgrep -f "$1 $work/cluster"); do taskset -a -p -c "$2" "$pid" >/dev/null; done
+}
+
+# Prints the median of column $1 over the lines from $2 to $3.
+print_median() {
+  sed -n "$2,$3p" | cut -d' ' -f"$1" | sort -g |
+    awk '{ values[NR] = $1 } END { print values[int((NR + 1) / 2)] }'
+}
+
+"$schemalog" cluster up "${cluster[@]}" --shards "${SHARDS:-4}" --routers 1 \
+  --set router_threads=2 "$@" >&2
+"$generator" bench prepare "${cluster[@]}" --tables 16 --rows 10000 >&2
+run_load --rate 15000 --warm-up "${WARM_UP:-65s}" --duration 1s >/dev/null
+pin_processes ServerMain "$server_cores"
+pin_processes RouterMain "$router_cores"
+
+capacity=$(run_load --rate "${SATURATING_RATE:-80000}" --connections 256 --warm-up 0s --duration 6s |
+  print_median 1 3 7)
+echo "capacity: $capacity answers/s"
+for _ in $(seq "$rounds"); do
+  run_load --rate $((capacity / 2)) --surge 4 --connections "$connections" --no-overload-retry \
+    --warm-up 6s --duration $((3 * phase_seconds))s >"$work/seconds"
+  surge=($((phase_seconds + 1)) $((2 * phase_seconds)))
+  echo "at twice the capacity: $(($(print_median 1 "${surge[@]}" <"$work/seconds") * 100 / capacity))% of it," \
+    "p50 $(print_median 2 "${surge[@]}" <"$work/seconds") ms," \
+    "p99 $(print_median 3 "${surge[@]}" <"$work/seconds") ms;" \
+    "$(grep -E '^(failed|violations|client errors)' "$work/report" | tr -s ' \n' ' ')"
+  echo "  thousand answers / p99 in ms, from 2 s before the surge:" \
+    "$(awk -v first=$((phase_seconds - 1)) 'NR >= first { printf "%.0f/%.0f ", $1 / 1000, $3 }' "$work/seconds")"
+done
