@@ -1,6 +1,7 @@
 package io.schemalog.replication;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's interface to its shard's log. Owned by the event loop; only {@link #reader} may be
@@ -60,6 +61,12 @@ public interface ReplicatedLog {
    * was issued.
    */
   long witnessTerm();
+
+  /**
+   * Returns this member's input to a quorum read, the same instance while it is unchanged. Returns
+   * null if the member has no {@link #witnessTerm}, or if the tail is long.
+   */
+  @Nullable LogTail findTail();
 
   /**
    * Reports that a client is waiting for the leader. For half an election timeout, a follower then

@@ -6,6 +6,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.replication.LogCursor;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReader;
+import io.schemalog.replication.LogTail;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
@@ -133,6 +134,11 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   @Override
   public long witnessTerm() {
     return role == Role.RECOVERING ? NO_TERM : term;
+  }
+
+  @Override
+  public LogTail findTail() {
+    return new LogTail(term, List.copyOf(entries.subList(appliedCount, entries.size())));
   }
 
   @Override

@@ -20,7 +20,13 @@ public enum ReadMode {
    */
   TERM_WITNESS(2),
   /** As {@link #READ_INDEX}, in a transaction in which each plain SELECT has its own snapshot. */
-  READ_COMMITTED(3);
+  READ_COMMITTED(3),
+  /**
+   * Any recovered server returns rows with its term, unless an entry of its log that it or the
+   * primary may not have applied could change them. They are linearizable only if another server
+   * returns the same rows and term, and both were asked after the statement arrived at the router.
+   */
+  QUORUM(4);
 
   private final int tag;
 
@@ -39,6 +45,7 @@ public enum ReadMode {
       case 1 -> READ_INDEX;
       case 2 -> TERM_WITNESS;
       case 3 -> READ_COMMITTED;
+      case 4 -> QUORUM;
       default -> throw new MalformedDataException("unknown read mode " + tag);
     };
   }

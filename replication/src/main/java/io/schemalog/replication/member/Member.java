@@ -2,6 +2,7 @@ package io.schemalog.replication.member;
 
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReader;
+import io.schemalog.replication.LogTail;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.Role;
@@ -41,6 +42,7 @@ public final class Member implements ReplicatedLog {
   private final LogRepair repair;
   private final Scrubber scrubber;
   private final PrimaryRequests requests;
+  private final LogTailReader tailReader;
   private @Nullable StateMachine stateMachine;
   private Role role = Role.RECOVERING;
   private long term;
@@ -72,6 +74,7 @@ public final class Member implements ReplicatedLog {
     repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);
     scrubber = new Scrubber(runtime, log.reader(), checkpointer, settings);
     requests = new PrimaryRequests(runtime);
+    tailReader = new LogTailReader(log);
   }
 
   public void start(StateMachine newStateMachine) {
@@ -185,6 +188,13 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
+  public @Nullable LogTail findTail() {
+    long witnessTerm = witnessTerm();
+    long afterIndex = Math.min(applier.appliedIndex(), consensus.raft().leaderAppliedIndex());
+    return witnessTerm == NO_TERM ? null : tailReader.readTail(witnessTerm, afterIndex);
+  }
+
+  @Override
   public void checkLeader() {
     runtime.handleInput(() -> consensus.raft().checkLeader());
   }
@@ -267,6 +277,7 @@ public final class Member implements ReplicatedLog {
       boolean delayed = role == Role.REPLICA && raft.asLeader() == null;
       deadlineMillis =
           applier.applySlice(stateMachine, raft.commitIndex(), delayed ? applyDelayMillis : 0);
+      raft.onApplied(applier.appliedIndex());
     }
     updateRole(stateMachine);
     log.evictThrough(Math.min(applier.appliedIndex(), raft.sentIndex()));

@@ -196,6 +196,7 @@ final class EnvelopeCodec implements Codec<Envelope> {
     writer.writeSignedVarLong(append.baseTimestampMillis());
     writer.writeVarLong(append.leaderLastIndex());
     writer.writeVarLong(append.commitIndex());
+    writer.writeVarLong(append.appliedIndex());
     writer.writeVarLong(append.readRound());
     writeEntries(append.entries(), writer);
   }
@@ -210,6 +211,7 @@ final class EnvelopeCodec implements Codec<Envelope> {
         previousIndex,
         readNumber(reader),
         reader.readSignedVarLong(),
+        readNumber(reader),
         readNumber(reader),
         readNumber(reader),
         readNumber(reader),

@@ -50,6 +50,7 @@ public sealed interface PeerMessage {
    *
    * @param baseTimestampMillis {@link #NOT_BASE} unless the leader has deleted the entries through
    *     {@code previousIndex}; then an upper bound of their timestamps
+   * @param appliedIndex an index that this leader or an earlier one has applied
    * @param readRound the leader's latest read index round, which replies echo
    */
   record Append(
@@ -60,6 +61,7 @@ public sealed interface PeerMessage {
       long baseTimestampMillis,
       long leaderLastIndex,
       long commitIndex,
+      long appliedIndex,
       long readRound,
       List<LogEntry> entries)
       implements RaftMessage {

@@ -41,6 +41,7 @@ final class Follower {
 
   void onAppend(Append append) {
     leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
+    context.leaderAppliedIndex = Math.max(context.leaderAppliedIndex, append.appliedIndex());
     if (recoveryIndex == UNKNOWN && append.recipientIncarnation() == context.incarnation) {
       recoveryIndex = append.leaderLastIndex();
     }

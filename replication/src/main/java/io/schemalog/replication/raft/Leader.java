@@ -307,6 +307,7 @@ public final class Leader {
             previousIndex == log.baseIndex() ? log.baseTimestampMillis() : Append.NOT_BASE,
             log.lastIndex(),
             context.commitIndex,
+            context.leaderAppliedIndex,
             startedReadRound,
             entries));
   }

@@ -19,6 +19,9 @@ final class RaftContext {
   long term;
   long commitIndex;
 
+  /** The highest index that a leader is known to have applied, which every later read reflects. */
+  long leaderAppliedIndex;
+
   /** Whether the log may lack entries that an earlier incarnation acknowledged. */
   boolean recovering = true;
 

@@ -104,6 +104,16 @@ public final class RaftNode {
     return Math.max(context.commitIndex, follower == null ? 0 : follower.leaderCommitIndex());
   }
 
+  public long leaderAppliedIndex() {
+    return context.leaderAppliedIndex;
+  }
+
+  public void onApplied(long index) {
+    if (leader != null) {
+      context.leaderAppliedIndex = Math.max(context.leaderAppliedIndex, index);
+    }
+  }
+
   /** Returns the index through which no follower is waiting for entries from this node. */
   public long sentIndex() {
     return leader == null ? context.log.lastIndex() : leader.sentIndex();

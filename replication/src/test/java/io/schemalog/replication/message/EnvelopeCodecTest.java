@@ -33,7 +33,7 @@ final class EnvelopeCodecTest {
           new ProbeReply(1, 2),
           new VoteRequest(1, true, 2, 3),
           new VoteReply(1, 2, 3, true, false, true),
-          new Append(1, 2, 3, 4, Append.NOT_BASE, 6, 7, 8, ENTRIES),
+          new Append(1, 2, 3, 4, Append.NOT_BASE, 6, 7, 5, 8, ENTRIES),
           new AppendAccepted(1, 2, 3, 4, true),
           new AppendRejected(1, 2, 3, 4),
           new TimeoutNow(1),

@@ -23,6 +23,15 @@ final class LinearizableReads implements Invariant {
     }
   }
 
+  long getAcknowledgedIndex() {
+    return acknowledgedIndex;
+  }
+
+  /** A client has seen the entry at {@code index}, so every later read must see it too. */
+  void onObserved(long index) {
+    acknowledgedIndex = Math.max(acknowledgedIndex, index);
+  }
+
   /** Reads in all modes from {@code primary}, which may have been deposed without knowing it. */
   void issueReads(SimulatedProcess primary) {
     long requiredIndex = acknowledgedIndex;
@@ -64,7 +73,7 @@ final class LinearizableReads implements Invariant {
     simulation.scheduler().schedule(requiredIndex * 37 % 3000, read);
   }
 
-  private void requireFresh(String mode, long appliedIndex, long requiredIndex) {
+  void requireFresh(String mode, long appliedIndex, long requiredIndex) {
     simulation.count("read by " + mode);
     if (appliedIndex < requiredIndex) {
       throw new AssertionError(

@@ -37,6 +37,7 @@ public final class Simulation {
   private final SimulatedNetwork network = new SimulatedNetwork(this);
   private final AppliedEntriesAgree history = new AppliedEntriesAgree();
   private final LinearizableReads reads = new LinearizableReads(this);
+  private final QuorumReads quorumReads = new QuorumReads(this, reads);
   private final List<Invariant> invariants = new ArrayList<>();
   private final ArrayDeque<String> traceLines = new ArrayDeque<>();
   private final Map<String, Long> counts = new TreeMap<>();
@@ -67,6 +68,7 @@ public final class Simulation {
         List.of(
             history,
             reads,
+            quorumReads,
             new SinglePrimaryPerTerm(),
             new NoAcknowledgementInEarlierTerm(),
             new CommittedEntriesSurvive(this, history),
@@ -128,6 +130,7 @@ public final class Simulation {
     try {
       faults.start();
       scheduleClient(Conditions.drawOne(random, 10, 40));
+      quorumReads.scheduleReads();
       runUntil("the end of the faults", () -> !isFaultPhase());
       faults.stop();
       conditions = Conditions.RELIABLE;
@@ -173,6 +176,10 @@ public final class Simulation {
 
   SimulatedNetwork network() {
     return network;
+  }
+
+  QuorumReads quorumReads() {
+    return quorumReads;
   }
 
   SimulatedFaults faults() {

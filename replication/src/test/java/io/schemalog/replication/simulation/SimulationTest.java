@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +33,7 @@ final class SimulationTest {
     RECOVERY_ENDS_AT_COMMIT_INDEX,
     RESTART_FORGETS_TERM,
     COMMIT_ANNOUNCED_EARLY,
+    APPLY_ANNOUNCED_EARLY,
     READ_ROUND_CONFIRMED_EARLY;
 
     PeerMessage rewrite(PeerMessage message) {
@@ -62,14 +63,19 @@ final class SimulationTest {
         case ProbeReply reply when this == RESTART_FORGETS_TERM ->
             new ProbeReply(reply.recipientIncarnation(), 0);
         case Append append when this == RECOVERY_ENDS_AT_COMMIT_INDEX ->
-            withIndexes(append, append.commitIndex(), append.commitIndex());
+            withIndexes(append, append.commitIndex(), append.commitIndex(), append.appliedIndex());
         case Append append when this == COMMIT_ANNOUNCED_EARLY ->
-            withIndexes(append, append.leaderLastIndex(), append.leaderLastIndex());
+            withIndexes(
+                append, append.leaderLastIndex(), append.leaderLastIndex(), append.appliedIndex());
+        case Append append when this == APPLY_ANNOUNCED_EARLY ->
+            withIndexes(
+                append, append.leaderLastIndex(), append.commitIndex(), append.commitIndex());
         default -> message;
       };
     }
 
-    private static Append withIndexes(Append append, long lastIndex, long commitIndex) {
+    private static Append withIndexes(
+        Append append, long lastIndex, long commitIndex, long appliedIndex) {
       return new Append(
           append.recipientIncarnation(),
           append.term(),
@@ -78,6 +84,7 @@ final class SimulationTest {
           append.baseTimestampMillis(),
           lastIndex,
           commitIndex,
+          appliedIndex,
           append.readRound(),
           append.entries());
     }
@@ -89,7 +96,7 @@ final class SimulationTest {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
         .parallel()
         .forEach(seed ->
-            runSeed(seed, UnaryOperator.identity())
+            runSeed(seed, _ -> {})
                 .forEach((event, count) -> totals.merge(event, count, Long::sum)));
     System.out.println(SEED_COUNT + " seeds: " + new TreeMap<>(totals));
     if (SEED_COUNT >= 100) {
@@ -104,41 +111,51 @@ final class SimulationTest {
               "checkpoint restored",
               "leadership transferred",
               "read by read index",
+              "read by quorum",
               "read by term witness");
     }
   }
 
   @Test
   void seedDeterminesTheRun() {
-    assertThat(runSeed(7, UnaryOperator.identity()))
-        .isEqualTo(runSeed(7, UnaryOperator.identity()));
+    assertThat(runSeed(7, _ -> {})).isEqualTo(runSeed(7, _ -> {}));
   }
 
   @ParameterizedTest
   @EnumSource
   void plantedFaultIsCaught(PlantedFault fault) {
+    requireViolation(fault.name(), simulation -> simulation.rewriteMessages(fault::rewrite));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void plantedFaultOfQuorumReadsIsCaught(QuorumReads.PlantedFault fault) {
+    requireViolation(fault.name(), simulation -> simulation.quorumReads().plantFault(fault));
+  }
+
+  private static void requireViolation(String faultName, Consumer<Simulation> plantFault) {
     Optional<String> violation =
         LongStream.range(0, PLANTED_FAULT_SEED_COUNT)
-            .mapToObj(seed -> findSafetyViolation(seed, fault))
+            .mapToObj(seed -> findSafetyViolation(seed, plantFault))
             .flatMap(Optional::stream)
             .findFirst();
     assertThat(violation).get().asString().startsWith("seed ");
-    System.out.println(fault + ": " + violation.orElseThrow());
+    System.out.println(faultName + ": " + violation.orElseThrow());
   }
 
   /** A run that merely stops making progress does not show that the safety invariants work. */
-  private static Optional<String> findSafetyViolation(long seed, PlantedFault fault) {
+  private static Optional<String> findSafetyViolation(long seed, Consumer<Simulation> plantFault) {
     try {
-      runSeed(seed, fault::rewrite);
+      runSeed(seed, plantFault);
       return Optional.empty();
     } catch (AssertionError e) {
       return e.getMessage().lines().findFirst().filter(line -> !line.contains("no progress"));
     }
   }
 
-  static Map<String, Long> runSeed(long seed, UnaryOperator<PeerMessage> rewriter) {
+  static Map<String, Long> runSeed(long seed, Consumer<Simulation> plantFault) {
     Simulation simulation = new Simulation(seed);
-    simulation.rewriteMessages(rewriter);
+    plantFault.accept(simulation);
     return simulation.run(new HashChainApplication(simulation));
   }
 }

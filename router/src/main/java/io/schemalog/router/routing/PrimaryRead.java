@@ -17,12 +17,18 @@ import org.jspecify.annotations.Nullable;
  *   <li>A term witness is asked beside the primary: four messages, two in sequence.
  *   <li>Otherwise, or if those fail, the primary asks a replica itself: four in sequence.
  * </ul>
+ *
+ * <p>If the primary is silent or slow, a {@link QuorumRead} is tried once beside these.
  */
 final class PrimaryRead extends ReadCall {
+  private static final int QUORUM_READ_DELAY_TICKS = 4;
+
   private boolean usesWitness;
   private TermWitness.@Nullable Probe probe;
   private QueryResponse.@Nullable Rows unconfirmedRows;
   private @Nullable ServerLink primary;
+  private @Nullable QuorumRead quorumRead;
+  private boolean planned;
 
   PrimaryRead(
       ShardClient shard, QueryPart part, long deadlineNanos, Consumer<CallOutcome> listener) {
@@ -36,7 +42,11 @@ final class PrimaryRead extends ReadCall {
       releaseRowsIfDecided();
       return;
     }
-    primary = updatePlan() ? findWritablePrimary() : null;
+    planned = updatePlan();
+    if (planned && shard.findPrimary() == null && askReplicas()) {
+      return;
+    }
+    primary = planned ? findWritablePrimary() : null;
     if (primary == null) {
       return;
     }
@@ -51,6 +61,32 @@ final class PrimaryRead extends ReadCall {
     probe = witness == null ? null : shard.getWitness().joinProbe(witness, this);
     ReadMode mode = probe == null ? ReadMode.READ_INDEX : ReadMode.TERM_WITNESS;
     sendRead(primary, mode, getPlan().definition().fingerprint());
+  }
+
+  @Override
+  void review() {
+    super.review();
+    if (planned
+        && !isFinished()
+        && getTickCount() >= QUORUM_READ_DELAY_TICKS
+        && (isLookup() || shard.findPrimary() == null)) {
+      askReplicas();
+    }
+  }
+
+  @Override
+  void onFinished() {
+    if (quorumRead != null) {
+      quorumRead.cancel();
+    }
+  }
+
+  /** Starts the quorum read if there has been none, and returns whether it is pending. */
+  private boolean askReplicas() {
+    if (quorumRead == null && (isLookup() || (fitsInDatagram() && !isExpensive()))) {
+      quorumRead = QuorumRead.trySend(this);
+    }
+    return quorumRead != null && quorumRead.isPending();
   }
 
   @Override

@@ -58,7 +58,7 @@ abstract class ReadCall extends PlannedCall {
   }
 
   @Override
-  final void review() {
+  void review() {
     super.review();
     if (lookup != null) {
       lookup.repeatIfLost();

@@ -21,6 +21,9 @@ final class ReplicaSelector {
 
   static final Duration SLOW_DURATION = Duration.ofSeconds(1);
 
+  /** Bounds the load that quorum reads add when all servers are slow. */
+  private static final int MAX_QUORUM_READ_COUNT = 64;
+
   private final RoutingContext context;
   private final int shard;
   private final List<ServerLink> links;
@@ -28,6 +31,7 @@ final class ReplicaSelector {
   private int primaryMember;
   private @Nullable ServerLink slowLink;
   private long slowUntilNanos;
+  private int quorumReadCount;
 
   ReplicaSelector(RoutingContext context, int shard, List<ServerLink> links) {
     this.context = context;
@@ -75,6 +79,19 @@ final class ReplicaSelector {
       }
     }
     return null;
+  }
+
+  /** Returns whether a {@link QuorumRead} may start, which {@link #releaseQuorumRead} then ends. */
+  boolean tryAcquireQuorumRead() {
+    if (quorumReadCount == MAX_QUORUM_READ_COUNT) {
+      return false;
+    }
+    quorumReadCount++;
+    return true;
+  }
+
+  void releaseQuorumRead() {
+    quorumReadCount--;
   }
 
   private int getLastChoiceMember() {

@@ -22,6 +22,7 @@ public final class RoutingMetrics {
     ATTEMPT_LOST,
     WITNESS_FAILED,
     REPLICA_SLOW,
+    PRIMARY_SLOW,
     DATAGRAM_LOST
   }
 

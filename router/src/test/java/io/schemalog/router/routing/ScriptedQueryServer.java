@@ -8,6 +8,7 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.tracker.Heartbeat;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
 final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<QueryMessage> {
   final SchemaPublisher publisher;
   final Deque<QueryRequest> requests = new ArrayDeque<>();
+  final Deque<QueryRequest.Execute> quorumReads = new ArrayDeque<>();
   SchemaHistory history;
   ServerRole role;
   long term = 1;
@@ -99,6 +101,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   @Override
   public void onMessage(Connection<QueryMessage> source, QueryMessage message) {
     if (message instanceof QueryRequest.Identify) {
+      return;
+    }
+    if (message instanceof QueryRequest.Execute read && read.readMode() == ReadMode.QUORUM) {
+      quorumReads.add(read);
       return;
     }
     if (message instanceof QueryRequest.CheckPrimary) {

@@ -13,9 +13,11 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.Connector;
+import io.schemalog.replication.LogTail;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.execution.PlanExecutor;
 import io.schemalog.server.primary.PrimaryTerm;
@@ -33,6 +35,7 @@ public final class QueryService {
   private final ReadRelay relay;
   private final QueryCounters counters = new QueryCounters();
   private @Nullable WritePath writePath;
+  private @Nullable TailChanges tailChanges;
   private long connectionCount;
 
   /** {@code connector} opens the connections on which {@code name} relays reads to its peers. */
@@ -90,6 +93,13 @@ public final class QueryService {
 
   PlanExecutor executor() {
     return executor;
+  }
+
+  TailChanges getTailChanges(LogTail tail) {
+    if (tailChanges == null || !tailChanges.describes(tail)) {
+      tailChanges = new TailChanges(tail);
+    }
+    return tailChanges;
   }
 
   /** Returns the write path if this server is the primary. */
@@ -164,7 +174,10 @@ public final class QueryService {
       connection.respond(new QueryResponse.Overloaded(request.correlationId()));
       return;
     }
-    if (autocommit && kind == PlanKind.SELECT) {
+    if (autocommit && kind == PlanKind.SELECT && request.readMode() == ReadMode.QUORUM) {
+      new QuorumReadPart(this, connection, request).start();
+      return;
+    } else if (autocommit && kind == PlanKind.SELECT) {
       new AutocommitRead(this, connection, request, bestEffort).start(witnessedTerm);
       return;
     } else if (bestEffort) {

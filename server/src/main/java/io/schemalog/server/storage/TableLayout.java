@@ -92,7 +92,7 @@ public final class TableLayout {
     return 1 + indexes.size();
   }
 
-  byte[] encodePrimaryKey(byte[] row) {
+  public byte[] encodePrimaryKey(byte[] row) {
     return primaryKeyCodec.encode(row);
   }
 

@@ -1,0 +1,72 @@
+package io.schemalog.server.query;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.replication.LogTail;
+import io.schemalog.replication.Role;
+import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.StoredTable;
+import java.util.NavigableSet;
+
+/**
+ * One server's half of a quorum read, whose rule {@link LogTail} states. It never waits: after any
+ * response but rows, the router leaves the read to the primary.
+ */
+final class QuorumReadPart extends StatementRun {
+  /** The router holds both results to compare them, outside its budget for results. */
+  private static final int MAX_RESULT_BYTES = 16 << 10;
+
+  private long term;
+
+  QuorumReadPart(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
+    super(service, connection, request);
+  }
+
+  void start() {
+    ServerContext context = service.context();
+    RowStore rows = context.state().rows();
+    StoredTable table = rows.findTable(request.table());
+    LogTail tail = context.log().role() == Role.RECOVERING ? null : context.log().findTail();
+    if (tail == null
+        || table == null
+        || table.layout().isRekeying()
+        || rows.isDiscarded()
+        || findRefusal(table) != null) {
+      decline();
+      return;
+    }
+    NavigableSet<byte[]> changedKeys =
+        service.getTailChanges(tail).findChangedKeys(request.table(), table.layout());
+    if (changedKeys == null) {
+      decline();
+      return;
+    }
+    term = tail.term();
+    execute(new UnchangedRowReader(table.getView(rows.getCurrentView()), changedKeys));
+  }
+
+  @Override
+  void onResult(ExecutionResult result) {
+    ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
+    if (rows.rows().length > MAX_RESULT_BYTES) {
+      decline();
+    } else {
+      connection.respond(
+          new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.rows()));
+    }
+  }
+
+  @Override
+  void onError(SqlException error) {
+    decline();
+  }
+
+  private void decline() {
+    connection.respond(
+        new QueryResponse.ServerBehind(
+            request.correlationId(), service.context().state().schemaIndex(), null));
+  }
+}
