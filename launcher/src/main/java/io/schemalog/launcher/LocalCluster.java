@@ -2,11 +2,13 @@ package io.schemalog.launcher;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.protocol.admin.ProcessRequest;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.ProcessLayout;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
@@ -17,7 +19,6 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.Socket;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class LocalCluster {
   private final ClusterDirectory directory;
   private final String classPath;
   private final AotCache aotCache;
+  private final RunFiles runFiles;
 
   /** Nodes run on this JVM's class path. */
   public LocalCluster(ClusterDirectory directory) {
@@ -52,6 +54,7 @@ public final class LocalCluster {
     this.directory = directory;
     this.classPath = classPath;
     this.aotCache = new AotCache(directory, classPath);
+    this.runFiles = new RunFiles(directory);
   }
 
   public AotCache getAotCache() {
@@ -60,7 +63,7 @@ public final class LocalCluster {
 
   /** Starts {@code node} so that it writes this directory's {@link AotCache} when it exits. */
   public Process startRecording(NodeName node) throws IOException {
-    Process process = launch(List.of(node), aotCache.getRecordOptions(node));
+    Process process = launch(List.of(node), List.of(node), aotCache.getRecordOptions(node));
     waitUntilListening(node, process);
     return process;
   }
@@ -69,8 +72,10 @@ public final class LocalCluster {
     return directory;
   }
 
+  /** The servers of a packed process share the first one's file. */
   public Path getLogFile(NodeName node) {
-    return directory.path().resolve("logs").resolve(node + ".log");
+    NodeName firstNode = directory.config().getProcesses().getFirstNode(node);
+    return directory.path().resolve("logs").resolve(firstNode + ".log");
   }
 
   /** Starts every node that is not running, and returns once all listen. */
@@ -86,11 +91,14 @@ public final class LocalCluster {
    */
   public void startNodes(List<NodeName> nodes, IntConsumer progressListener) {
     List<NodeName> stopped = nodes.stream().filter(node -> findProcess(node).isEmpty()).toList();
+    Map<NodeName, ProcessHandle> hosted = findPackedProcesses(stopped);
+    List<NodeName> unhosted = stopped.stream().filter(node -> !hosted.containsKey(node)).toList();
     // All at first, so that a busy port does not leave some nodes running.
-    stopped.forEach(this::requirePortsFree);
-    AtomicInteger listeningCount = new AtomicInteger(nodes.size() - stopped.size());
+    unhosted.forEach(this::requirePortsFree);
+    PackedServers.applyAction(directory, ProcessRequest.Action.START, hosted);
+    AtomicInteger listeningCount = new AtomicInteger(nodes.size() - unhosted.size());
     Futures.forEachConcurrently(
-        groupIntoProcesses(stopped),
+        groupIntoProcesses(unhosted),
         Runtime.getRuntime().availableProcessors() + 1,
         group -> {
           Process process = launch(group);
@@ -99,8 +107,12 @@ public final class LocalCluster {
         });
   }
 
-  /** Starts {@code node} unless it is running, and returns at once. */
+  /** Starts {@code node} unless it is running. Returns at once unless it is a packed server. */
   public ProcessHandle start(NodeName node) {
+    if (isPacked(node)) {
+      startNodes(List.of(node), _ -> {});
+      return runFiles.findHostProcess(node).orElseThrow(() -> createExitException(node));
+    }
     return findProcess(node).orElseGet(() -> launch(List.of(node)).toHandle());
   }
 
@@ -110,6 +122,7 @@ public final class LocalCluster {
       throw new LaunchException(node + " is already running");
     }
     requirePortsFree(node);
+    runFiles.setStopped(node, false);
     ProcessBuilder builder =
         NodeCommand.createBuilder(directory, List.of(node), classPath, getAotOptions(node));
     if (Files.isExecutable(SETPRIV)) {
@@ -119,16 +132,41 @@ public final class LocalCluster {
     Process process = builder.inheritIO().start();
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> Processes.terminate(List.of(process.toHandle()))));
-    writePidFile(node, process);
+    runFiles.writePidFile(node, process);
     return process.waitFor();
+  }
+
+  /** Stops {@code node} alone, after it has handed a primary's role over. */
+  public void stop(NodeName node) {
+    if (isPacked(node)) {
+      PackedServers.applyAction(
+          directory, ProcessRequest.Action.STOP, findPackedProcesses(List.of(node)));
+    } else {
+      stopProcess(node);
+    }
+  }
+
+  /** Stops {@code node} alone and at once, as a crash would. */
+  public void abort(NodeName node) {
+    if (isPacked(node)) {
+      PackedServers.applyAction(
+          directory, ProcessRequest.Action.ABORT, findPackedProcesses(List.of(node)));
+    } else {
+      kill(node);
+    }
+  }
+
+  /** Makes the next start of the stopped {@code node} use a new process, as a new address needs. */
+  public void detachFromProcess(NodeName node) {
+    runFiles.deletePidFile(node);
   }
 
   /**
    * Sends SIGTERM and waits for the exit. Like all signals, it reaches every server of a packed
    * process.
    */
-  public void stop(NodeName node) {
-    Processes.terminate(findProcess(node).stream().toList());
+  public void stopProcess(NodeName node) {
+    Processes.terminate(runFiles.findHostProcess(node).stream().toList());
   }
 
   /** Stops the routers, then the servers, and returns the number of processes stopped. */
@@ -142,7 +180,7 @@ public final class LocalCluster {
 
   /** Sends SIGKILL and waits for the exit. */
   public void kill(NodeName node) {
-    Processes.kill(findProcess(node).stream().toList());
+    Processes.kill(runFiles.findHostProcess(node).stream().toList());
   }
 
   public void killAll() {
@@ -157,25 +195,24 @@ public final class LocalCluster {
     sendSignal(node, "CONT");
   }
 
-  /** Returns the running process of {@code node}; never another program that reuses its pid. */
+  /** Returns the process that runs {@code node}; never another program that reuses its pid. */
   public Optional<ProcessHandle> findProcess(NodeName node) {
-    try {
-      return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile(node)).strip()))
-          .filter(process -> {
-            String commandLine = process.info().commandLine().orElse("") + " ";
-            return commandLine.contains(" " + node + " ")
-                && commandLine.contains("Main " + directory.path() + " ");
-          });
-    } catch (NoSuchFileException | NumberFormatException _) {
-      return Optional.empty();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return runFiles.findHostProcess(node).filter(_ -> runFiles.findStopReason(node).isEmpty());
+  }
+
+  /** Returns whether a process holds the ports of {@code node}, which it may have stopped. */
+  public boolean isHosted(NodeName node) {
+    return runFiles.findHostProcess(node).isPresent();
+  }
+
+  /** Returns whether any process runs, even a packed one that has stopped all its servers. */
+  public boolean hasProcesses() {
+    return !findProcesses(directory.config().nodes()).isEmpty();
   }
 
   /** Returns the nodes that run in the process of {@code node}, which is always among them. */
   public List<NodeName> findNodesOfProcess(NodeName node) {
-    Optional<ProcessHandle> process = findProcess(node);
+    Optional<ProcessHandle> process = runFiles.findHostProcess(node);
     return directory.config().nodes().stream()
         .map(NodeConfig::name)
         .filter(other ->
@@ -187,44 +224,72 @@ public final class LocalCluster {
   public void requireRunning(List<NodeName> nodes) {
     for (NodeName node : nodes) {
       if (findProcess(node).isEmpty()) {
-        throw new LaunchException(node + " has exited; see " + getLogFile(node));
+        throw createExitException(node);
       }
     }
   }
 
   private List<ProcessHandle> findProcesses(List<NodeConfig> nodes) {
-    return nodes.stream().flatMap(node -> findProcess(node.name()).stream()).distinct().toList();
+    return nodes.stream()
+        .flatMap(node -> runFiles.findHostProcess(node.name()).stream())
+        .distinct()
+        .toList();
   }
 
-  /**
-   * Servers first, in shard order, so that shards serve early; a process never has two of a shard.
-   */
+  private LaunchException createExitException(NodeName node) {
+    String reason =
+        runFiles.findStopReason(node).map(text -> " stopped: " + text).orElse(" exited");
+    return new LaunchException(node + " has" + reason + "; see " + getLogFile(node));
+  }
+
+  private boolean isPacked(NodeName node) {
+    return node.isServer() && directory.config().settings().isPacked();
+  }
+
+  private Map<NodeName, ProcessHandle> findPackedProcesses(List<NodeName> nodes) {
+    Map<NodeName, ProcessHandle> processes = new TreeMap<>();
+    nodes.stream()
+        .filter(this::isPacked)
+        .forEach(
+            node -> runFiles.findHostProcess(node).ifPresent(host -> processes.put(node, host)));
+    return processes;
+  }
+
+  /** Servers first, in shard order, so that shards serve early. */
   private List<List<NodeName>> groupIntoProcesses(List<NodeName> nodes) {
-    int serversPerProcess = directory.config().settings().get(Settings.SERVERS_PER_PROCESS);
+    ProcessLayout layout = directory.reloadConfig().getProcesses();
     Map<NodeName, List<NodeName>> groups = new TreeMap<>();
     for (NodeName node : nodes) {
-      NodeName key =
-          node.isServer() ? NodeName.server(node.shard() / serversPerProcess, node.member()) : node;
-      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(node);
+      groups.computeIfAbsent(layout.getFirstNode(node), _ -> new ArrayList<>()).add(node);
     }
     return groups.values().stream()
         .sorted(Comparator.comparing(group -> !group.getFirst().isServer()))
         .toList();
   }
 
+  /** A cache does not fit the collector of a packed process, which would gain little from it. */
   private List<String> getAotOptions(NodeName node) {
     return directory.config().settings().get(Settings.AOT_CACHE) == Settings.AotMode.NEVER
+            || isPacked(node)
         ? List.of()
         : aotCache.getUseOptions(node);
   }
 
-  private Process launch(List<NodeName> nodes) {
-    return launch(nodes, getAotOptions(nodes.getFirst()));
+  /** A packed process also hosts the other servers of its layout, so that they can join later. */
+  private Process launch(List<NodeName> started) {
+    List<NodeName> hosted =
+        directory.config().getProcesses().getNodesOfProcess(started.getFirst()).stream()
+            .filter(node -> started.contains(node) || runFiles.findHostProcess(node).isEmpty())
+            .toList();
+    return launch(hosted, started, getAotOptions(started.getFirst()));
   }
 
-  private Process launch(List<NodeName> nodes, List<String> aotOptions) {
+  private Process launch(List<NodeName> nodes, List<NodeName> started, List<String> aotOptions) {
     nodes.forEach(this::requirePortsFree);
     try {
+      for (NodeName node : nodes) {
+        runFiles.setStopped(node, !started.contains(node));
+      }
       Path log = getLogFile(nodes.getFirst());
       PrivateFiles.createDirectories(requireNonNull(log.getParent()));
       ProcessBuilder builder =
@@ -238,7 +303,7 @@ public final class LocalCluster {
       }
       Process process = builder.start();
       for (NodeName node : nodes) {
-        writePidFile(node, process);
+        runFiles.writePidFile(node, process);
       }
       waitUntilFound(nodes.getFirst(), process);
       return process;
@@ -262,7 +327,8 @@ public final class LocalCluster {
 
   /** The command line of setsid names the node too, and is empty for a moment during exec. */
   private boolean isJvm(NodeName node, Process process) {
-    return process.info().command().orElse("").endsWith("/java") && findProcess(node).isPresent();
+    return process.info().command().orElse("").endsWith("/java")
+        && runFiles.findHostProcess(node).isPresent();
   }
 
   private void requirePortsFree(NodeName node) {
@@ -274,6 +340,9 @@ public final class LocalCluster {
     while (process.isAlive()) {
       try (Socket socket = new Socket()) {
         socket.connect(address.resolve());
+        if (runFiles.findStopReason(node).isPresent()) {
+          throw createExitException(node);
+        }
         return;
       } catch (IOException _) {
         Futures.sleep(POLL_INTERVAL.multipliedBy(2));
@@ -283,18 +352,11 @@ public final class LocalCluster {
         node + " exited with status " + process.exitValue() + "; see " + getLogFile(node));
   }
 
-  private Path getPidFile(NodeName node) {
-    return directory.path().resolve("run").resolve(node + ".pid");
-  }
-
-  private void writePidFile(NodeName node, Process process) throws IOException {
-    PrivateFiles.createDirectories(requireNonNull(getPidFile(node).getParent()));
-    Files.writeString(getPidFile(node), process.pid() + "\n");
-  }
-
   private void sendSignal(NodeName node, String signal) {
     ProcessHandle process =
-        findProcess(node).orElseThrow(() -> new LaunchException(node + " is not running"));
+        runFiles
+            .findHostProcess(node)
+            .orElseThrow(() -> new LaunchException(node + " is not running"));
     if (!Processes.sendSignal(List.of(process), signal)) {
       throw new LaunchException("cannot send SIG" + signal + " to " + node);
     }

@@ -1,5 +1,6 @@
 package io.schemalog.launcher;
 
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
@@ -60,6 +61,17 @@ final class NodeCommand {
           "-XX:MaxHeapFreeRatio=20",
           "-XX:-ShrinkHeapInSteps");
 
+  /**
+   * A pause would stall every server of the process. So would the page faults of a growing heap,
+   * which is therefore touched at start; see journal/packed-servers.md.
+   */
+  private static final List<String> PACKED_OPTIONS =
+      List.of(
+          "-XX:+UseZGC", "-XX:+UseCompactObjectHeaders", "-XX:+AlwaysPreTouch", "-XX:-ZUncommit");
+
+  private static final long PACKED_INITIAL_HEAP_BYTES_PER_SERVER = 16 << 20;
+  private static final long PACKED_PROCESS_HEAP_BYTES = 128 << 20;
+
   /** Every query passes through a router, so its collector must not pause it. */
   private static final List<String> ROUTER_OPTIONS =
       List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-XX:-ZUncommit");
@@ -83,20 +95,8 @@ final class NodeCommand {
     command.add(JavaCommand.EXECUTABLE);
     command.addAll(COMMON_OPTIONS);
     command.addAll(aotOptions);
-    command.addAll(isServer ? SERVER_OPTIONS : ROUTER_OPTIONS);
-    if (isServer && "Linux".equals(System.getProperty("os.name"))) {
-      command.add("-XX:+UseTransparentHugePages");
-    }
-    long heapBytes =
-        nodes.size() * settings.get(isServer ? Settings.SERVER_HEAP : Settings.ROUTER_HEAP);
-    command.add("-Xmx" + (heapBytes + (isServer ? SERVER_PROCESS_HEAP_BYTES : 0)));
-    if (!isServer) {
-      // ZGC otherwise fills the whole heap before it collects.
-      command.add("-XX:SoftMaxHeapSize=" + heapBytes / 4);
-      // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.
-      boolean isLarge = directory.config().shardCount() >= LARGE_CLUSTER_SHARD_COUNT;
-      command.add("-Xms" + (isLarge ? heapBytes / 4 : SMALL_ROUTER_INITIAL_HEAP_BYTES));
-    }
+    command.addAll(
+        isServer ? getServerOptions(settings, nodes.size()) : getRouterOptions(directory.config()));
     String extraOptions =
         System.getenv(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS");
     if (extraOptions != null && !extraOptions.isBlank()) {
@@ -108,9 +108,41 @@ final class NodeCommand {
     ProcessBuilder builder = new ProcessBuilder(command);
     // In the environment, so that the command line stays short enough for ProcessHandle to report.
     builder.environment().put("CLASSPATH", classPath);
-    if (isServer) {
+    if (isServer && !settings.isPacked()) {
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     }
     return builder;
+  }
+
+  private static List<String> getServerOptions(Settings settings, int serverCount) {
+    long heapBytes = serverCount * settings.get(Settings.SERVER_HEAP);
+    List<String> options = new ArrayList<>();
+    if (settings.isPacked()) {
+      long initialBytes =
+          serverCount * PACKED_INITIAL_HEAP_BYTES_PER_SERVER + PACKED_PROCESS_HEAP_BYTES;
+      options.addAll(PACKED_OPTIONS);
+      options.add("-Xms" + initialBytes);
+      options.add("-XX:SoftMaxHeapSize=" + initialBytes);
+      options.add("-Xmx" + (heapBytes + PACKED_PROCESS_HEAP_BYTES));
+    } else {
+      options.addAll(SERVER_OPTIONS);
+      options.add("-Xmx" + (heapBytes + SERVER_PROCESS_HEAP_BYTES));
+      if ("Linux".equals(System.getProperty("os.name"))) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
+    }
+    return options;
+  }
+
+  private static List<String> getRouterOptions(ClusterConfig config) {
+    long heapBytes = config.settings().get(Settings.ROUTER_HEAP);
+    List<String> options = new ArrayList<>(ROUTER_OPTIONS);
+    options.add("-Xmx" + heapBytes);
+    // ZGC otherwise fills the whole heap before it collects.
+    options.add("-XX:SoftMaxHeapSize=" + heapBytes / 4);
+    // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.
+    boolean isLarge = config.shardCount() >= LARGE_CLUSTER_SHARD_COUNT;
+    options.add("-Xms" + (isLarge ? heapBytes / 4 : SMALL_ROUTER_INITIAL_HEAP_BYTES));
+    return options;
   }
 }

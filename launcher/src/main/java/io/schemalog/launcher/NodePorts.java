@@ -31,8 +31,8 @@ public final class NodePorts {
     }
   }
 
-  /** Throws {@link LaunchException} unless {@code node} can bind all its ports. */
-  public static void requireFree(NodeConfig node) {
+  /** Throws {@link LaunchException} unless {@code node} belongs on this machine. */
+  public static void requireLocal(NodeConfig node) {
     Address first = node.address();
     if (!isLocal(first.host())) {
       throw new LaunchException(
@@ -41,6 +41,12 @@ public final class NodePorts {
               + first
               + ", which is not on this machine; run the command there");
     }
+  }
+
+  /** Throws {@link LaunchException} unless {@code node} can bind all its ports. */
+  public static void requireFree(NodeConfig node) {
+    requireLocal(node);
+    Address first = node.address();
     for (int offset = 0; offset < NodeConfig.getPortCount(node.name()); offset++) {
       waitUntilFree(node, new Address(first.host(), first.port() + offset));
     }

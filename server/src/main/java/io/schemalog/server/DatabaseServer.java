@@ -1,5 +1,6 @@
 package io.schemalog.server;
 
+import io.netty.channel.Channel;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
@@ -9,7 +10,6 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.stream.StreamMessage;
-import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.ReplicatedLog;
@@ -25,8 +25,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** One server of one shard: its log, its state and its listening sockets. */
+/** One server of one shard: its log, its state and its services. */
 final class DatabaseServer {
   /** Time for routers to learn of the new primary before this server's connections close. */
   private static final Duration REDIRECT_DELAY = Duration.ofMillis(200);
@@ -37,19 +39,22 @@ final class DatabaseServer {
   private final ServerContext context;
   private final DatagramEndpoint datagrams;
   private final ShardStateMachine machine;
+  private @Nullable Channel httpListener;
+  private boolean closed;
 
   /**
-   * Opens the data directory. Each executor is a single thread, which servers may share.
+   * Opens the data directory.
    *
+   * @param usedHeapBytes by whose growth maintenance limits its allocation
    * @param failureHandler called if the server cannot continue
    */
   DatabaseServer(
       NodeName name,
       NettyEventLoop loop,
-      Executor syncExecutor,
-      Executor background,
-      Executor worker,
+      ServerExecutors executors,
+      LongSupplier usedHeapBytes,
       Consumer<Throwable> failureHandler) {
+    Executor background = executors.getBackgroundExecutor();
     ClusterDirectory directory = loop.getDirectory();
     this.name = name;
     this.loop = loop;
@@ -59,24 +64,24 @@ final class DatabaseServer {
             directory.config(),
             name,
             directory.getDataDirectory(name),
-            syncExecutor,
+            executors.getSyncExecutor(),
             background);
     this.context =
         ServerContext.create(
             name.shard(),
             loop,
             background,
-            worker,
+            executors.getWorkerExecutor(),
             replica.log(),
             ServerOptions.of(directory.config()),
-            HeapLimiter::getUsedBytes);
+            usedHeapBytes);
     this.datagrams = DatagramEndpoint.open(loop, name);
     this.machine = new ShardStateMachine(context, name.member(), datagrams, failureHandler::accept);
     loop.setFailureHandler(failureHandler);
   }
 
-  /** Begins to recover, and returns once the sockets listen. */
-  void start() {
+  /** Begins to recover, listens for HTTP, and returns the services of the node protocol. */
+  ServiceRegistry start() {
     loop.execute(() -> {
       replica.start(machine);
       machine.publisher().start();
@@ -88,16 +93,17 @@ final class DatabaseServer {
             .add(StreamMessage.PROTOCOL, machine.streams()::newHandler);
     datagrams.register(services, QueryMessage.PROTOCOL, machine.queries()::newConnectionHandler);
     ControlRequest.PROTOCOL.register(services, machine.control());
-    loop.listen(name, services);
 
     MetricRegistry metrics = new MetricRegistry();
     ServerMetrics.register(metrics, context, machine);
     ProcessMetrics.register(metrics, List.of(loop.getTraffic()));
-    new MonitoringServer(metrics, this::findHealthProblem)
-        .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.timestamps()::formatLines)
-        .addTextRoute(
-            SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, machine.acknowledgements()::formatLines)
-        .listen(loop, name);
+    httpListener =
+        new MonitoringServer(metrics, this::findHealthProblem)
+            .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.timestamps()::formatLines)
+            .addTextRoute(
+                SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, machine.acknowledgements()::formatLines)
+            .listen(loop, name);
+    return services;
   }
 
   /** Returns the heap that rows and indexes occupy. Called on the event loop. */
@@ -105,18 +111,14 @@ final class DatabaseServer {
     return context.state().rows().sizeBytes();
   }
 
-  EventLoop getLoop() {
-    return loop;
-  }
-
-  /** Hands the primary over if this server is it, and stops. Any thread may call this. */
-  CompletableFuture<Void> stop() {
+  /** Hands the primary over if this server is it, and stops serving. Any thread may call this. */
+  CompletableFuture<Void> handOver() {
     CompletableFuture<Void> stopped = new CompletableFuture<>();
     Runnable close =
         () -> {
           machine.streams().close();
           machine.publisher().close();
-          replica.close();
+          close();
           stopped.complete(null);
         };
     loop.execute(() -> {
@@ -129,7 +131,26 @@ final class DatabaseServer {
     return stopped;
   }
 
+  /** Stops at once, and writes nothing more. Called on the event loop's thread. */
+  void close() {
+    if (!closed) {
+      closed = true;
+      loop.stop();
+      replica.close();
+    }
+  }
+
+  /** Blocks; not for the loop. */
+  void closeHttpListener() {
+    if (httpListener != null) {
+      httpListener.close().awaitUninterruptibly();
+    }
+  }
+
   private Optional<String> findHealthProblem() {
+    if (closed) {
+      return Optional.of("the server is stopped");
+    }
     if (context.log().role() == Role.RECOVERING) {
       return Optional.of("the server is recovering");
     }

@@ -6,17 +6,16 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one or more servers in this process, on three shared threads, until it is terminated. */
+/** Runs one server, or the servers of a packed process, until the process is terminated. */
 public final class ServerMain {
   private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
   private static final long STOP_TIMEOUT_SECONDS = 10;
@@ -31,44 +30,34 @@ public final class ServerMain {
     }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
-    IoThread thread = new IoThread("event-loop");
-    Executor syncExecutor = createExecutor("log-sync");
-    Executor background = createExecutor("background");
-    Executor worker = createExecutor("statement-worker");
-    List<DatabaseServer> servers = new ArrayList<>();
-    for (int index = 1; index < arguments.length; index++) {
-      NettyEventLoop loop =
-          new NettyEventLoop(thread, directory, Credential.NODE, arguments[index]);
-      DatabaseServer server =
-          new DatabaseServer(
-              NodeName.parse(arguments[index]),
-              loop,
-              syncExecutor,
-              background,
-              worker,
-              ServerMain::halt);
-      server.start();
-      servers.add(server);
+    List<NodeName> names = Arrays.stream(arguments).skip(1).map(NodeName::parse).toList();
+    Supplier<CompletableFuture<Void>> stop;
+    if (names.size() > 1 || directory.config().settings().isPacked()) {
+      PackedProcess process = new PackedProcess(directory, names, ServerMain::halt);
+      process.start();
+      stop = process::stop;
+    } else {
+      stop = startServer(directory, names.getFirst())::handOver;
     }
-    new HeapLimiter(
-            servers.getFirst().getLoop(),
-            () -> servers.stream().mapToLong(DatabaseServer::getStoredBytes).sum())
-        .start();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServers(servers), "shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitStop(stop.get()), "shutdown"));
     // The other threads are daemons.
     new CountDownLatch(1).await();
   }
 
-  private static Executor createExecutor(String threadName) {
-    return Executors.newSingleThreadExecutor(
-        Thread.ofPlatform().name(threadName).daemon().factory());
+  private static DatabaseServer startServer(ClusterDirectory directory, NodeName name) {
+    NettyEventLoop loop =
+        new NettyEventLoop(new IoThread("event-loop"), directory, Credential.NODE, name.toString());
+    ServerExecutors executors =
+        new ServerExecutors(name, new ServerExecutors.Limits(1), ServerMain::halt);
+    DatabaseServer server =
+        new DatabaseServer(name, loop, executors, HeapLimiter::getUsedBytes, ServerMain::halt);
+    loop.listen(name, server.start());
+    new HeapLimiter(loop, server::getStoredBytes).start();
+    return server;
   }
 
-  private static void stopServers(List<DatabaseServer> servers) {
-    CompletableFuture.allOf(
-            servers.stream().map(DatabaseServer::stop).toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .join();
+  private static void awaitStop(CompletableFuture<Void> stopped) {
+    stopped.completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     LOG.info("stopped");
   }
 

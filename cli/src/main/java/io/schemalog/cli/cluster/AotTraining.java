@@ -63,6 +63,7 @@ final class AotTraining {
             .getDirectory()
             .config()
             .settings()
+            .with(Settings.SERVERS_PER_PROCESS.key(), "1")
             .with(Settings.TLS.key(), target.getDirectory().usesTls() ? "always" : "auto");
     LocalCluster training =
         new LocalCluster(

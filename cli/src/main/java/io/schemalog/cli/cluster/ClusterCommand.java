@@ -6,6 +6,7 @@ import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
+import io.schemalog.launcher.NodePorts;
 import io.schemalog.launcher.ReadinessProbe;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -24,7 +25,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * {@code cluster init}, {@code up}, {@code wait}, {@code start}, {@code down} and {@code replace}.
+ * {@code cluster init}, {@code up}, {@code wait}, {@code start}, {@code stop}, {@code down} and
+ * {@code replace}.
  */
 @Command(
     name = "cluster",
@@ -126,6 +128,20 @@ public final class ClusterCommand {
   }
 
   @Command(
+      name = "stop",
+      description = "Stops one node on this machine. A primary hands its role over first.",
+      footer = "%nExample:%n  schemalog cluster stop shard0-b")
+  void stopNode(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "NODE", description = "Such as shard17-a or router3.")
+          NodeName node) {
+    ClusterDirectory directory = cluster.open();
+    NodePorts.requireLocal(directory.config().getNode(node));
+    new LocalCluster(directory).stop(node);
+    System.out.println(node + " is stopped.");
+  }
+
+  @Command(
       name = "down",
       description = "Stops all nodes on this machine and keeps their data.",
       footer = "%nExample:%n  schemalog cluster down")
@@ -179,8 +195,7 @@ public final class ClusterCommand {
         .allMatch(setting -> settings.get(setting).equals(config.settings().get(setting)))) {
       return directory;
     }
-    LocalCluster local = new LocalCluster(directory);
-    if (config.nodes().stream().anyMatch(node -> local.findProcess(node.name()).isPresent())) {
+    if (new LocalCluster(directory).hasProcesses()) {
       throw new LaunchException(
           "running nodes would not see the new settings; run 'cluster down' first");
     }

@@ -37,7 +37,7 @@ final class LayoutOptions {
   @Option(
       names = "--servers-per-process",
       paramLabel = "K",
-      description = "Packs K servers into each JVM, for scale tests.")
+      description = "Runs up to K servers of a machine in each process (default: 1).")
   private @Nullable String serversPerProcess;
 
   @Option(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
 import io.schemalog.protocol.admin.ControlClient;
@@ -72,27 +73,40 @@ final class ReplaceCommand implements Runnable {
     ClusterInitializer.requireValid(directory, config);
     NodeConfig replacement = config.getNode(server);
     boolean isLocal = NodePorts.isLocal(replacement.address().host());
-    boolean holdsPorts =
-        replacement.address().equals(previous.address())
-            && new LocalCluster(directory).findProcess(server).isPresent();
-    if (isLocal && !holdsPorts) {
+    boolean moves = !replacement.address().equals(previous.address());
+    LocalCluster local = new LocalCluster(directory);
+    if (isLocal && (moves || !local.isHosted(server))) {
       NodePorts.requireFree(replacement);
     }
     reportRisk(server);
 
-    LocalCluster local = new LocalCluster(ClusterInitializer.update(directory, config));
-    // With servers_per_process, the kill also ends servers of other shards.
-    List<NodeName> killed = local.findNodesOfProcess(server);
-    local.kill(server);
+    List<NodeName> stopped = abortServer(local, server);
+    if (moves) {
+      local.detachFromProcess(server);
+    }
+    local = new LocalCluster(ClusterInitializer.update(directory, config));
     moveDataAside(directory.getDataDirectory(server), previous.generation());
     local.startNodes(
-        killed.stream().filter(name -> isLocal || !name.equals(server)).toList(), _ -> {});
+        stopped.stream().filter(name -> isLocal || !name.equals(server)).toList(), _ -> {});
     System.out.printf(
         isLocal
             ? "%s runs at %s and copies its shard's data; 'status' shows when it is a replica.%n"
             : "%s is now at %s, on another machine. Copy cluster.yaml to every machine; on that one, remove data/%1$s and run 'cluster start %1$s'.%n",
         server,
         replacement.address());
+  }
+
+  /** Returns the servers that were stopped: more than one if a packed process had to be killed. */
+  private static List<NodeName> abortServer(LocalCluster local, NodeName server) {
+    try {
+      local.abort(server);
+      return List.of(server);
+    } catch (LaunchException e) {
+      System.err.println("warning: " + e.getMessage() + "; restarting that process");
+      List<NodeName> killed = local.findNodesOfProcess(server);
+      local.kill(server);
+      return killed;
+    }
   }
 
   private void reportRisk(NodeName server) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The content of the cluster file: the cluster's id, its settings and its nodes. Immutable. */
 public final class ClusterConfig {
@@ -14,6 +15,7 @@ public final class ClusterConfig {
   private final Map<NodeName, NodeConfig> nodes = new TreeMap<>();
   private final int shardCount;
   private final int routerCount;
+  private volatile @Nullable ProcessLayout processes;
 
   /** Requires routers and shards numbered from 0 without gaps, and three servers a shard. */
   public ClusterConfig(String clusterId, Settings settings, Collection<NodeConfig> nodeConfigs) {
@@ -64,6 +66,15 @@ public final class ClusterConfig {
 
   public List<NodeConfig> servers() {
     return nodes().subList(routerCount, nodes.size());
+  }
+
+  public ProcessLayout getProcesses() {
+    ProcessLayout layout = processes;
+    if (layout == null) {
+      layout = new ProcessLayout(servers(), settings.get(Settings.SERVERS_PER_PROCESS));
+      processes = layout;
+    }
+    return layout;
   }
 
   public NodeConfig getNode(NodeName name) {

@@ -131,6 +131,11 @@ public final class ClusterDirectory {
     return getDataDirectory(node).resolve("new-log");
   }
 
+  /** Returns the file that exists while the packed process of {@code server} has stopped it. */
+  public Path getStopMarker(NodeName server) {
+    return path.resolve("run").resolve(server + ".stopped");
+  }
+
   public synchronized String getSecret(Credential credential) {
     return secrets.computeIfAbsent(
         credential,

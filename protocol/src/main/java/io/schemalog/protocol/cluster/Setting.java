@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -28,6 +29,16 @@ public record Setting<T>(
           }
           return duration;
         });
+  }
+
+  /** A duration, or by default {@code auto}, which is parsed as an empty value. */
+  static Setting<Optional<Duration>> ofDurationOrAuto(String key, String description) {
+    Function<String, Duration> durationParser = ofDuration(key, "1s", description).parser();
+    return new Setting<>(
+        key,
+        "auto",
+        description,
+        text -> text.equals("auto") ? Optional.empty() : Optional.of(durationParser.apply(text)));
   }
 
   static Setting<Integer> ofCount(String key, int defaultValue, String description) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 
@@ -107,19 +108,30 @@ public final class Settings {
       declare(
           Setting.ofCountOrAuto(
               "router_threads",
-              "Query threads of each router; auto is 2 from 32 shards, and otherwise 1."));
-  public static final Setting<Duration> STREAM_BATCH_DELAY =
+              "Query threads of each router; auto is 2 from 32 shards unless servers are packed, and otherwise 1."));
+  public static final Setting<Optional<Duration>> STREAM_BATCH_DELAY =
       declare(
-          Setting.ofDuration(
+          Setting.ofDurationOrAuto(
               "stream_batch_delay",
-              "350ms",
-              "Time for which a server collects events for live readers."));
+              "Time for which a server collects events for live readers; auto is 350ms, or 50ms if servers are packed."));
   public static final Setting<Integer> SERVERS_PER_PROCESS =
       declare(
           Setting.ofCount(
               "servers_per_process",
               1,
               "Servers of different shards that the launcher packs into one JVM."));
+  public static final Setting<OptionalInt> SERVER_THREADS =
+      declare(
+          Setting.ofCountOrAuto(
+              "server_threads",
+              "Event loops of a packed process; auto is one for every 32 servers, and at most one for every two cores."));
+  public static final Setting<Duration> BATCH_WINDOW =
+      declare(
+          new Setting<>(
+              "batch_window",
+              "1ms",
+              "Least average time between writes on a busy connection to a packed process.",
+              Durations::parse));
   public static final Setting<Long> SERVER_HEAP =
       declare(
           Setting.ofHeapSize(
@@ -167,7 +179,16 @@ public final class Settings {
 
   /** Packed servers share busy connections, whose acknowledgements travel with the data. */
   public boolean usesDatagrams() {
-    return get(DATAGRAMS) == DatagramMode.AUTO && get(SERVERS_PER_PROCESS) == 1;
+    return get(DATAGRAMS) == DatagramMode.AUTO && !isPacked();
+  }
+
+  public boolean isPacked() {
+    return get(SERVERS_PER_PROCESS) > 1;
+  }
+
+  /** A packed process sends the batches of many servers in one packet, so they can be smaller. */
+  public Duration getStreamBatchDelay() {
+    return get(STREAM_BATCH_DELAY).orElse(Duration.ofMillis(isPacked() ? 50 : 350));
   }
 
   /** Returns the values that were set explicitly, by key. */

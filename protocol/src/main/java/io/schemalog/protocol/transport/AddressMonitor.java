@@ -1,13 +1,14 @@
 package io.schemalog.protocol.transport;
 
-import io.netty.channel.Channel;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes the outgoing connections to a node that has another address in the cluster file, so that
@@ -17,14 +18,9 @@ import java.util.stream.Collectors;
 final class AddressMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  private record Target(NodeConfig node, Connection<?> connection) {
-    boolean isOutdated(Map<NodeName, Address> addresses) {
-      return !addresses.getOrDefault(node.name(), node.address()).equals(node.address());
-    }
-  }
-
   private final NettyEventLoop loop;
-  private final Map<Channel, Target> targets = new HashMap<>();
+  private final Map<Connection<?>, NodeConfig> targets = new HashMap<>();
+  private @Nullable ClusterConfig checkedConfig;
   private boolean scheduled;
 
   AddressMonitor(NettyEventLoop loop) {
@@ -32,9 +28,8 @@ final class AddressMonitor {
   }
 
   /** Monitors {@code connection}, which goes to the address in {@code node}, until it closes. */
-  void addConnection(Channel channel, NodeConfig node, Connection<?> connection) {
-    targets.put(channel, new Target(node, connection));
-    channel.closeFuture().addListener(_ -> targets.remove(channel));
+  void addConnection(NodeConfig node, Connection<?> connection) {
+    targets.put(connection, node);
     scheduleCheck();
   }
 
@@ -47,13 +42,18 @@ final class AddressMonitor {
 
   private void closeOutdatedConnections() {
     scheduled = false;
-    Map<NodeName, Address> addresses =
-        loop.getDirectory().reloadConfig().nodes().stream()
-            .collect(Collectors.toMap(NodeConfig::name, NodeConfig::address));
-    targets.values().stream()
-        .filter(target -> target.isOutdated(addresses))
-        .toList()
-        .forEach(target -> target.connection().close());
+    targets.keySet().removeIf(connection -> !loop.getScope().hasConnection(connection));
+    ClusterConfig config = loop.getDirectory().reloadConfig();
+    if (!config.equals(checkedConfig)) {
+      checkedConfig = config;
+      Map<NodeName, Address> addresses =
+          config.nodes().stream().collect(Collectors.toMap(NodeConfig::name, NodeConfig::address));
+      targets.forEach((connection, node) -> {
+        if (!addresses.getOrDefault(node.name(), node.address()).equals(node.address())) {
+          connection.close();
+        }
+      });
+    }
     scheduleCheck();
   }
 }

@@ -14,6 +14,13 @@ final class FrameBuffers {
 
   /** Appends {@code message} to {@code output} as a frame: a 4-byte length and the encoding. */
   <M> void writeFrame(Codec<M> codec, M message, ByteBuf output) {
+    ByteWriter encoded = encodeMessage(codec, message);
+    output.ensureWritable(Integer.BYTES + encoded.size());
+    output.writeInt(encoded.size()).writeBytes(encoded.array(), 0, encoded.size());
+  }
+
+  /** The result is valid until the next call. */
+  <M> ByteWriter encodeMessage(Codec<M> codec, M message) {
     ByteWriter encoded = writer;
     encoded.clear();
     codec.encode(message, encoded);
@@ -27,8 +34,7 @@ final class FrameBuffers {
               + " bytes exceeds the limit of "
               + Protocol.MAX_MESSAGE_BYTES);
     }
-    output.ensureWritable(Integer.BYTES + encoded.size());
-    output.writeInt(encoded.size()).writeBytes(encoded.array(), 0, encoded.size());
+    return encoded;
   }
 
   /** Consumes {@code length} bytes of {@code source}; the result is valid until the next call. */

@@ -20,7 +20,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_FRAME_BYTES = 2048;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int PREFIX_BYTES = 32;
+  static final int PREFIX_BYTES = 32;
 
   private final NettyEventLoop loop;
   private FrameReceiver receiver;
@@ -65,7 +65,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         return;
       }
       input.skipBytes(Integer.BYTES);
-      FrameReceiver next = receiver.onFrame(loop.getBuffers().readFrame(input, length));
+      FrameReceiver next = receiver.onFrame(loop.getScope().buffers.readFrame(input, length));
       if (!next.equals(receiver)) {
         receiver = next;
         cancelHandshakeTimer();

@@ -19,10 +19,13 @@ import javax.crypto.spec.SecretKeySpec;
  * The first frame of a connection. The server answers with a refusal, or with its nonce and proof;
  * the client then sends its own proof. A proof is an HMAC of this frame and the server's nonce, so
  * the secret never crosses the network and a recorded handshake cannot be replayed.
+ *
+ * @param isTrunk whether the connection is a {@link Trunk} to all nodes of the server's process
  */
 record Hello(
     String clusterId,
     Service service,
+    boolean isTrunk,
     Credential credential,
     String clientName,
     String serverName,
@@ -30,7 +33,7 @@ record Hello(
   static final int NONCE_BYTES = 16;
 
   private static final int MAGIC = 0x534C4F47;
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final int MAX_NAME_LENGTH = 128;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -51,10 +54,12 @@ record Hello(
   static Hello create(
       String clusterId,
       Service service,
+      boolean isTrunk,
       Credential credential,
       String clientName,
       NodeName server) {
-    return new Hello(clusterId, service, credential, clientName, server.toString(), createNonce());
+    return new Hello(
+        clusterId, service, isTrunk, credential, clientName, server.toString(), createNonce());
   }
 
   static byte[] createNonce() {
@@ -75,6 +80,7 @@ record Hello(
     return new Hello(
         reader.readString(),
         Service.valueOf(reader.readString()),
+        reader.readBoolean(),
         Credential.valueOf(reader.readString()),
         reader.readString(),
         reader.readString(),
@@ -84,8 +90,10 @@ record Hello(
   void encode(ByteWriter writer) {
     writer.writeInt(MAGIC);
     writer.writeVarInt(PROTOCOL_VERSION);
-    List.of(clusterId, service.name(), credential.name(), clientName, serverName)
-        .forEach(writer::writeString);
+    writer.writeString(clusterId);
+    writer.writeString(service.name());
+    writer.writeBoolean(isTrunk);
+    List.of(credential.name(), clientName, serverName).forEach(writer::writeString);
     writer.writeRaw(nonce);
   }
 

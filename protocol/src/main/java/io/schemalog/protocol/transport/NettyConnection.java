@@ -19,7 +19,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   private static final int WRITABLE_BYTES = 64 << 10;
 
   /** A sender that ignores {@link #isWritable} loses the connection rather than the process. */
-  private static final long MAX_QUEUED_BYTES = 2L * Protocol.MAX_MESSAGE_BYTES;
+  static final long MAX_QUEUED_BYTES = 2L * Protocol.MAX_MESSAGE_BYTES;
 
   private enum State {
     CONNECTING,
@@ -28,7 +28,8 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
     CLOSED
   }
 
-  private final NettyEventLoop loop;
+  private final ConnectionScope scope;
+  private final EventLoop loop;
   private final Protocol<M> protocol;
   private final ConnectionHandler<M> handler;
   private final String peerName;
@@ -40,8 +41,9 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   private boolean awaitsWritable;
 
   NettyConnection(
-      NettyEventLoop loop, Protocol<M> protocol, ConnectionHandler<M> handler, String peerName) {
-    this.loop = loop;
+      ConnectionScope scope, Protocol<M> protocol, ConnectionHandler<M> handler, String peerName) {
+    this.scope = scope;
+    this.loop = scope.loop;
     this.protocol = protocol;
     this.handler = handler;
     this.peerName = peerName;
@@ -54,7 +56,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   /** Called when the handshake has succeeded. */
   void open() {
-    if (state != State.CONNECTING) {
+    if (state != State.CONNECTING || !scope.addConnection(this)) {
       requireNonNull(channel).close();
       return;
     }
@@ -77,7 +79,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
       pending = ByteBufAllocator.DEFAULT.directBuffer(512);
       loop.executeAfterIteration(flushTask);
     }
-    loop.getBuffers().writeFrame(protocol.codec(), message, pending);
+    scope.buffers.writeFrame(protocol.codec(), message, pending);
     if (pending.readableBytes() + (channel == null ? 0 : channel.bytesBeforeWritable())
         > MAX_QUEUED_BYTES) {
       LOG.warn(
@@ -141,7 +143,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   @Override
   public FrameReceiver onFrame(ByteReader frame) {
     if (state == State.OPEN) {
-      loop.getTraffic().addReceived(protocol.service(), Integer.BYTES + frame.remaining());
+      scope.traffic.addReceived(protocol.service(), Integer.BYTES + frame.remaining());
       M message = protocol.codec().decode(frame);
       frame.requireEnd();
       try {
@@ -176,6 +178,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
       return;
     }
     state = State.CLOSED;
+    scope.removeConnection(this);
     if (pending != null) {
       pending.release();
       pending = null;
@@ -199,7 +202,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
     ByteBuf bytes = pending;
     if (bytes != null) {
       pending = null;
-      loop.getTraffic().addSent(protocol.service(), bytes.readableBytes());
+      scope.traffic.addSent(protocol.service(), bytes.readableBytes());
       Channel socket = requireNonNull(channel);
       socket.writeAndFlush(bytes, socket.voidPromise());
       boolean isOutgoing = socket.parent() == null;
@@ -211,6 +214,6 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   private void fail(Throwable failure) {
     close();
-    loop.reportFailure(failure);
+    scope.reportFailure(failure);
   }
 }

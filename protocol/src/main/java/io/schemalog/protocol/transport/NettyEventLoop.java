@@ -3,16 +3,22 @@ package io.schemalog.protocol.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,11 +30,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ClusterDirectory directory;
   private final Credential credential;
   private final String localName;
-  private final TrafficCounters traffic = new TrafficCounters();
-  private final FrameBuffers buffers = new FrameBuffers();
+  private final ConnectionScope scope;
+
+  /** For the sockets of trunks, whose bytes are counted by their logical connections. */
+  private final ConnectionScope socketScope;
+
+  private final TrunkPool trunks;
   private final AddressMonitor addressMonitor = new AddressMonitor(this);
   private volatile Consumer<Throwable> failureHandler =
       failure -> LOG.error("event loop task failed", failure);
+  private volatile boolean stopped;
 
   /**
    * Creates a loop on {@code thread}, which several loops may share.
@@ -38,10 +49,26 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public NettyEventLoop(
       IoThread thread, ClusterDirectory directory, Credential credential, String localName) {
+    this(thread, directory, credential, localName, null);
+  }
+
+  private NettyEventLoop(
+      IoThread thread,
+      ClusterDirectory directory,
+      Credential credential,
+      String localName,
+      @Nullable NettyEventLoop parent) {
     this.thread = thread;
     this.directory = directory;
     this.credential = credential;
     this.localName = localName;
+    FrameBuffers buffers = parent == null ? new FrameBuffers() : parent.scope.buffers;
+    this.scope = new ConnectionScope(this, buffers, this::reportFailure);
+    this.socketScope = new ConnectionScope(this, buffers, this::reportFailure);
+    this.trunks =
+        parent == null
+            ? new TrunkPool(this, getBatchWindow(), this::dialTrunk, new SplittableRandom())
+            : parent.trunks;
     // Reports a missing file here, rather than as a failure of every connection.
     directory.getSecret(credential);
     if (directory.usesTls()) {
@@ -56,6 +83,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return new NettyEventLoop(new IoThread(localName), directory, credential, localName);
   }
 
+  /** Returns a loop for {@code node} that shares this one's thread and trunks, and stops alone. */
+  public NettyEventLoop createNodeLoop(NodeName node) {
+    return new NettyEventLoop(thread, directory, credential, node.toString(), this);
+  }
+
+  /**
+   * Closes this loop's connections, and drops its tasks and timers from now on, as if its process
+   * had exited. The thread goes on. Called on the loop.
+   */
+  public void stop() {
+    stopped = true;
+    scope.close();
+  }
+
   public IoThread getThread() {
     return thread;
   }
@@ -65,7 +106,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   public TrafficCounters getTraffic() {
-    return traffic;
+    return scope.traffic;
   }
 
   /** Sets what happens when a task or handler throws. The default logs; a server should halt. */
@@ -75,16 +116,32 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Accepts connections at the transport address of {@code node}. Blocks; not for the loop. */
   public Channel listen(NodeName node, ServiceRegistry services) {
+    HostedNode hosted = new HostedNode(directory.config().getNode(node), this);
+    hosted.offerServices(this, services);
+    return listen(hosted, List.of(hosted), new ServiceRegistry());
+  }
+
+  /**
+   * Accepts connections to {@code node}, whose loop this must be, and trunks to all of {@code
+   * processNodes}. Blocks; not for the loop.
+   *
+   * @param processServices may offer {@link Service#PROCESS}
+   */
+  public Channel listen(
+      HostedNode node, List<HostedNode> processNodes, ServiceRegistry processServices) {
     SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
     return thread.listen(
-        directory.config().getNode(node).transportAddress(),
+        node.config.transportAddress(),
         channel -> {
           if (ssl != null) {
             channel.pipeline().addLast(ssl.newHandler(channel.alloc()));
           }
           channel
               .pipeline()
-              .addLast(new FrameDecoder(this, new ServerHandshake(this, channel, node, services)));
+              .addLast(
+                  new FrameDecoder(
+                      this,
+                      new ServerHandshake(this, channel, node, processNodes, processServices)));
         });
   }
 
@@ -98,17 +155,47 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
-    NodeConfig target = directory.reloadConfig().getNode(node);
-    NettyConnection<M> connection = new NettyConnection<>(this, protocol, handler, node.toString());
-    Hello hello =
-        Hello.create(
-            directory.config().clusterId(), protocol.service(), credential, localName, node);
+    ClusterConfig config = directory.reloadConfig();
+    NodeConfig target = config.getNode(node);
+    Address address = directory.getRoutes().getAddress(localName, target);
+    if (node.isServer() && config.settings().isPacked() && protocol.service() != Service.PROCESS) {
+      LogicalConnection<M> connection =
+          new LogicalConnection<>(scope, protocol, handler, node.toString());
+      addressMonitor.addConnection(target, connection);
+      trunks.connect(
+          new TrunkPool.Request(
+              connection, localName, target, address, config.getProcesses().getFirstNode(node)));
+      return connection;
+    }
+    NettyConnection<M> connection =
+        new NettyConnection<>(scope, protocol, handler, node.toString());
+    scope.addConnection(connection);
+    addressMonitor.addConnection(target, connection);
+    dial(connection, createHello(protocol.service(), false, node), address);
+    return connection;
+  }
+
+  private void dialTrunk(TrunkPool.Request request, ConnectionHandler<TrunkMessage> handler) {
+    Service service = request.connection().getService();
+    NodeName node = request.target().name();
+    dial(
+        new NettyConnection<>(
+            socketScope, new Protocol<>(service, TrunkMessage.CODEC), handler, node.toString()),
+        createHello(service, true, node),
+        request.address());
+  }
+
+  private Hello createHello(Service service, boolean isTrunk, NodeName node) {
+    return Hello.create(
+        directory.config().clusterId(), service, isTrunk, credential, localName, node);
+  }
+
+  private void dial(NettyConnection<?> connection, Hello hello, Address address) {
     thread
         .createBootstrap()
         .handler(
             IoThread.createInitializer(channel -> {
               connection.attach(channel);
-              addressMonitor.addConnection(channel, target, connection);
               if (directory.usesTls()) {
                 channel
                     .pipeline()
@@ -122,13 +209,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                           new ClientHandshake(
                               channel, hello, directory.getSecret(credential), connection)));
             }))
-        .connect(resolve(target))
+        .connect(address.resolve())
         .addListener(connected -> {
           if (!connected.isSuccess()) {
             connection.onClosed(connected.cause());
           }
         });
-    return connection;
   }
 
   /** Drops {@code task} if the loop has been closed. */
@@ -177,8 +263,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return directory.getRoutes().getAddress(localName, target).resolve();
   }
 
-  FrameBuffers getBuffers() {
-    return buffers;
+  ConnectionScope getScope() {
+    return scope;
+  }
+
+  ConnectionScope getSocketScope() {
+    return socketScope;
+  }
+
+  Duration getBatchWindow() {
+    return directory.config().settings().get(Settings.BATCH_WINDOW);
   }
 
   void reportFailure(Throwable failure) {
@@ -187,7 +281,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private void runGuarded(Runnable task) {
     try {
-      task.run();
+      if (!stopped) {
+        task.run();
+      }
     } catch (RuntimeException | Error e) {
       reportFailure(e);
     }

@@ -5,6 +5,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,14 +19,23 @@ final class ServerHandshake implements FrameReceiver {
   private final NettyEventLoop loop;
   private final Channel channel;
   private final NodeName node;
-  private final ServiceRegistry services;
+  private final HostedNode dialedNode;
+  private final List<HostedNode> processNodes;
+  private final ServiceRegistry processServices;
   private @Nullable Challenge challenge;
 
-  ServerHandshake(NettyEventLoop loop, Channel channel, NodeName node, ServiceRegistry services) {
+  ServerHandshake(
+      NettyEventLoop loop,
+      Channel channel,
+      HostedNode dialedNode,
+      List<HostedNode> processNodes,
+      ServiceRegistry processServices) {
     this.loop = loop;
     this.channel = channel;
-    this.node = node;
-    this.services = services;
+    this.node = dialedNode.config.name();
+    this.dialedNode = dialedNode;
+    this.processNodes = processNodes;
+    this.processServices = processServices;
   }
 
   @Override
@@ -53,21 +63,18 @@ final class ServerHandshake implements FrameReceiver {
     }
   }
 
-  private Challenge sendChallenge(Hello hello) {
+  private @Nullable Challenge sendChallenge(Hello hello) {
     if (!hello.clusterId().equals(loop.getDirectory().config().clusterId())) {
       throw new HandshakeException("the node at this address belongs to another cluster");
     }
     if (!hello.serverName().equals(node.toString())) {
       throw new HandshakeException("the node at this address is " + node);
     }
-    ServiceRegistry.Binding<?> binding = services.find(hello.service());
-    if (binding == null || !hello.service().accepts(hello.credential())) {
-      throw new HandshakeException(
-          "service "
-              + hello.service()
-              + " is not offered to the "
-              + hello.credential()
-              + " credential");
+    NettyConnection<?> connection = createConnection(hello);
+    if (connection == null) {
+      // Not a refusal, which would tell the client that retrying cannot help.
+      channel.close();
+      return null;
     }
     String secret = loop.getDirectory().getSecret(hello.credential());
     byte[] nonce = Hello.createNonce();
@@ -78,14 +85,40 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeRaw(nonce);
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
         });
-    return new Challenge(
-        createConnection(hello.clientName(), binding),
-        hello.computeProof(Hello.Side.CLIENT, secret, nonce));
+    return new Challenge(connection, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }
 
-  private <M> NettyConnection<M> createConnection(
-      String clientName, ServiceRegistry.Binding<M> binding) {
-    return new NettyConnection<>(loop, binding.protocol(), binding.handlers().get(), clientName);
+  /** Returns null if the dialed node is not running. */
+  private @Nullable NettyConnection<?> createConnection(Hello hello) {
+    if (hello.isTrunk() && hello.service().accepts(hello.credential())) {
+      return new NettyConnection<>(
+          loop.getSocketScope(),
+          new Protocol<>(hello.service(), TrunkMessage.CODEC),
+          new IncomingTrunk(loop, loop.getBatchWindow(), hello.service(), processNodes),
+          hello.clientName());
+    }
+    HostedNode.Instance instance =
+        hello.service() == Service.PROCESS
+            ? new HostedNode.Instance(loop.getScope(), processServices)
+            : dialedNode.findInstance();
+    if (instance == null) {
+      return null;
+    }
+    ServiceRegistry.Binding<?> binding = instance.services().find(hello.service());
+    if (binding == null || !hello.service().accepts(hello.credential())) {
+      throw new HandshakeException(
+          "service "
+              + hello.service()
+              + " is not offered to the "
+              + hello.credential()
+              + " credential");
+    }
+    return createConnection(instance.scope(), binding, hello.clientName());
+  }
+
+  private static <M> NettyConnection<M> createConnection(
+      ConnectionScope scope, ServiceRegistry.Binding<M> binding, String clientName) {
+    return new NettyConnection<>(scope, binding.protocol(), binding.handlers().get(), clientName);
   }
 
   @Override

@@ -11,7 +11,10 @@ public enum Service {
   TRACKER(Credential.NODE, Credential.ADMIN),
   STREAM(Credential.STREAM, Credential.ADMIN),
   CONTROL(Credential.NODE, Credential.ADMIN),
-  ROLLOUT(Credential.NODE, Credential.ADMIN);
+  ROLLOUT(Credential.NODE, Credential.ADMIN),
+
+  /** Offered by a packed process at the address of each of its servers, running or not. */
+  PROCESS(Credential.NODE, Credential.ADMIN);
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
   private final Set<Credential> credentials;

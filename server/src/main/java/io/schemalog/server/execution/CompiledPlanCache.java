@@ -5,7 +5,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decoded plans, direct-mapped and keyed by content alone. Confined to the event loop.
+ * Decoded plans, direct-mapped and keyed by content alone. Confined to one thread, whose servers
+ * share it.
  *
  * <p>A plan that is not cached dies young, whereas a cached one is copied by young collections and
  * then promoted. A miss therefore evicts only a plan that has stopped being used; see
@@ -20,16 +21,19 @@ final class CompiledPlanCache {
 
   private static final int MAX_CACHED_PLAN_BYTES = 256;
 
+  private static final ThreadLocal<CompiledPlanCache> INSTANCES =
+      ThreadLocal.withInitial(() -> new CompiledPlanCache(DEFAULT_SLOT_COUNT));
+
   private final @Nullable CompiledPlan[] plans;
   private final byte[] missCounts;
-
-  CompiledPlanCache() {
-    this(DEFAULT_SLOT_COUNT);
-  }
 
   CompiledPlanCache(int slotCount) {
     plans = new CompiledPlan[slotCount];
     missCounts = new byte[slotCount];
+  }
+
+  static CompiledPlanCache getForCurrentThread() {
+    return INSTANCES.get();
   }
 
   CompiledPlan getPlan(byte[] bytes, TableDefinition definition) {

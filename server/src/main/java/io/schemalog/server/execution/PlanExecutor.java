@@ -5,6 +5,7 @@ import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.plan.WorkMeter;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the executions of one server. Confined to one thread. */
 public final class PlanExecutor {
@@ -17,7 +18,9 @@ public final class PlanExecutor {
   private static final int HEAP_BYTES_PER_VALUE = 24;
 
   private final Placement placement;
-  private final CompiledPlanCache cache = new CompiledPlanCache();
+
+  /** Taken at the first use, on the thread that runs the statements. */
+  private @Nullable CompiledPlanCache cache;
 
   public PlanExecutor(int shard, int shardCount) {
     placement = new Placement(shard, shardCount);
@@ -36,6 +39,9 @@ public final class PlanExecutor {
         (long) WORK_PER_PLAN_BYTE * plan.length
             + (long) WORK_PER_PARAMETER_BYTE * parameters.length);
     memory.reserve((long) HEAP_BYTES_PER_PLAN_BYTE * plan.length);
+    if (cache == null) {
+      cache = CompiledPlanCache.getForCurrentThread();
+    }
     CompiledPlan compiled = cache.getPlan(plan, table.definition());
     memory.reserve(parameters.length);
     Parameters arguments =

@@ -25,7 +25,7 @@ public record ServerOptions(
         settings.get(Settings.QUERY_TIMEOUT),
         settings.get(Settings.LOG_RETENTION),
         settings.get(Settings.LOG_SIZE_LIMIT),
-        settings.get(Settings.STREAM_BATCH_DELAY),
+        settings.getStreamBatchDelay(),
         settings.get(Settings.DDL_SPEED));
   }
 }

@@ -1,0 +1,90 @@
+package io.schemalog.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The files in {@code run/}: each node's process id, and the markers of stopped packed servers. */
+final class RunFiles {
+  private final ClusterDirectory directory;
+
+  RunFiles(ClusterDirectory directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Returns the process that hosts {@code node}, even if it has stopped that server; never another
+   * program that reuses its pid.
+   */
+  Optional<ProcessHandle> findHostProcess(NodeName node) {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile(node)).strip()))
+          .filter(process -> {
+            String commandLine = readCommandLine(process) + " ";
+            return commandLine.contains(" " + node + " ")
+                && commandLine.contains("Main " + directory.path() + " ");
+          });
+    } catch (NoSuchFileException | NumberFormatException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns why the process of {@code node} has stopped it; an empty text if it was asked to. */
+  Optional<String> findStopReason(NodeName node) {
+    try {
+      return Optional.of(Files.readString(directory.getStopMarker(node)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sets whether the next process that hosts {@code node} leaves it stopped. */
+  void setStopped(NodeName node, boolean stopped) throws IOException {
+    Path marker = directory.getStopMarker(node);
+    if (stopped) {
+      PrivateFiles.createDirectories(requireNonNull(marker.getParent()));
+      Files.writeString(marker, "");
+    } else {
+      Files.deleteIfExists(marker);
+    }
+  }
+
+  void writePidFile(NodeName node, Process process) throws IOException {
+    PrivateFiles.createDirectories(requireNonNull(getPidFile(node).getParent()));
+    Files.writeString(getPidFile(node), process.pid() + "\n");
+  }
+
+  void deletePidFile(NodeName node) {
+    try {
+      Files.deleteIfExists(getPidFile(node));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** {@link ProcessHandle} reports 4 KiB, which is less than the names of many servers. */
+  private static String readCommandLine(ProcessHandle process) {
+    try {
+      Path file = Path.of("/proc", Long.toString(process.pid()), "cmdline");
+      return new String(Files.readAllBytes(file), UTF_8).replace('\0', ' ');
+    } catch (IOException _) {
+      return process.info().commandLine().orElse("");
+    }
+  }
+
+  private Path getPidFile(NodeName node) {
+    return directory.path().resolve("run").resolve(node + ".pid");
+  }
+}

@@ -1,0 +1,56 @@
+package io.schemalog.protocol.transport;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The connections of one node on one event loop, which close together when the node stops, and what
+ * they share. Owned by that loop.
+ */
+final class ConnectionScope {
+  final EventLoop loop;
+  final TrafficCounters traffic = new TrafficCounters();
+  final FrameBuffers buffers;
+
+  private final Consumer<Throwable> failureHandler;
+  private final Set<Connection<?>> connections = new LinkedHashSet<>();
+  private boolean closed;
+
+  ConnectionScope(EventLoop loop, FrameBuffers buffers, Consumer<Throwable> failureHandler) {
+    this.loop = loop;
+    this.buffers = buffers;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Returns false, and adds nothing, if this scope is closed. */
+  boolean addConnection(Connection<?> connection) {
+    if (!closed) {
+      connections.add(connection);
+    }
+    return !closed;
+  }
+
+  void removeConnection(Connection<?> connection) {
+    connections.remove(connection);
+  }
+
+  boolean hasConnection(Connection<?> connection) {
+    return connections.contains(connection);
+  }
+
+  /** Reports an exception from a handler, which is a failure of the node and not of its peer. */
+  void reportFailure(Throwable failure) {
+    failureHandler.accept(failure);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    List.copyOf(connections).forEach(Connection::close);
+  }
+}

@@ -1,0 +1,42 @@
+package io.schemalog.protocol.transport;
+
+import io.schemalog.protocol.cluster.NodeConfig;
+import org.jspecify.annotations.Nullable;
+
+/** A node for which this process listens. It refuses connections while the node is not running. */
+public final class HostedNode {
+  /** One run of the node, from its start until it stops. */
+  record Instance(ConnectionScope scope, ServiceRegistry services) {}
+
+  final NodeConfig config;
+
+  /** The process's loop on the node's thread. It outlives every instance. */
+  final EventLoop loop;
+
+  private volatile @Nullable Instance instance;
+
+  public HostedNode(NodeConfig config, EventLoop loop) {
+    this.config = config;
+    this.loop = loop;
+  }
+
+  /** Offers {@code services} until {@code nodeLoop}, which must be on the node's thread, stops. */
+  public void offerServices(NettyEventLoop nodeLoop, ServiceRegistry services) {
+    setInstance(new Instance(nodeLoop.getScope(), services));
+  }
+
+  /** Releases the state of the node, which has stopped. */
+  public void withdrawServices() {
+    instance = null;
+  }
+
+  void setInstance(Instance started) {
+    instance = started;
+  }
+
+  /** Returns null if the node is not running. Called on the node's thread. */
+  @Nullable Instance findInstance() {
+    Instance current = instance;
+    return current == null || current.scope().isClosed() ? null : current;
+  }
+}
