@@ -67,3 +67,7 @@ The same build and servers, with only the routers restarted; one run each, read 
 
 That is the read index's second win at full size, so the default is now `auto`: the read index from 128 shards. The threshold is
 only the geometric mean of the two measured sizes.
+
+## The relay
+
+With datagrams, a third mode beats both, and `auto` no longer depends on the shard count; see `datagrams.md`.
