@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     reused
  * @param generation the {@code GENERATED ALWAYS AS ...} clause; only offline replay accepts one
  * @param lineage identifies the column across shards
+ * @param alias another name by which queries can refer to the column
  */
 public record Column(
     int id,
@@ -22,12 +23,16 @@ public record Column(
     boolean autoIncrement,
     String comment,
     @Nullable String generation,
-    ColumnLineage lineage) {
+    ColumnLineage lineage,
+    @Nullable ColumnAlias alias) {
+
   /** Set in the encoded flags for {@link ColumnLineage#NEW}. */
   private static final int NEW_LINEAGE_FLAG = 8;
 
   /** Set if the lineage follows the column. With neither flag, the column is a legacy one. */
   private static final int ENCODED_LINEAGE_FLAG = 16;
+
+  private static final int ALIAS_FLAG = 32;
 
   public Column {
     if (id <= 0) {
@@ -56,7 +61,8 @@ public record Column(
         autoIncrement,
         comment,
         generation,
-        ColumnLineage.NEW);
+        ColumnLineage.NEW,
+        null);
   }
 
   /** Returns a column with no attributes, whose default is NULL if it is nullable. */
@@ -106,11 +112,47 @@ public record Column(
         autoIncrement,
         comment,
         generation,
-        newLineage);
+        newLineage,
+        alias);
+  }
+
+  public Column withAlias(@Nullable ColumnAlias newAlias) {
+    return new Column(
+        id,
+        name,
+        type,
+        nullable,
+        defaultValue,
+        onUpdateCurrentTimestamp,
+        autoIncrement,
+        comment,
+        generation,
+        lineage,
+        newAlias);
+  }
+
+  /** Returns whether {@code candidate} is the column's name or its alias, ignoring case. */
+  public boolean hasName(String candidate) {
+    return name.equalsIgnoreCase(candidate)
+        || (alias != null && alias.name().equalsIgnoreCase(candidate));
+  }
+
+  /** Returns whether some name or alias refers to both columns. */
+  public boolean sharesNameWith(Column other) {
+    return other.hasName(name) || (alias != null && other.hasName(alias.name()));
+  }
+
+  /** Returns the name in {@code SELECT *} and in metadata: the old one, while that is kept. */
+  public String visibleName() {
+    return alias != null && alias.isOldName() ? alias.name() : name;
   }
 
   /** Returns whether the encoding is one that releases before 0.3.0 wrote. */
   boolean hasLegacyEncoding() {
+    return alias == null && hasLegacyLineage();
+  }
+
+  private boolean hasLegacyLineage() {
     return lineage.equals(ColumnLineage.ofLegacyColumn(id));
   }
 
@@ -119,19 +161,23 @@ public record Column(
     writer.writeString(name);
     type.encode(writer);
     int lineageFlag =
-        hasLegacyEncoding()
+        hasLegacyLineage()
             ? 0
             : lineage.equals(ColumnLineage.NEW) ? NEW_LINEAGE_FLAG : ENCODED_LINEAGE_FLAG;
     writer.writeByte(
         (nullable ? 1 : 0)
             | (onUpdateCurrentTimestamp ? 2 : 0)
             | (autoIncrement ? 4 : 0)
-            | lineageFlag);
+            | lineageFlag
+            | (alias == null ? 0 : ALIAS_FLAG));
     ColumnDefault.encode(defaultValue, writer);
     writer.writeString(comment);
     writer.writeNullableString(generation);
     if (lineageFlag == ENCODED_LINEAGE_FLAG) {
       lineage.encode(writer);
+    }
+    if (alias != null) {
+      alias.encode(writer);
     }
   }
 
@@ -150,7 +196,8 @@ public record Column(
         (flags & 4) != 0,
         reader.readString(),
         reader.readNullableString(),
-        decodeLineage(id, flags, reader));
+        decodeLineage(id, flags, reader),
+        (flags & ALIAS_FLAG) == 0 ? null : ColumnAlias.decode(reader));
   }
 
   private static ColumnLineage decodeLineage(int id, int flags, ByteReader reader) {

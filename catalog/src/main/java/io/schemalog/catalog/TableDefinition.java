@@ -79,6 +79,18 @@ public final class TableDefinition {
     return of(newColumns, indexes, constraints, collation, comment);
   }
 
+  /**
+   * Returns the definition that clients are shown: no aliases, and each {@link Column#visibleName}.
+   */
+  public TableDefinition withVisibleNames() {
+    return columns.stream().allMatch(column -> column.alias() == null)
+        ? this
+        : withColumns(
+            columns.stream()
+                .map(column -> column.withName(column.visibleName()).withAlias(null))
+                .toList());
+  }
+
   public List<Column> columns() {
     return columns;
   }
@@ -129,6 +141,16 @@ public final class TableDefinition {
   public int findOrdinal(String name) {
     for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
       if (columns.get(ordinal).name().equalsIgnoreCase(name)) {
+        return ordinal;
+      }
+    }
+    return -1;
+  }
+
+  /** Like {@link #findOrdinal}, for a name in a query, which may be an alias. */
+  public int resolveOrdinal(String nameOrAlias) {
+    for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
+      if (columns.get(ordinal).hasName(nameOrAlias)) {
         return ordinal;
       }
     }

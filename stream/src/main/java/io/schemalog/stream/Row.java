@@ -64,7 +64,7 @@ public final class Row {
   }
 
   public boolean hasColumn(String column) {
-    return definition.findOrdinal(column) >= 0;
+    return definition.resolveOrdinal(column) >= 0;
   }
 
   /** Returns the value of {@code column}, or null for SQL NULL. */
@@ -129,7 +129,7 @@ public final class Row {
   }
 
   private int getOrdinal(String column) {
-    int ordinal = definition.findOrdinal(column);
+    int ordinal = definition.resolveOrdinal(column);
     if (ordinal < 0) {
       throw new IllegalArgumentException("no column " + column + " in " + definition);
     }

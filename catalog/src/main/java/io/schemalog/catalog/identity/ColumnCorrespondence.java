@@ -5,6 +5,7 @@ import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Columns with the same current name and the same origin (first name and its generation) are
  *       the same column, and no other.
  *   <li>Two of the remaining columns correspond if they have, or have had, a name in common.
- *   <li>Corresponding columns whose current names differ are a {@link ColumnConflict}.
+ *   <li>Corresponding columns whose current names differ are a {@link ColumnConflict}, unless an
+ *       alias gives them a name in common. Any other columns that share an alias are a conflict
+ *       too.
  * </ol>
  *
  * <p>So a name that both definitions have means one column unless it is part of a conflict. The
@@ -41,8 +44,7 @@ public final class ColumnCorrespondence {
     List<Side> otherSides = listSides(second, first);
     for (Side side : listSides(first, second)) {
       for (Side other : otherSides) {
-        if (!side.column.name().equalsIgnoreCase(other.column.name())
-            && (mayCorrespond(side, other) || mayCorrespond(other, side))) {
+        if (!side.column.name().equalsIgnoreCase(other.column.name()) && isConflict(side, other)) {
           found.add(new ColumnConflict(side.column, other.column));
         }
       }
@@ -93,7 +95,7 @@ public final class ColumnCorrespondence {
       Column column = first.columns().get(ordinal);
       Column other = second.columns().get(ordinal);
       boolean isSame =
-          column.name().equalsIgnoreCase(other.name())
+          column.sharesNameWith(other)
               ? conflicts.stream()
                   .noneMatch(conflict ->
                       conflict.column().equals(column) || conflict.other().equals(other))
@@ -110,9 +112,34 @@ public final class ColumnCorrespondence {
     List<Side> sides = new ArrayList<>();
     for (Column column : definition.columns()) {
       Column other = otherDefinition.findColumn(column.name());
+      if (other == null) {
+        other =
+            otherDefinition.columns().stream()
+                .filter(column::sharesNameWith)
+                .findFirst()
+                .orElse(null);
+      }
       sides.add(new Side(column, (other != null && haveSameOrigin(column, other)) ? other : null));
     }
     return sides;
+  }
+
+  /** Applies rule 3 to columns with different names. */
+  private boolean isConflict(Side side, Side other) {
+    if (!side.column.sharesNameWith(other.column)) {
+      return mayCorrespond(side, other) || mayCorrespond(other, side);
+    }
+    return first.findColumn(other.column.name()) != null
+        || second.findColumn(side.column.name()) != null
+        || Collections.disjoint(
+            listNamesBeforeAlias(side.column), listNamesBeforeAlias(other.column));
+  }
+
+  /** A rename back to the previous name removes the old one from the lineage. */
+  private static List<String> listNamesBeforeAlias(Column column) {
+    List<String> names = Lineages.listNames(column);
+    names.add(column.visibleName().toLowerCase(Locale.ROOT));
+    return names;
   }
 
   /** Applies rule 2. */

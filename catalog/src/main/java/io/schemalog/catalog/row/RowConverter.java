@@ -10,6 +10,7 @@ import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,10 @@ public final class RowConverter {
   private static final byte[] NULL_FIELD = {0};
 
   /** One change of a column's type or nullability that can alter or refuse a value. */
-  private record Step(Column source, Column target) {
+  private record Step(Column source, Column target, boolean mustBeExact) {
     @Nullable Object apply(@Nullable Object value) {
       if (value != null) {
-        return source.type().equals(target.type())
-            ? value
-            : TypeConversion.convert(value, source.type(), target.type(), target.name());
+        return source.type().equals(target.type()) ? value : convert(value);
       }
       if (!target.nullable()) {
         throw new SqlException(
@@ -36,6 +35,20 @@ public final class RowConverter {
             "Invalid use of NULL value in column '" + target.name() + "'");
       }
       return null;
+    }
+
+    private Object convert(Object value) {
+      Object converted = TypeConversion.convert(value, source.type(), target.type(), target.name());
+      if (mustBeExact
+          && !Objects.deepEquals(
+              value,
+              TypeConversion.convert(converted, target.type(), source.type(), target.name()))) {
+        throw new SqlException(
+            SqlError.ROLLOUT_STOPPED,
+            "A value of column '%s' would change in the conversion from %s to %s; that needs --allow-breaking"
+                .formatted(source.name(), source.type(), target.type()));
+      }
+      return converted;
     }
   }
 
@@ -81,7 +94,8 @@ public final class RowConverter {
       boolean unchanged =
           (column.nullable() || !before.nullable())
               && preservesFieldsAndKeys(before.type(), column.type());
-      return new Field(ordinal, null, unchanged ? List.of() : List.of(new Step(before, column)));
+      return new Field(
+          ordinal, null, unchanged ? List.of() : List.of(new Step(before, column, false)));
     }
     for (FillValue fill : fillValues) {
       if (fill.columnId() == column.id()) {
@@ -90,7 +104,7 @@ public final class RowConverter {
       }
     }
     return new Field(
-        -1, NULL_FIELD, column.nullable() ? List.of() : List.of(new Step(column, column)));
+        -1, NULL_FIELD, column.nullable() ? List.of() : List.of(new Step(column, column, false)));
   }
 
   /** Returns the converter that applies this one and then {@code next}. */
@@ -104,6 +118,22 @@ public final class RowConverter {
         Arrays.stream(next.fields)
             .map(field ->
                 field.fill() != null ? field : fields[field.ordinal()].append(field.steps()))
+            .toArray(Field[]::new));
+  }
+
+  /** Returns a converter that also refuses a value which it would round or otherwise change. */
+  public RowConverter requireExactValues() {
+    return new RowConverter(
+        source,
+        target,
+        Arrays.stream(fields)
+            .map(field ->
+                new Field(
+                    field.ordinal(),
+                    field.fill(),
+                    field.steps().stream()
+                        .map(step -> new Step(step.source(), step.target(), true))
+                        .toList()))
             .toArray(Field[]::new));
   }
 

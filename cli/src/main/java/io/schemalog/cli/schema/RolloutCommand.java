@@ -31,8 +31,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * {@code rollout start}, {@code list}, {@code show}, {@code pause}, {@code resume}, {@code cancel}
- * and {@code revert}.
+ * {@code rollout start}, {@code list}, {@code show}, {@code pause}, {@code resume}, {@code cancel},
+ * {@code complete} and {@code revert}.
  */
 @Command(
     name = "rollout",
@@ -86,6 +86,10 @@ public final class RolloutCommand {
               names = "--allow-breaking",
               description = "Allows drops, renames, narrowing and new required columns.")
           boolean allowBreaking,
+      @Option(
+              names = "--keep-old-names",
+              description = "Both names of each renamed column work until 'rollout complete'.")
+          boolean keepOldNames,
       @Option(names = "--dry-run", description = "Only runs the check.") boolean dryRun,
       @Mixin WaitOption wait) {
     if ((sql == null) == (file == null)) {
@@ -100,7 +104,12 @@ public final class RolloutCommand {
         wait,
         config ->
             new RouterRequest.StartRollout(
-                script, getDuration(duration, config), pauseAfter, allowBreaking, dryRun));
+                script,
+                getDuration(duration, config),
+                pauseAfter,
+                allowBreaking,
+                dryRun,
+                keepOldNames));
   }
 
   @Command(
@@ -160,6 +169,20 @@ public final class RolloutCommand {
   }
 
   @Command(
+      name = "complete",
+      description =
+          "Removes the old names that --keep-old-names has kept, and waits for all shards.",
+      footer = "%nExample:%n  schemalog rollout complete r42")
+  int complete(
+      @Mixin Target target,
+      @Option(names = "--dry-run", description = "Only shows the names that would be removed.")
+          boolean dryRun,
+      @Mixin WaitOption wait) {
+    wait.enabled = true;
+    return launch(target.cluster, wait, _ -> new RouterRequest.CompleteRollout(target.id, dryRun));
+  }
+
+  @Command(
       name = "revert",
       description = "Cancels a rollout, starts one that undoes it and prints that one's id.",
       footer = "%nExample:%n  schemalog rollout revert r42 --wait")
@@ -175,14 +198,18 @@ public final class RolloutCommand {
               names = "--dry-run",
               description = "Shows what would be undone, and what prevents it.")
           boolean dryRun,
+      @Option(
+              names = "--allow-breaking",
+              description = "Allows restoring a column's type to round its stored values.")
+          boolean allowBreaking,
       @Mixin WaitOption wait) {
     return launch(
         target.cluster,
         wait,
         _ ->
             dryRun
-                ? new RouterRequest.PreviewRevert(target.id)
-                : new RouterRequest.RevertRollout(target.id, duration));
+                ? new RouterRequest.PreviewRevert(target.id, allowBreaking)
+                : new RouterRequest.RevertRollout(target.id, duration, allowBreaking));
   }
 
   private static Duration getDuration(@Nullable Duration given, ClusterConfig config) {

@@ -37,11 +37,8 @@ public sealed interface RouterRequest {
               reader -> new CancelRollout(reader.readString()))
           .add(8, RevertRollout.class, RevertRollout::encode, RevertRollout::decode)
           .add(9, RepeatableStart.class, RepeatableStart::encode, RepeatableStart::decode)
-          .add(
-              10,
-              PreviewRevert.class,
-              (request, writer) -> writer.writeString(request.id()),
-              reader -> new PreviewRevert(reader.readString()))
+          .add(10, PreviewRevert.class, PreviewRevert::encode, PreviewRevert::decode)
+          .add(11, CompleteRollout.class, CompleteRollout::encode, CompleteRollout::decode)
           .build();
 
   RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
@@ -55,16 +52,28 @@ public sealed interface RouterRequest {
    *
    * @param duration the time over which the shards are spread; zero changes all at once
    * @param pauseAfter the number of canary shards, or 0
+   * @param keepOldNames whether renamed columns keep their old names until {@link CompleteRollout}
    */
   record StartRollout(
-      String script, Duration duration, int pauseAfter, boolean allowBreaking, boolean dryRun)
+      String script,
+      Duration duration,
+      int pauseAfter,
+      boolean allowBreaking,
+      boolean dryRun,
+      boolean keepOldNames)
       implements RouterRequest {
+    public StartRollout(
+        String script, Duration duration, int pauseAfter, boolean allowBreaking, boolean dryRun) {
+      this(script, duration, pauseAfter, allowBreaking, dryRun, false);
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeString(script);
       writer.writeVarLong(duration.toMillis());
       writer.writeVarInt(pauseAfter);
       writer.writeBoolean(allowBreaking);
       writer.writeBoolean(dryRun);
+      writer.writeBoolean(keepOldNames);
     }
 
     private static StartRollout decode(ByteReader reader) {
@@ -72,6 +81,7 @@ public sealed interface RouterRequest {
           reader.readString(),
           Duration.ofMillis(reader.readVarLong()),
           reader.readVarInt(),
+          reader.readBoolean(),
           reader.readBoolean(),
           reader.readBoolean());
     }
@@ -103,17 +113,49 @@ public sealed interface RouterRequest {
   record CancelRollout(String id) implements RouterRequest {}
 
   /** Gets notes on what {@link RevertRollout} would do, or its refusal. Changes nothing. */
-  record PreviewRevert(String id) implements RouterRequest {}
+  record PreviewRevert(String id, boolean allowBreaking) implements RouterRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeString(id);
+      writer.writeBoolean(allowBreaking);
+    }
 
-  /** Cancels the rollout, and gets a new one that undoes what it has saved. */
-  record RevertRollout(String id, Duration duration) implements RouterRequest {
+    private static PreviewRevert decode(ByteReader reader) {
+      return new PreviewRevert(reader.readString(), reader.readBoolean());
+    }
+  }
+
+  /** Gets a new rollout that removes the old names which rollout {@code id} has kept. */
+  record CompleteRollout(String id, boolean dryRun) implements RouterRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeString(id);
+      writer.writeBoolean(dryRun);
+    }
+
+    private static CompleteRollout decode(ByteReader reader) {
+      return new CompleteRollout(reader.readString(), reader.readBoolean());
+    }
+  }
+
+  /**
+   * Cancels the rollout, and gets a new one that undoes what it has saved.
+   *
+   * @param allowBreaking whether restoring a column's type may round its values
+   */
+  record RevertRollout(String id, Duration duration, boolean allowBreaking)
+      implements RouterRequest {
+    public RevertRollout(String id, Duration duration) {
+      this(id, duration, false);
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       writer.writeVarLong(duration.toMillis());
+      writer.writeBoolean(allowBreaking);
     }
 
     private static RevertRollout decode(ByteReader reader) {
-      return new RevertRollout(reader.readString(), Duration.ofMillis(reader.readVarLong()));
+      return new RevertRollout(
+          reader.readString(), Duration.ofMillis(reader.readVarLong()), reader.readBoolean());
     }
   }
 }

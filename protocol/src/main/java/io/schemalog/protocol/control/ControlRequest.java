@@ -88,8 +88,14 @@ public sealed interface ControlRequest {
    *     ChangeOutcome.NoEffect}
    * @param encodedChanges encoded, so that the server can decode a large batch in slices
    */
-  record ApplySchemaChanges(long epoch, boolean validateOnly, List<byte[]> encodedChanges)
+  record ApplySchemaChanges(
+      long epoch, boolean validateOnly, boolean requiresExactValues, List<byte[]> encodedChanges)
       implements ControlRequest {
+    /** Creates a request whose conversions may round stored values, as in MySQL. */
+    public ApplySchemaChanges(long epoch, boolean validateOnly, List<byte[]> encodedChanges) {
+      this(epoch, validateOnly, false, encodedChanges);
+    }
+
     public static ApplySchemaChanges of(long epoch, List<SchemaChange> changes) {
       return new ApplySchemaChanges(
           epoch, false, changes.stream().map(ApplySchemaChanges::encodeChange).toList());
@@ -104,12 +110,16 @@ public sealed interface ControlRequest {
     private void encode(ByteWriter writer) {
       writer.writeVarLong(epoch);
       writer.writeBoolean(validateOnly);
+      writer.writeBoolean(requiresExactValues);
       writer.writeList(encodedChanges, (change, output) -> output.writeBytes(change));
     }
 
     private static ApplySchemaChanges decode(ByteReader reader) {
       return new ApplySchemaChanges(
-          reader.readVarLong(), reader.readBoolean(), reader.readList(ByteReader::readBytes));
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readList(ByteReader::readBytes));
     }
   }
 

@@ -214,8 +214,8 @@ final class CatalogTables {
         onlyName == null
             ? snapshot.listTableNames().stream()
             : Stream.of(onlyName).filter(name -> snapshot.findTable(name) != null);
-    return names.map(
-        name -> new TableRow(snapshot, name, requireNonNull(snapshot.findTable(name))));
+    return names.map(name ->
+        new TableRow(snapshot, name, requireNonNull(snapshot.findTable(name)).withVisibleNames()));
   }
 
   private static Stream<ColumnRow> listColumns(SchemaSnapshot snapshot, @Nullable String name) {

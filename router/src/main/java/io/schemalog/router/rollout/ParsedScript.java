@@ -3,6 +3,9 @@ package io.schemalog.router.rollout;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.sql.ddl.AliasChange;
+import io.schemalog.sql.ddl.ChangeResolver;
+import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Instant;
@@ -15,13 +18,15 @@ import java.util.Set;
 /**
  * Parsed statements, grouped into batches. A batch is a run of statements on disjoint tables, which
  * a shard can take in one request. Every driver derives the same batches from the same text.
+ *
+ * @param aliasStepCount the number of leading steps that change aliases; no batch mixes both kinds
  */
-record ParsedScript(List<Step> steps, List<List<Step>> batches) {
+record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCount) {
   private static final int MAX_BATCH_STEPS = 256;
   private static final int MAX_BATCH_CHARACTERS = 1 << 20;
 
   /** One statement, and its index in the script. */
-  record Step(int index, RolloutSpec.Statement statement, DdlResolver resolver) {
+  record Step(int index, RolloutSpec.Statement statement, ChangeResolver resolver) {
     List<TableChange> resolve(Map<String, TableVersion> tables, Instant now) {
       return resolver.resolve(tables, now);
     }
@@ -29,6 +34,10 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches) {
     /** Returns the same id on every shard and in every attempt, which makes the step idempotent. */
     String getChangeId(String prefix) {
       return prefix + "." + index;
+    }
+
+    List<ColumnRename> listColumnRenames() {
+      return resolver instanceof DdlResolver ddl ? ddl.listColumnRenames() : List.of();
     }
 
     SqlException addLineTo(SqlException failure) {
@@ -42,18 +51,46 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches) {
 
   static ParsedScript parse(List<RolloutSpec.Statement> statements, DdlRules rules) {
     List<Step> steps = new ArrayList<>();
-    List<List<Step>> batches = new ArrayList<>();
-    Set<String> batchTables = new HashSet<>();
-    int batchCharacters = 0;
     for (RolloutSpec.Statement statement : statements) {
-      Step step;
       try {
-        step = new Step(steps.size(), statement, DdlResolver.parse(statement.sql(), rules));
+        steps.add(new Step(steps.size(), statement, DdlResolver.parse(statement.sql(), rules)));
       } catch (SqlException e) {
         throw addLine(statement, e);
       }
+    }
+    return groupSteps(steps, 0);
+  }
+
+  /** Returns this script preceded by the steps that add or remove {@code aliases}. */
+  ParsedScript withAliases(RolloutAliases aliases) {
+    List<Step> allSteps = new ArrayList<>();
+    for (AliasChange change : AliasChange.groupByTable(aliases.renames(), aliases.isRemoval())) {
+      allSteps.add(
+          new Step(allSteps.size(), new RolloutSpec.Statement(0, change.formatSql()), change));
+    }
+    int aliasCount = allSteps.size();
+    steps.forEach(
+        step -> allSteps.add(new Step(allSteps.size(), step.statement(), step.resolver())));
+    return groupSteps(allSteps, aliasCount);
+  }
+
+  /** Returns the script that consists of this one's alias steps. */
+  ParsedScript getAliasScript() {
+    return groupSteps(steps.subList(0, aliasStepCount), aliasStepCount);
+  }
+
+  List<ColumnRename> listColumnRenames() {
+    return steps.stream().flatMap(step -> step.listColumnRenames().stream()).toList();
+  }
+
+  private static ParsedScript groupSteps(List<Step> steps, int aliasStepCount) {
+    List<List<Step>> batches = new ArrayList<>();
+    Set<String> batchTables = new HashSet<>();
+    int batchCharacters = 0;
+    for (Step step : steps) {
       List<String> tables = step.resolver().listTableNames();
       if (batches.isEmpty()
+          || step.index() == aliasStepCount
           || batches.getLast().size() == MAX_BATCH_STEPS
           || batchCharacters > MAX_BATCH_CHARACTERS
           || tables.stream().anyMatch(batchTables::contains)) {
@@ -61,12 +98,12 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches) {
         batchTables.clear();
         batchCharacters = 0;
       }
-      steps.add(step);
+
       batches.getLast().add(step);
       batchTables.addAll(tables);
-      batchCharacters += statement.sql().length();
+      batchCharacters += step.statement().sql().length();
     }
-    return new ParsedScript(steps, batches);
+    return new ParsedScript(steps, batches, aliasStepCount);
   }
 
   static List<String> listTableNames(List<Step> steps) {

@@ -33,12 +33,14 @@ final class RevertCheck {
    * Checks the shards of {@code rollout} other than {@code revertedShards}.
    *
    * @param predatesArchive whether the rollout started when pruning still discarded its changes
+   * @param allowBreaking whether stored values may be rounded, so that the rows need no check
    */
   static RevertCheck run(
       RolloutContext context,
       Rollout rollout,
       RolloutPlan plan,
       boolean predatesArchive,
+      boolean allowBreaking,
       Set<Integer> revertedShards) {
     RevertCheck check = new RevertCheck();
     context
@@ -60,9 +62,18 @@ final class RevertCheck {
                         .formatted(rollout.id());
                 check.addShard(shard, new Revert(List.of(), List.of(), List.of(conflict)));
               } else {
-                check.addShard(
-                    shard,
-                    ShardRevert.planRevert(context, rollout.id(), history, ColumnAlignment.NONE));
+                Revert revert =
+                    ShardRevert.planRevert(context, rollout.id(), history, ColumnAlignment.NONE);
+                check.addShard(shard, revert);
+                if (!allowBreaking) {
+                  check.addShard(
+                      shard,
+                      new Revert(
+                          List.of(),
+                          List.of(),
+                          ShardRevert.listValueConflicts(
+                              context, shard, revert, history.current().tables())));
+                }
               }
             });
     return check;

@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.sql.ddl.AliasChange;
 import io.schemalog.sql.ddl.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
 import java.io.UncheckedIOException;
@@ -123,6 +124,9 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment) {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
         BreakingChanges.find(schema.getTables(), changes)
             .forEach(change -> breakingChanges.add(change.description()));
+        if (script.aliasStepCount() > 0) {
+          step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
+        }
         schema.applyChanges(changes);
       } catch (SqlException e) {
         throw RolloutPlan.addShard(Collections.min(members.shards()), step.addLineTo(e));

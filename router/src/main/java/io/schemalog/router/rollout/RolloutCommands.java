@@ -8,6 +8,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Duration;
@@ -52,6 +53,7 @@ final class RolloutCommands {
             request.duration(),
             request.pauseAfter(),
             request.allowBreaking(),
+            request.keepOldNames(),
             shardCount);
     List<String> notes = new ArrayList<>();
     script.describeSkippedStatements().ifPresent(skipped -> notes.add("not run: " + skipped));
@@ -83,7 +85,8 @@ final class RolloutCommands {
             List.of(new RolloutSpec.Statement(0, sql)),
             Duration.ZERO,
             0,
-            true,
+            /* allowBreaking= */ true,
+            /* keepOldNames= */ false,
             shardCount);
     Rollout rollout = controller.run(plan, sql, isDisconnected);
     String id = rollout.id();
@@ -152,8 +155,37 @@ final class RolloutCommands {
     return controller.waitUntil(id, RolloutStatus::isFinal);
   }
 
-  /** Pauses first and cancels last, so that no queued rollout starts in between. */
-  RouterResponse.Rollouts revert(String id, Duration duration) {
+  /** Removes the old names that rollout {@code id} has kept, in a new rollout. */
+  RouterResponse.Rollouts complete(String id, boolean dryRun) {
+    RolloutPlan plan = controller.loadPlan(id);
+    if (!plan.spec().aliases().keepsOldNames()) {
+      throw new RolloutException(
+          "cannot complete rollout " + id + ": it renames no column with --keep-old-names");
+    }
+    store.requireNotReverted(id);
+    Rollout rollout = store.get(id).rollout();
+    if (rollout.status() != RolloutStatus.DONE) {
+      throw createRefusal("complete", rollout);
+    }
+    RolloutAliases removal = RolloutAliases.findRemoval(context, id, plan);
+    if (removal.renames().isEmpty()) {
+      return new RouterResponse.Rollouts(
+          List.of(),
+          List.of("no old name of rollout " + id + " remains, so there is nothing to complete"));
+    }
+    RolloutPlan completion = plan.createCompletion(removal, shardCount);
+    if (!dryRun) {
+      return controller.submit(completion, "completion of " + id + ": " + rollout.summary(), null);
+    }
+    List<String> notes = new ArrayList<>(RolloutCheck.run(context, completion).notes());
+    notes.add("nothing was changed");
+    return new RouterResponse.Rollouts(List.of(), notes);
+  }
+
+  /**
+   * Pauses the rollout; the revert cancels it once it is queued, so that no other starts between.
+   */
+  RouterResponse.Rollouts revert(String id, Duration duration, boolean allowBreaking) {
     RolloutPlan plan = loadRevertiblePlan(id);
     controller.changeStatus(
         id,
@@ -162,33 +194,47 @@ final class RolloutCommands {
                 ? RolloutStatus.PAUSING
                 : rollout.status());
     Rollout stopped = controller.waitUntil(id, status -> !status.needsDriver());
-    RevertCheck check = checkRevert(stopped, plan);
+    fenceShards(stopped);
+    RevertCheck check = checkRevert(stopped, plan, allowBreaking);
     requireNoConflicts(stopped, check, List.of());
     List<Rollout> started = List.of();
     if (!check.listChangedShards().isEmpty()) {
       started =
           controller
               .submit(
-                  plan.createRevert(id, check.listChangedShards(), duration, shardCount),
+                  plan.createRevert(
+                      stopped, check.listChangedShards(), duration, allowBreaking, shardCount),
                   "revert of " + id + ": " + stopped.summary(),
                   null)
               .rollouts();
-    }
-    if (!stopped.status().isFinal()) {
-      cancel(id);
+    } else {
+      store.cancelForRevert(id, stopped.epoch());
     }
     return new RouterResponse.Rollouts(started, listRevertNotes(id, check));
   }
 
+  /** A rollout that failed or reached its canary has not fenced the requests of earlier drivers. */
+  private void fenceShards(Rollout stopped) {
+    if (stopped.started() && !stopped.status().isFinal()) {
+      ControlRequest fence = new ControlRequest.FenceRollout(stopped.id(), stopped.epoch() + 1);
+      context
+          .scheduler()
+          .forEachConcurrently(
+              stopped.shards(),
+              RolloutPlan.MAX_CONCURRENT_SHARDS,
+              progress -> context.control().callPrimary(progress.shard(), fence));
+    }
+  }
+
   /** Describes what {@link #revert} would do now, or throws its refusal. Stops nothing. */
-  RouterResponse.Rollouts previewRevert(String id) {
+  RouterResponse.Rollouts previewRevert(String id, boolean allowBreaking) {
     RolloutPlan plan = loadRevertiblePlan(id);
     Rollout rollout = store.get(id).rollout();
-    RevertCheck check = checkRevert(rollout, plan);
+    RevertCheck check = checkRevert(rollout, plan, allowBreaking);
     List<String> lines = new ArrayList<>(check.listStatements());
     lines.addAll(check.listConflicts().isEmpty() ? listRevertNotes(id, check) : check.listNotes());
     requireNoConflicts(rollout, check, lines);
-    lines.add("rows were not checked and nothing was changed");
+    lines.add("nothing was changed");
     return new RouterResponse.Rollouts(List.of(), lines);
   }
 
@@ -204,7 +250,7 @@ final class RolloutCommands {
     return plan;
   }
 
-  private RevertCheck checkRevert(Rollout rollout, RolloutPlan plan) {
+  private RevertCheck checkRevert(Rollout rollout, RolloutPlan plan, boolean allowBreaking) {
     Set<Integer> revertedShards = new HashSet<>();
     store
         .findRevert(rollout.id())
@@ -215,7 +261,7 @@ final class RolloutCommands {
               .forEach(progress -> revertedShards.add(progress.shard()));
         });
     return RevertCheck.run(
-        context, rollout, plan, store.predatesArchive(rollout.id()), revertedShards);
+        context, rollout, plan, store.predatesArchive(rollout.id()), allowBreaking, revertedShards);
   }
 
   private static void requireNoConflicts(Rollout rollout, RevertCheck check, List<String> preview) {

@@ -41,6 +41,8 @@ final class RolloutDriver {
   /** Set by the driver's thread before it starts to migrate shards. */
   private ColumnAlignment alignment = ColumnAlignment.NONE;
 
+  private List<String> admissionNotes = List.of();
+
   /** {@code isAbandoned} says whether the client that waits for the rollout has disconnected. */
   RolloutDriver(
       RolloutContext context,
@@ -63,7 +65,10 @@ final class RolloutDriver {
     return initialState;
   }
 
-  /** Completes with notes once the rollout has started or must wait; fails if it is rejected. */
+  /**
+   * Completes with notes once the rollout has started and added its aliases, or must wait; fails if
+   * it is rejected.
+   */
   CompletableFuture<List<String>> getAdmission() {
     return admission;
   }
@@ -86,7 +91,7 @@ final class RolloutDriver {
             LOG.warn("stopped driving rollout {}; a router will take it over", id, e);
           } finally {
             lease.release();
-            admission.complete(List.of());
+            admission.complete(admissionNotes);
             exit.complete(lease.getStoredRollout());
           }
         });
@@ -128,9 +133,13 @@ final class RolloutDriver {
       if (hasWaited) {
         requireClient();
       }
+      String revertedId = plan.spec().revertedId();
+      if (revertedId != null) {
+        store.cancelForRevert(revertedId, plan.spec().revertedEpoch());
+      }
       alignment = check.alignment();
       lease.start(check);
-      admission.complete(check.notes());
+      admissionNotes = check.notes();
     } catch (SqlException e) {
       lease.setStatus(RolloutStatus.REJECTED, e);
       admission.completeExceptionally(e);
@@ -188,6 +197,10 @@ final class RolloutDriver {
     if (epoch > FIRST_EPOCH) {
       alignment = store.getColumnAlignment(id);
     }
+    if (!addAliases()) {
+      return;
+    }
+    admission.complete(admissionNotes);
     List<ShardProgress> shards = lease.getRollout().shards();
     int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
     int endIndex =
@@ -218,6 +231,29 @@ final class RolloutDriver {
     }
   }
 
+  /** Gives every shard the new names before any is renamed. Returns false if the rollout failed. */
+  private boolean addAliases() {
+    Rollout rollout = lease.getRollout();
+    if (!plan.spec().aliases().keepsOldNames()
+        || rollout.countShards(ShardProgress.State.SAVED) > 0) {
+      return true;
+    }
+    AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+    scheduler.forEachConcurrently(
+        rollout.shards(),
+        plan.getInspectionConcurrency(),
+        known -> {
+          int shard = known.shard();
+          ShardTask task =
+              new ShardMigration(context, shard, plan.getScript(shard).getAliasScript(), id, epoch);
+          runTask(task, known).ifPresent(error -> failure.compareAndSet(null, error));
+        });
+    if (failure.get() != null) {
+      lease.setStatus(RolloutStatus.FAILED, failure.get());
+    }
+    return failure.get() == null;
+  }
+
   private Optional<SqlException> migrateShard(
       ShardProgress known, boolean storesProgress, int endIndex) {
     int shard = known.shard();
@@ -226,6 +262,16 @@ final class RolloutDriver {
     if (storesProgress) {
       lease.renew();
     }
+    Optional<SqlException> failure = runTask(task, known);
+    if (failure.isEmpty()) {
+      lease.updateRollout(
+          rollout -> stopIfSaved(rollout.withProgress(task.getProgress()), endIndex));
+    }
+    return failure;
+  }
+
+  private Optional<SqlException> runTask(ShardTask task, ShardProgress known) {
+    int shard = known.shard();
     try {
       retryWhileUnreachable(() -> {
         if (epoch > FIRST_EPOCH) {
@@ -243,7 +289,6 @@ final class RolloutDriver {
               e.getMessage()));
       return Optional.of(RolloutPlan.addShard(shard, e));
     }
-    lease.updateRollout(rollout -> stopIfSaved(rollout.withProgress(task.getProgress()), endIndex));
     return Optional.empty();
   }
 
@@ -280,7 +325,7 @@ final class RolloutDriver {
   private ShardTask createTask(int shard) {
     String revertedId = plan.spec().revertedId();
     return revertedId != null
-        ? new ShardRevert(context, shard, revertedId, id, epoch)
+        ? new ShardRevert(context, shard, revertedId, id, epoch, plan.spec().allowBreaking())
         : new ShardMigration(context, shard, plan.getScript(shard), id, epoch);
   }
 

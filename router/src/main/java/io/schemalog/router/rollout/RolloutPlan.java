@@ -3,6 +3,8 @@ package io.schemalog.router.rollout;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
 import java.util.List;
@@ -25,9 +27,13 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
       Duration duration,
       int pauseAfter,
       boolean allowBreaking,
+      boolean keepOldNames,
       int shardCount) {
     DdlRules rules = DdlRules.forCluster(shardCount);
-    ParsedScript parsed = ParsedScript.parse(statements, rules);
+    ParsedScript ddl = ParsedScript.parse(statements, rules);
+    RolloutAliases aliases =
+        keepOldNames ? new RolloutAliases(ddl.listColumnRenames(), false) : RolloutAliases.NONE;
+    ParsedScript parsed = ddl.withAliases(aliases);
     List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     shards.forEach(shard -> scriptsByShard.put(shard, parsed));
@@ -40,7 +46,9 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             pauseAfter,
             allowBreaking,
             rules.databaseCollation(),
-            null),
+            null,
+            0,
+            aliases),
         scriptsByShard);
   }
 
@@ -48,14 +56,20 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
     DdlRules rules = DdlRules.forCluster(shardCount, spec.defaultCollation());
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     for (RolloutSpec.Script script : spec.scripts()) {
-      ParsedScript parsed = ParsedScript.parse(script.statements(), rules);
+      ParsedScript parsed =
+          ParsedScript.parse(script.statements(), rules).withAliases(spec.aliases());
       script.shards().forEach(shard -> scriptsByShard.put(shard, parsed));
     }
     return new RolloutPlan(spec, scriptsByShard);
   }
 
-  /** Returns the plan that undoes this one, which is rollout {@code id}, on {@code shards}. */
-  RolloutPlan createRevert(String id, List<Integer> shards, Duration duration, int shardCount) {
+  /** Returns the plan that undoes this one, which is {@code reverted}, on {@code shards}. */
+  RolloutPlan createRevert(
+      Rollout reverted,
+      List<Integer> shards,
+      Duration duration,
+      boolean allowBreaking,
+      int shardCount) {
     return parse(
         new RolloutSpec(
             RolloutSpec.Origin.REVERT,
@@ -63,9 +77,28 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             spec.tables(),
             duration,
             0,
+            allowBreaking,
+            spec.defaultCollation(),
+            reverted.id(),
+            reverted.epoch(),
+            RolloutAliases.NONE),
+        shardCount);
+  }
+
+  /** Returns the plan that makes {@code removal} on all of this one's shards at once. */
+  RolloutPlan createCompletion(RolloutAliases removal, int shardCount) {
+    return parse(
+        new RolloutSpec(
+            RolloutSpec.Origin.COMMAND,
+            List.of(new RolloutSpec.Script(List.copyOf(scriptsByShard.keySet()), List.of())),
+            removal.renames().stream().map(ColumnRename::table).distinct().toList(),
+            Duration.ZERO,
+            0,
             true,
             spec.defaultCollation(),
-            id),
+            null,
+            0,
+            removal),
         shardCount);
   }
 

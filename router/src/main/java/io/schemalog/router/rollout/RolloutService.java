@@ -127,8 +127,12 @@ public final class RolloutService implements SchemaChangeService {
         case RouterRequest.PauseRollout pause -> describe(commands.pause(pause.id()));
         case RouterRequest.ResumeRollout resume -> describe(commands.resume(resume.id()));
         case RouterRequest.CancelRollout cancel -> describe(commands.cancel(cancel.id()));
-        case RouterRequest.RevertRollout revert -> commands.revert(revert.id(), revert.duration());
-        case RouterRequest.PreviewRevert preview -> commands.previewRevert(preview.id());
+        case RouterRequest.RevertRollout revert ->
+            commands.revert(revert.id(), revert.duration(), revert.allowBreaking());
+        case RouterRequest.CompleteRollout complete ->
+            commands.complete(complete.id(), complete.dryRun());
+        case RouterRequest.PreviewRevert preview ->
+            commands.previewRevert(preview.id(), preview.allowBreaking());
         case RouterRequest.GetStatus _ -> throw new AssertionError("answered on the loop");
       };
     } catch (RolloutException | SqlException | UncheckedIOException e) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param pauseAfter the number of canary shards, or 0
  * @param defaultCollation the collation of a new table that declares none
  * @param revertedId the rollout that it undoes. Such a revert has shards, but no statements.
+ * @param revertedEpoch the epoch of that rollout in which the revert was checked
  */
 record RolloutSpec(
     Origin origin,
@@ -23,7 +24,9 @@ record RolloutSpec(
     int pauseAfter,
     boolean allowBreaking,
     Collation defaultCollation,
-    @Nullable String revertedId) {
+    @Nullable String revertedId,
+    long revertedEpoch,
+    RolloutAliases aliases) {
   private static final Collation FORMAT_1_COLLATION = new Collation("utf8mb4_0900_bin");
 
   /** Who started the rollout. */
@@ -71,6 +74,8 @@ record RolloutSpec(
     writer.writeBoolean(allowBreaking);
     writer.writeString(defaultCollation.name());
     writer.writeNullableString(revertedId);
+    writer.writeVarLong(revertedEpoch);
+    aliases.encode(writer);
   }
 
   static RolloutSpec decode(ByteReader reader, int formatVersion) {
@@ -82,6 +87,8 @@ record RolloutSpec(
         reader.readVarInt(),
         reader.readBoolean(),
         formatVersion == 1 ? FORMAT_1_COLLATION : new Collation(reader.readString()),
-        formatVersion == 1 ? null : reader.readNullableString());
+        formatVersion == 1 ? null : reader.readNullableString(),
+        formatVersion == 1 ? 0 : reader.readVarLong(),
+        formatVersion == 1 ? RolloutAliases.NONE : RolloutAliases.decode(reader));
   }
 }

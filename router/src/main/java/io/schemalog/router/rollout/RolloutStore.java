@@ -2,6 +2,8 @@ package io.schemalog.router.rollout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
@@ -22,6 +24,7 @@ import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -201,6 +204,34 @@ final class RolloutStore {
         .map(current -> new Stored(rollout, current.version()));
   }
 
+  /**
+   * Cancels a stopped and fenced rollout for its revert, which was checked in {@code epoch}.
+   *
+   * @throws SqlException if it has been resumed since, so that the check may have missed a shard
+   */
+  void cancelForRevert(String id, long epoch) {
+    while (true) {
+      Stored stored = get(id);
+      Rollout rollout = stored.rollout();
+      boolean isCancelled =
+          rollout.status() == RolloutStatus.CANCELLED
+              || rollout.status() == RolloutStatus.CANCELLING;
+      if (rollout.epoch() == epoch
+          ? rollout.status().isFinal()
+          : isCancelled && rollout.epoch() == epoch + 1) {
+        return;
+      } else if (rollout.epoch() != epoch) {
+        throw new SqlException(
+            SqlError.ROLLOUT_STOPPED,
+            "rollout "
+                + id
+                + " was resumed or cancelled while its revert was checked; nothing was reverted, so repeat 'rollout revert'");
+      }
+      update(
+          stored, rollout.withStatus(RolloutStatus.CANCELLED, null).withDriver(rollout.driver()));
+    }
+  }
+
   Optional<Stored> find(String id) {
     return findRecord(Kind.STATE, id)
         .map(record -> new Stored(decode(record, Rollout::decode), record.version()));
@@ -269,13 +300,14 @@ final class RolloutStore {
     findRecord(Kind.STATE, id).ifPresent(state -> deleteAll(List.of(state)));
   }
 
-  /** Deletes the final rollouts other than those that finished last. */
-  void deleteOldRollouts() {
+  /** Deletes the final rollouts other than those that finished last, and those that are needed. */
+  void deleteOldRollouts(Predicate<String> isNeeded) {
     deleteAll(
         readRecords(getPrefix(Kind.STATE)).stream()
             .filter(state -> decode(state, Rollout::decode).status().isFinal())
             .sorted(Comparator.comparingLong(SystemRecord::version).reversed())
             .skip(RETAINED_FINAL_ROLLOUTS)
+            .filter(state -> !isNeeded.test(parseId(Kind.STATE, state)))
             .toList());
   }
 

@@ -91,15 +91,18 @@ final class ShardMigration implements ShardTask {
     Step step = script.steps().getFirst();
     List<ResolvedStep> resolved = List.of(resolve(step, tables));
     if (needsValidation(resolved)
-        && awaitValidation(resolved).getFirst() instanceof ChangeOutcome.Rejected rejected) {
+        && awaitValidation(context, shard, createRequest(resolved, true)).getFirst()
+            instanceof ChangeOutcome.Rejected rejected) {
       throw rejected.error();
     }
   }
 
-  private List<ChangeOutcome> awaitValidation(List<ResolvedStep> steps) {
+  static List<ChangeOutcome> awaitValidation(
+      RolloutContext context, int shard, ControlRequest.ApplySchemaChanges request) {
+    PrimaryCaller control = context.control();
     while (true) {
       try {
-        return send(steps, true);
+        return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
       } catch (UncheckedIOException e) {
         // A long validation outlasts the request; a shard that is down fails this call too.
         control.callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
@@ -120,7 +123,9 @@ final class ShardMigration implements ShardTask {
     }
     return new ShardProgress(
         shard,
-        completed.isEmpty() ? ShardProgress.State.QUEUED : ShardProgress.State.PENDING,
+        completed.length() <= script.aliasStepCount()
+            ? ShardProgress.State.QUEUED
+            : ShardProgress.State.PENDING,
         count,
         null,
         null);
@@ -235,10 +240,16 @@ final class ShardMigration implements ShardTask {
 
   private List<ChangeOutcome> send(List<ResolvedStep> steps, boolean validateOnly) {
     hasSentChange |= !validateOnly;
-    ControlRequest.ApplySchemaChanges request =
-        new ControlRequest.ApplySchemaChanges(
-            epoch, validateOnly, steps.stream().map(ResolvedStep::encodedChange).toList());
-    return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
+    return control
+        .callPrimary(
+            shard, createRequest(steps, validateOnly), ControlResponse.ChangeOutcomes.class)
+        .outcomes();
+  }
+
+  private ControlRequest.ApplySchemaChanges createRequest(
+      List<ResolvedStep> steps, boolean validateOnly) {
+    return new ControlRequest.ApplySchemaChanges(
+        epoch, validateOnly, steps.stream().map(ResolvedStep::encodedChange).toList());
   }
 
   private void markCompleted(Step step, LogPosition position) {

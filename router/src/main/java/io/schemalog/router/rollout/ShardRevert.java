@@ -1,10 +1,16 @@
 package io.schemalog.router.rollout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -12,7 +18,9 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.Revert;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +35,23 @@ final class ShardRevert implements ShardTask {
   private final String revertedId;
   private final String rolloutId;
   private final long epoch;
+  private final boolean allowBreaking;
   private int savedCount;
   private @Nullable LogPosition finalPosition;
 
-  ShardRevert(RolloutContext context, int shard, String revertedId, String rolloutId, long epoch) {
+  ShardRevert(
+      RolloutContext context,
+      int shard,
+      String revertedId,
+      String rolloutId,
+      long epoch,
+      boolean allowBreaking) {
     this.context = context;
     this.shard = shard;
     this.revertedId = revertedId;
     this.rolloutId = rolloutId;
     this.epoch = epoch;
+    this.allowBreaking = allowBreaking;
   }
 
   static ControlResponse.RolloutChanges fetchChanges(
@@ -60,6 +76,38 @@ final class ShardRevert implements ShardTask {
             alignment.alignTables(history.current().tables()),
             DdlRules.forCluster(context.shardCount()),
             context.scheduler().now()));
+  }
+
+  /** Returns why a stored value of the shard would not survive {@code revert}, if one would not. */
+  static List<String> listValueConflicts(
+      RolloutContext context, int shard, Revert revert, Map<String, TableVersion> tables) {
+    List<String> conflicts = new ArrayList<>();
+    for (Revert.Change change : revert.changes()) {
+      if (change.tables().stream().noneMatch(table -> convertsValues(table, tables))) {
+        continue;
+      }
+      byte[] encoded =
+          ControlRequest.ApplySchemaChanges.encodeChange(
+              new SchemaChange(change.changeId(), "", null, change.tables()));
+      ControlRequest.ApplySchemaChanges request =
+          new ControlRequest.ApplySchemaChanges(
+              0, /* validateOnly= */ true, /* requiresExactValues= */ true, List.of(encoded));
+      if (ShardMigration.awaitValidation(context, shard, request).getFirst()
+          instanceof ChangeOutcome.Rejected rejected) {
+        conflicts.add(
+            "table " + change.tables().getFirst().name() + ": " + rejected.error().getMessage());
+      }
+    }
+    return conflicts;
+  }
+
+  private static boolean convertsValues(TableChange change, Map<String, TableVersion> tables) {
+    return change instanceof TableChange.Alter alter
+        && RowConverter.between(
+                requireNonNull(tables.get(alter.sourceName())).definition(),
+                alter.definition(),
+                alter.fillValues())
+            .canFail();
   }
 
   @Override
@@ -118,10 +166,13 @@ final class ShardRevert implements ShardTask {
   private void sendChanges(List<Revert.Change> changes) {
     for (int start = 0; start < changes.size(); start += MAX_BATCH_CHANGES) {
       ControlRequest request =
-          ControlRequest.ApplySchemaChanges.of(
+          new ControlRequest.ApplySchemaChanges(
               epoch,
+              /* validateOnly= */ false,
+              /* requiresExactValues= */ !allowBreaking,
               changes.subList(start, Math.min(changes.size(), start + MAX_BATCH_CHANGES)).stream()
                   .map(change -> change.toSchemaChange(rolloutId))
+                  .map(ControlRequest.ApplySchemaChanges::encodeChange)
                   .toList());
       List<ChangeOutcome> outcomes =
           context

@@ -134,11 +134,17 @@ final class PendingChanges {
         .filter(column ->
             unknownColumn == null
                 ? failure.error().error() == SqlError.WRONG_VALUE_COUNT
-                    && here.findColumn(column.name()) == null
-                : column.name().equalsIgnoreCase(unknownColumn))
-        .filter(
-            column -> failure.table().lineage().explainAbsence(column, here, elsewhere) == absence)
+                    && here.columns().stream().noneMatch(column::sharesNameWith)
+                : column.hasName(unknownColumn))
+        .filter(column -> explainAbsence(column, here, elsewhere) == absence)
         .toList();
+  }
+
+  /** Aliases are added and removed on all shards at once, so a retry soon gets a final outcome. */
+  private Absence explainAbsence(Column column, TableDefinition here, TableDefinition elsewhere) {
+    return column.alias() != null && here.columns().stream().anyMatch(column::sharesNameWith)
+        ? Absence.PENDING
+        : failure.table().lineage().explainAbsence(column, here, elsewhere);
   }
 
   private SqlException createUnconfirmedError(SqlException cause) {

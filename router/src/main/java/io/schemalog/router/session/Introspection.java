@@ -111,7 +111,7 @@ final class Introspection {
     for (Catalog catalog : listCatalogs(target)) {
       TableDefinition definition = catalog.find(table);
       if (definition != null) {
-        return definition;
+        return definition.withVisibleNames();
       }
     }
     throw RoutingErrors.createNoSuchTable(table);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,7 +91,7 @@ class RolloutControllerTest {
     cluster.run(() -> {
       Router router = cluster.startRouter();
       cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
-      router.commands().revert("r1", Duration.ofMinutes(1));
+      router.commands().revert("r1", Duration.ofMinutes(1), false);
       SimulatedShard last = cluster.shards.getLast();
       last.execute("ALTER TABLE blue RENAME COLUMN b TO note, RENAME COLUMN note TO b");
 
@@ -99,10 +100,10 @@ class RolloutControllerTest {
       assertThat(last.listSavedIds("r2")).isEmpty();
 
       router.commands().cancel("r2");
-      assertThatThrownBy(() -> router.commands().previewRevert("r1"))
+      assertThatThrownBy(() -> router.commands().previewRevert("r1", false))
           .hasMessageContaining("shard 2: column note");
       last.execute("ALTER TABLE blue RENAME COLUMN b TO note, RENAME COLUMN note TO b");
-      router.commands().revert("r1", Duration.ZERO);
+      router.commands().revert("r1", Duration.ZERO, false);
 
       assertThat(cluster.waitUntilStopped("r3")).isEqualTo(RolloutStatus.DONE);
       assertThat(cluster.shards)
@@ -116,7 +117,7 @@ class RolloutControllerTest {
     cluster.run(() -> {
       Router router = cluster.startRouter();
       cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
-      router.commands().revert("r1", Duration.ofDays(1));
+      router.commands().revert("r1", Duration.ofDays(1), false);
       router.commands().pause("r2");
       for (int count = 0; count < 260; count++) {
         router.commands().runStatement("ALTER TABLE green COMMENT '" + count + "'", () -> false);
@@ -125,6 +126,39 @@ class RolloutControllerTest {
 
       List<String> archivedIds = cluster.shards.getLast().listArchivedIds();
       assertThat(archivedIds).contains("r1", "r262").doesNotContain("r3").hasSizeLessThan(240);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void resumeAfterTheCheckOfRevertLeavesNoShardOutsideIt(int remainingChangeCount) {
+    cluster.run(() -> {
+      Router router = cluster.startRouter();
+      Router operator = cluster.startRouter();
+      cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 1));
+      if (remainingChangeCount == 0) {
+        cluster.shards.getFirst().execute("ALTER TABLE blue DROP note");
+      }
+      AtomicInteger checkedShardCount = new AtomicInteger();
+      cluster.requestHook =
+          request -> {
+            if (request instanceof ControlRequest.GetRolloutChanges) {
+              checkedShardCount.incrementAndGet();
+            } else if (checkedShardCount.get() >= SimulatedCluster.SHARD_COUNT) {
+              cluster.requestHook = _ -> {};
+              operator.commands().resume("r1");
+              cluster.waitUntilStopped("r1");
+            }
+          };
+
+      assertThatThrownBy(() -> router.commands().revert("r1", Duration.ZERO, false))
+          .hasMessageContaining("r1 was resumed");
+
+      String id = router.commands().revert("r1", Duration.ZERO, false).rollouts().getFirst().id();
+      assertThat(cluster.waitUntilStopped(id)).isEqualTo(RolloutStatus.DONE);
+      assertThat(cluster.shards)
+          .extracting(shard -> shard.getTables().get("blue").definition().toString())
+          .containsOnly("(id int, b int)");
     });
   }
 

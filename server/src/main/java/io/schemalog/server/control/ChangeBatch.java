@@ -64,6 +64,7 @@ final class ChangeBatch implements SliceScheduler.Task {
    */
   boolean tryJoin(ChangeBatch retry) {
     if (request.validateOnly() != retry.request.validateOnly()
+        || request.requiresExactValues() != retry.request.requiresExactValues()
         || request.epoch() != retry.request.epoch()
         || !getOrdinalsByChangeId().equals(retry.getOrdinalsByChangeId())) {
       return false;
@@ -148,7 +149,7 @@ final class ChangeBatch implements SliceScheduler.Task {
                   SqlError.MALFORMED_PACKET, "Invalid schema change: " + e.getMessage())));
       return;
     }
-    changer.submitChange(change, request.epoch(), request.validateOnly(), listener);
+    changer.submitChange(change, request, listener);
   }
 
   private Map<String, Integer> getOrdinalsByChangeId() {

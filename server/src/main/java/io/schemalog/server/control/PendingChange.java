@@ -40,18 +40,24 @@ final class PendingChange {
   private final PrimaryTerm term;
   private final SchemaChange change;
   private final boolean validateOnly;
+  private final boolean requiresExactValues;
   private final List<String> tableNames;
   private final List<Consumer<ChangeOutcome>> listeners = new ArrayList<>();
   private final List<Validation> validations = new ArrayList<>();
   private final List<TableGates> heldGates = new ArrayList<>();
   private long epoch;
 
-  PendingChange(SchemaChanger changer, SchemaChange change, boolean validateOnly) {
+  PendingChange(
+      SchemaChanger changer,
+      SchemaChange change,
+      boolean validateOnly,
+      boolean requiresExactValues) {
     this.changer = changer;
     this.state = changer.context().state();
     this.term = changer.term();
     this.change = change;
     this.validateOnly = validateOnly;
+    this.requiresExactValues = requiresExactValues;
     this.tableNames = change.tables().stream().map(TableChange::name).toList();
   }
 
@@ -100,7 +106,8 @@ final class PendingChange {
       }
     }
     for (TableChange.Alter alter : alters) {
-      Validation validation = state.rows().startValidation(getSource(alter), alter);
+      Validation validation =
+          state.rows().startValidation(getSource(alter), alter, requiresExactValues);
       if (validation != null) {
         validations.add(validation);
       }

@@ -71,13 +71,18 @@ final class SchemaChanger {
 
   /** Starts {@code change}, or joins the one in progress with its id. */
   void submitChange(
-      SchemaChange change, long epoch, boolean validateOnly, Consumer<ChangeOutcome> listener) {
+      SchemaChange change,
+      ControlRequest.ApplySchemaChanges request,
+      Consumer<ChangeOutcome> listener) {
+    long epoch = request.epoch();
+    boolean validateOnly = request.validateOnly();
     PendingChange running = validateOnly ? null : pendingById.get(change.changeId());
     if (running != null) {
       running.join(epoch, listener);
       return;
     }
-    PendingChange pending = new PendingChange(this, change, validateOnly);
+    PendingChange pending =
+        new PendingChange(this, change, validateOnly, request.requiresExactValues());
     if (!validateOnly) {
       pendingById.put(change.changeId(), pending);
       pending.join(epoch, _ -> pendingById.remove(change.changeId()));

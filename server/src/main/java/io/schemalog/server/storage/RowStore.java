@@ -129,8 +129,17 @@ public final class RowStore {
    * Starts to check the rows of {@code table}, which has no unfinished build or validation, against
    * {@code alter}. Returns null if no row can violate it and it adds no index.
    */
-  public @Nullable Validation startValidation(StoredTable table, TableChange.Alter alter) {
+  public @Nullable Validation startValidation(
+      StoredTable table, TableChange.Alter alter, boolean requiresExactValues) {
     AlterPlan plan = planAlter(table, alter);
+    if (requiresExactValues) {
+      plan =
+          new AlterPlan(
+              plan.source(),
+              plan.target(),
+              plan.converter().requireExactValues(),
+              plan.fillValues());
+    }
     if (!Validation.isNeeded(table, plan, maxRowBytes)) {
       return null;
     }

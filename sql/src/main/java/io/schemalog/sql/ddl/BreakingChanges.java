@@ -108,9 +108,14 @@ public final class BreakingChanges {
   private static void compareColumns(
       String name, Column old, Column current, List<BreakingChange> found) {
     // Even a change of case renames the field in change events.
-    if (!old.name().equals(current.name())) {
+    if (!old.name().equals(current.name()) && !old.name().equals(current.visibleName())) {
       found.add(
           new BreakingChange(Kind.RENAME, "renames column " + name + " to " + current.name()));
+    } else if (old.alias() != null && current.alias() == null) {
+      found.add(
+          new BreakingChange(
+              Kind.RENAME,
+              "removes the alias %s of column %s".formatted(old.alias().name(), name)));
     }
     if (!TypeConversion.isWidening(old.type(), current.type())) {
       String description =

@@ -68,7 +68,8 @@ final class ColumnListBuilder {
               SqlError.CANNOT_REMOVE_ALL_COLUMNS,
               "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
-    return Lineages.deriveLineages(old, columns, lineageResetIds);
+    return Aliases.deriveAliases(
+        table, old, Lineages.deriveLineages(old, columns, lineageResetIds), lineageResetIds);
   }
 
   /** The columns whose definition in this statement says {@code NULL} or {@code DEFAULT NULL}. */

@@ -21,6 +21,7 @@ import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.SetAutoIncrement;
 import io.schemalog.sql.parser.TableName;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Shards almost always have equal definitions, so the last definition built is remembered.
  * Thread-safe.
  */
-public final class DdlResolver {
+public final class DdlResolver implements ChangeResolver {
   private record BuiltDefinition(TableDefinition old, int nextColumnId, TableDefinition result) {}
 
   private final DdlStatement statement;
@@ -66,22 +67,33 @@ public final class DdlResolver {
     return new DdlResolver(statement, rules);
   }
 
-  /** The tables whose versions {@link #resolve} needs, whether or not they exist. */
+  @Override
   public List<String> listTableNames() {
     return tableNames;
   }
 
-  /**
-   * Returns the net change of each table name, or an empty list if the statement has no effect.
-   *
-   * @param tables holds at least the existing tables among {@link #listTableNames}
-   * @param now the value for existing rows of an added column that defaults to the current time
-   * @throws SqlException with MySQL's error number, or naming what a cluster cannot enforce
-   */
+  @Override
   public List<TableChange> resolve(Map<String, TableVersion> tables, Instant now) {
     TableNamespace namespace = new TableNamespace(tableNames, tables);
     applyStatement(statement, namespace);
     return namespace.computeChanges(now);
+  }
+
+  /** Returns the renames of columns that the statement contains. */
+  public List<ColumnRename> listColumnRenames() {
+    List<ColumnRename> renames = new ArrayList<>();
+    if (statement instanceof AlterTable alter) {
+      String table = alter.table().name();
+      for (TableClause clause : alter.clauses()) {
+        if (clause instanceof TableClause.RenameColumn rename) {
+          renames.add(new ColumnRename(table, rename.oldName(), rename.newName()));
+        } else if (clause instanceof TableClause.ChangeColumn change) {
+          renames.add(new ColumnRename(table, change.oldName(), change.column().name()));
+        }
+      }
+    }
+    renames.removeIf(rename -> rename.oldName().equals(rename.newName()));
+    return renames;
   }
 
   private void applyStatement(DdlStatement applied, TableNamespace namespace) {
@@ -92,7 +104,7 @@ public final class DdlResolver {
               create.table(),
               create.ifNotExists(),
               create.source(),
-              definition -> definition,
+              Aliases::removeAliases,
               namespace);
       case CreateTableAsSelect select -> {
         rules.refuseOnCluster("CREATE TABLE ... SELECT");

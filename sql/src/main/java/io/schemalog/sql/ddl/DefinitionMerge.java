@@ -1,6 +1,7 @@
 package io.schemalog.sql.ddl;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
@@ -72,10 +73,18 @@ record DefinitionMerge(
   private void checkColumnNames(List<Column> columns) {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (Column column : columns) {
-      if (!names.add(column.name())) {
-        throw new RevertConflict(
-            "the name " + column.name() + " in table " + table + " belongs to another column");
+      ColumnAlias alias = column.alias();
+      reserveName(column.name(), names);
+      if (alias != null && !alias.name().equalsIgnoreCase(column.name())) {
+        reserveName(alias.name(), names);
       }
+    }
+  }
+
+  private void reserveName(String name, Set<String> names) {
+    if (!names.add(name)) {
+      throw new RevertConflict(
+          "the name " + name + " in table " + table + " belongs to another column");
     }
   }
 

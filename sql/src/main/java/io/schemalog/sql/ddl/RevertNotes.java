@@ -3,6 +3,7 @@ package io.schemalog.sql.ddl;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.value.TypeConversion;
 import java.util.ArrayList;
@@ -44,12 +45,18 @@ final class RevertNotes {
                 .formatted(name, column.type()));
       } else if (!TypeConversion.isWidening(column.type(), oldColumn.type())) {
         notes.add(
-            "newer values of column %s that do not fit %s are rounded or make the revert fail"
+            "newer values of column %s that do not fit %s prevent the revert; --allow-breaking rounds those that can be rounded"
                 .formatted(name, oldColumn.type()));
       }
     }
     for (Column column : current.columns()) {
-      if (old.findColumnById(column.id()) == null) {
+      Column oldColumn = old.findColumnById(column.id());
+      ColumnAlias alias = column.alias();
+      if (oldColumn != null && alias != null && !oldColumn.hasName(alias.name())) {
+        notes.add(
+            "the name %s of column %s.%s stops working"
+                .formatted(alias.name(), table, oldColumn.name()));
+      } else if (oldColumn == null) {
         notes.add(
             "values written to the added column %s.%s are discarded"
                 .formatted(table, column.name()));

@@ -145,7 +145,7 @@ final class ExpressionBinder {
   }
 
   private Expression.Field bindColumn(Expression.Source source, String name, String clause) {
-    int ordinal = definition.findOrdinal(name);
+    int ordinal = definition.resolveOrdinal(name);
     if (ordinal < 0) {
       throw createUnknownColumnError(name, clause);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -113,12 +114,18 @@ final class MergedLayout {
   private void addCommonColumns(int[] firstIndexes) {
     for (Column column : getDefinition(0).columns()) {
       int[] ordinals =
-          plans.stream().mapToInt(plan -> plan.definition().findOrdinal(column.name())).toArray();
+          plans.stream().mapToInt(plan -> findNamesake(column, plan.definition())).toArray();
       if (Arrays.stream(ordinals).allMatch(ordinal -> ordinal >= 0)) {
         Arrays.setAll(ordinals, plan -> ordinals[plan] + firstIndexes[plan]);
         addColumn(ordinals);
       }
     }
+  }
+
+  private static int findNamesake(Column column, TableDefinition definition) {
+    int ordinal = definition.resolveOrdinal(column.name());
+    ColumnAlias alias = column.alias();
+    return ordinal >= 0 || alias == null ? ordinal : definition.resolveOrdinal(alias.name());
   }
 
   private void addColumn(int[] indexes) {

@@ -160,7 +160,7 @@ public final class Query {
   /** Returns the first column that the query names and {@code definition} lacks. */
   public @Nullable String findUnknownColumn(TableDefinition definition) {
     return shape.columnNames().stream()
-        .filter(name -> definition.findOrdinal(name) < 0)
+        .filter(name -> definition.resolveOrdinal(name) < 0)
         .findFirst()
         .orElse(null);
   }
@@ -186,7 +186,7 @@ public final class Query {
 
   /** Returns whether a route computed with one definition also holds for the other. */
   public boolean routesAlike(TableDefinition first, TableDefinition second) {
-    return first.equals(second) || ShardSelector.routesAlike(shape.statement(), first, second);
+    return first.equals(second) || ShardSelector.routesAlike(shape, first, second);
   }
 
   Shape shape() {
@@ -226,9 +226,7 @@ public final class Query {
   @Nullable Object[] listInsertedValues(int ordinal, Column column) {
     List<String> names = ((Statement.Insert) shape.statement()).columns();
     int valueIndex = names == null ? ordinal : names.size() - 1;
-    while (names != null
-        && valueIndex >= 0
-        && !names.get(valueIndex).equalsIgnoreCase(column.name())) {
+    while (names != null && valueIndex >= 0 && !column.hasName(names.get(valueIndex))) {
       valueIndex--;
     }
     Object omittedValue = column.autoIncrement() ? null : Parameters.DEFAULT;

@@ -1,6 +1,7 @@
 package io.schemalog.sql.query;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Plans one statement against one table definition. */
 final class QueryPlanner {
@@ -52,11 +54,13 @@ final class QueryPlanner {
     for (Statement.Item item : select.items()) {
       Expression expression = item.expression();
       if (expression != null) {
-        addOutput(item.name(), binder.bind(expression, FIELD_LIST), select);
+        String columnName = expression instanceof Expression.Name name ? name.name() : null;
+        addOutput(item.name(), columnName, binder.bind(expression, FIELD_LIST), select);
         continue;
       }
       for (Column column : definition.columns()) {
-        addOutput(column.name(), binder.bindColumn(column.name(), FIELD_LIST), select);
+        String name = column.visibleName();
+        addOutput(name, name, binder.bindColumn(name, FIELD_LIST), select);
       }
     }
     Plan.Selection selection = bindSelection(select.selection());
@@ -77,7 +81,11 @@ final class QueryPlanner {
     return new Plan.Select(selection, aggregates, outputs, distinct, partial, select.locking());
   }
 
-  private void addOutput(String name, Expression expression, Statement.Select select) {
+  /**
+   * {@code columnName} is how the statement refers to the column, unless the output is computed.
+   */
+  private void addOutput(
+      String name, @Nullable String columnName, Expression expression, Statement.Select select) {
     if (!select.aggregates().isEmpty() && ExpressionBinder.readsColumn(expression)) {
       throw new SqlException(
           SqlError.MIXED_AGGREGATE_AND_COLUMNS,
@@ -94,6 +102,11 @@ final class QueryPlanner {
         expression instanceof Expression.Field field
             ? definition.findColumnById(field.columnId())
             : null;
+    ColumnAlias alias = source == null ? null : source.alias();
+    if (source != null && alias != null && alias.name().equalsIgnoreCase(columnName)) {
+      // Drivers report the source's name, which must not depend on how far the rename is.
+      source = source.withName(alias.name());
+    }
     outputs.add(new Plan.Output(expression, type));
     columns.add(new ResultColumn(name, type, source == null || source.nullable(), source));
   }

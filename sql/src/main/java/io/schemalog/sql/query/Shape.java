@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
@@ -90,10 +91,10 @@ final class Shape {
     return ownPlans;
   }
 
-  /** Returns a condition that restricts {@code columnName} to a list of values. */
-  @Nullable ColumnCondition findEquality(String columnName) {
+  /** Returns a condition that restricts {@code column} to a list of values. */
+  @Nullable ColumnCondition findEquality(Column column) {
     for (int index = 0; index < equalities.size(); index++) {
-      if (((Expression.Name) equalities.get(index).column()).name().equalsIgnoreCase(columnName)) {
+      if (column.hasName(((Expression.Name) equalities.get(index).column()).name())) {
         return equalities.get(index);
       }
     }

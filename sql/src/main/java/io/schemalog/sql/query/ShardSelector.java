@@ -40,26 +40,36 @@ final class ShardSelector {
     this.evaluator = new Evaluator(query.parameters(), query.kind().isWrite());
   }
 
-  static boolean routesAlike(Statement statement, TableDefinition first, TableDefinition second) {
+  static boolean routesAlike(Shape shape, TableDefinition first, TableDefinition second) {
     int firstOrdinal = first.primaryKeyOrdinals().getFirst();
     int secondOrdinal = second.primaryKeyOrdinals().getFirst();
     Column firstKey = first.columns().get(firstOrdinal);
     Column secondKey = second.columns().get(secondOrdinal);
     boolean sameColumn =
-        (statement instanceof Statement.Insert insert && insert.columns() == null)
+        (shape.statement() instanceof Statement.Insert insert && insert.columns() == null)
             ? firstOrdinal == secondOrdinal
-            : firstKey.name().equalsIgnoreCase(secondKey.name());
+            : areNamedAlike(shape, firstKey, secondKey);
     return sameColumn
         && firstKey.type().family() == secondKey.type().family()
         && firstKey.type().scale() == secondKey.type().scale()
         && KeyCodec.hasSameOrder(firstKey.type(), secondKey.type());
   }
 
+  /** Returns whether each name in {@code shape} refers to both columns or to neither. */
+  private static boolean areNamedAlike(Shape shape, Column first, Column second) {
+    if (first.alias() == null && second.alias() == null) {
+      return first.name().equalsIgnoreCase(second.name());
+    }
+    return first.sharesNameWith(second)
+        && shape.columnNames().stream()
+            .allMatch(name -> first.hasName(name) == second.hasName(name));
+  }
+
   Route computeRoute() {
     if (query.shape().statement() instanceof Statement.Insert) {
       return routeRows();
     }
-    ColumnCondition equality = query.shape().findEquality(keyColumn.name());
+    ColumnCondition equality = query.shape().findEquality(keyColumn);
     List<Object> keyValues =
         equality == null ? null : equality.evaluateKeyValues(evaluator, keyColumn.type());
     if (keyValues == null) {

@@ -119,7 +119,8 @@ final class UnsignedParameters {
   }
 
   private boolean isUnsignedColumn(String name) {
-    Column column = definition.findColumn(name);
+    int ordinal = definition.resolveOrdinal(name);
+    Column column = ordinal < 0 ? null : definition.columns().get(ordinal);
     return column != null && column.type().kind() == TypeKind.BIGINT && column.type().unsigned();
   }
 }

@@ -3,6 +3,7 @@ package io.schemalog.stream.json;
 import static io.schemalog.stream.json.JsonText.quote;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.FillValue;
@@ -92,6 +93,7 @@ final class SchemaEventJson {
 
   private static String formatColumn(
       Column column, int ordinal, Function<Column, String> extraMembers) {
+    ColumnAlias alias = column.alias();
     ColumnType type = column.type();
     return "{\"name\":"
         + quote(column.name())
@@ -116,6 +118,7 @@ final class SchemaEventJson {
         + column.autoIncrement()
         + ",\"defaultValueExpression\":"
         + formatDefault(column)
+        + (alias == null ? "" : ",\"alias\":" + quote(alias.name()))
         + extraMembers.apply(column)
         + "}";
   }

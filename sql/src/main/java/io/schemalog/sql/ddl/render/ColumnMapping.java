@@ -33,7 +33,20 @@ final class ColumnMapping {
 
   static ColumnMapping matchByName(TableDefinition from, TableDefinition to) {
     return new ColumnMapping(
-        from, to, to.columns().stream().mapToInt(column -> from.findOrdinal(column.name())));
+        from, to, to.columns().stream().mapToInt(column -> findNamesake(column, from, to)));
+  }
+
+  /** A column that only one side has renamed is paired through its alias. */
+  private static int findNamesake(Column column, TableDefinition from, TableDefinition to) {
+    int ordinal = from.findOrdinal(column.name());
+    return ordinal >= 0
+        ? ordinal
+        : IntStream.range(0, from.columns().size())
+            .filter(index ->
+                from.columns().get(index).sharesNameWith(column)
+                    && to.findColumn(from.columns().get(index).name()) == null)
+            .findFirst()
+            .orElse(-1);
   }
 
   List<Column> listDroppedColumns() {

@@ -1,6 +1,7 @@
 package io.schemalog.sql.ddl.render;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
@@ -64,9 +65,15 @@ public final class DefinitionDiff {
         SqlText.formatColumnAttributes(source, table.collation()),
         SqlText.formatColumnAttributes(column, table.collation()),
         lines);
+    addIfDifferent("alias of column " + name, formatAlias(source), formatAlias(column), lines);
     if (mapping.isMoved(ordinal)) {
       lines.add("~ column " + name + ": moved " + position);
     }
+  }
+
+  private static String formatAlias(Column column) {
+    ColumnAlias alias = column.alias();
+    return alias == null ? "none" : SqlText.quoteIdentifier(alias.name());
   }
 
   private static List<String> formatIndexes(TableDefinition table) {
