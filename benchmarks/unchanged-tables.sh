@@ -9,7 +9,7 @@ rate=${RATE:-2000}
 seconds=${SECONDS_PER_RUN:-15}
 warm_up=${WARM_UP:-60s}
 rounds=${ROUNDS:-3}
-kinds=${KINDS:-none change_type none migrate_tables none build_index}
+kinds=${KINDS:-none change_type none migrate_tables none build_index none catch_up}
 
 schemalog=$(dirname "$0")/../bin/schemalog
 work=$(mktemp -d)
@@ -26,10 +26,23 @@ run_rollout() {
 none() { sleep 0.2; }
 
 change_type() {
+  local start=$SECONDS
   run_sql <<<"ALTER TABLE large MODIFY amount VARCHAR(20); ALTER TABLE large MODIFY amount INT"
+  echo "two type changes took $((SECONDS - start)) s"
 }
 
-build_index() { run_sql <<<"CREATE INDEX by_code ON large (code); DROP INDEX by_code ON large"; }
+# The replicas build the index after the primary, so it is dropped only after as long again.
+build_index() {
+  local start=$SECONDS
+  run_sql <<<"CREATE INDEX by_code ON large (code)"
+  echo "CREATE INDEX took $((SECONDS - start)) s"
+  sleep $((SECONDS - start))
+  run_sql <<<"DROP INDEX by_code ON large"
+}
+
+catch_up() {
+  "$schemalog" stream "${cluster[@]}" --from earliest --until now >/dev/null
+}
 
 migrate_tables() { run_rollout add && run_rollout drop; }
 

@@ -110,6 +110,9 @@ final class PendingChange {
           state.rows().startValidation(getSource(alter), alter, requiresExactValues);
       if (validation != null) {
         validations.add(validation);
+        if (validateOnly) {
+          validation.markDryRun();
+        }
       }
     }
     changer.context().slices().startMaintenance(this::runValidationStep);

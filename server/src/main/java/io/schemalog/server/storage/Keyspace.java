@@ -18,6 +18,14 @@ record Keyspace(int id) {
     return result;
   }
 
+  boolean containsKey(byte[] prefixedKey) {
+    int prefix = 0;
+    for (int index = 0; index < PREFIX_BYTES; index++) {
+      prefix = (prefix << Byte.SIZE) | (prefixedKey[index] & 0xFF);
+    }
+    return prefix == id;
+  }
+
   static byte[] removePrefix(byte[] prefixedKey) {
     return Arrays.copyOfRange(prefixedKey, PREFIX_BYTES, prefixedKey.length);
   }

@@ -4,11 +4,10 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.server.memory.MemoryLimits;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,7 @@ final class OrderedMap implements KeyValueSink {
 
   private final MemoryLimits limits;
   private final ValuePool pool = new ValuePool();
+  private final StepReader stepReader = new StepReader();
   private final SnapshotLedger ledger = new SnapshotLedger();
   private WeakReference<SnapshotGroup> snapshots = new WeakReference<>(new SnapshotGroup());
   private long generation;
@@ -90,26 +90,18 @@ final class OrderedMap implements KeyValueSink {
     return discarded;
   }
 
-  /** Returns the entries for one step of a sliced task; fewer than a step's worth are the last. */
-  List<SortedView.Entry> readStep(Keyspace keyspace, byte[] from) {
-    List<SortedView.Entry> step = new ArrayList<>(SliceScheduler.ROWS_PER_STEP);
-    if (discarded) {
-      return step;
-    }
-    Iterator<SortedView.Entry> entries = keyspace.scanFrom(getCurrentView(), from);
-    while (step.size() < SliceScheduler.ROWS_PER_STEP && entries.hasNext()) {
-      step.add(entries.next());
-    }
-    return step;
+  /**
+   * Passes one step's worth of entries from {@code from} on to {@code visitor}, which may write but
+   * must neither keep the key nor start another step. Returns where the next step starts, or null
+   * at the end.
+   */
+  byte @Nullable [] visitStep(Keyspace keyspace, byte[] from, BiConsumer<byte[], byte[]> visitor) {
+    return discarded ? null : stepReader.visitStep(root, keyspace, from, visitor);
   }
 
   /** Returns a task that removes every key of {@code keyspace}. */
   SliceScheduler.Task createReclamation(Keyspace keyspace) {
-    return () -> {
-      List<SortedView.Entry> entries = readStep(keyspace, Keyspace.EMPTY);
-      entries.forEach(entry -> write(entry.key(), null));
-      return entries.size() < SliceScheduler.ROWS_PER_STEP;
-    };
+    return () -> visitStep(keyspace, Keyspace.EMPTY, (key, _) -> write(key, null)) == null;
   }
 
   /** Returns an estimate of the heap that the entries occupy. */

@@ -38,6 +38,15 @@ sealed class PackedKeys permits TreeNode {
     return Arrays.copyOfRange(bytes, offsets[index], offsets[index + 1]);
   }
 
+  /** Copies a key into {@code reusable} if that has its length, or else into a new array. */
+  final byte[] copyKey(int index, byte[] reusable) {
+    if (reusable.length != offsets[index + 1] - offsets[index]) {
+      return copyKey(index);
+    }
+    System.arraycopy(bytes, offsets[index], reusable, 0, reusable.length);
+    return reusable;
+  }
+
   /** Searches from {@code fromIndex} on, with the result of {@link Arrays#binarySearch}. */
   final int searchKey(int fromIndex, byte[] key) {
     int low = fromIndex;

@@ -100,6 +100,9 @@ final class RowFormats {
 
   /** Resets {@code cursor} to the result of {@link #decode}, without a copy if possible. */
   RowCursor openRow(byte[] value, RowCursor cursor) {
+    if (value[0] == currentNumber) {
+      return cursor.reset(value, 1, value.length - 1);
+    }
     ByteReader reader = new ByteReader(value);
     return reader.readVarInt() == currentNumber
         ? cursor.reset(value, reader.position(), reader.remaining())

@@ -27,11 +27,13 @@ record SecondaryIndex(
   }
 
   byte[] encodeEntry(byte[] primaryKey, byte[] row) {
-    return encodeEntry(primaryKey, 0, new RowCursor().reset(row), new ByteWriter(48));
+    ByteWriter writer = new ByteWriter(48);
+    writeEntry(primaryKey, 0, new RowCursor().reset(row), writer);
+    return writer.toByteArray();
   }
 
   /** The primary key is {@code key} from {@code keyOffset} on. Overwrites {@code writer}. */
-  byte[] encodeEntry(byte[] key, int keyOffset, RowCursor row, ByteWriter writer) {
+  void writeEntry(byte[] key, int keyOffset, RowCursor row, ByteWriter writer) {
     int length = key.length - keyOffset;
     writer.clear();
     writer.writeInt(keyspace.id());
@@ -39,7 +41,6 @@ record SecondaryIndex(
     writer.writeRaw(key, keyOffset, length);
     writer.writeByte(length >>> Byte.SIZE);
     writer.writeByte(length);
-    return writer.toByteArray();
   }
 
   static byte[] decodePrimaryKey(byte[] entry) {

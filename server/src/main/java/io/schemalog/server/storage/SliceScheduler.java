@@ -7,21 +7,27 @@ import java.util.function.LongSupplier;
 
 /**
  * Runs long tasks on the event loop in short slices, round-robin, so that a query waits for at most
- * one slice. While the server has queries, maintenance gets about a tenth of the time and a limited
- * allocation rate, because the collections that it causes pause queries too; see
+ * one slice. While the server has queries, maintenance gets up to half of the time, less if no core
+ * is spare, and the collections that it causes may pause queries for 1/200 of the time; see
  * journal/ddl-and-unchanged-tables.md. Owned by the event loop.
  */
 public final class SliceScheduler {
   /** The number of rows that a task should process in one step. */
   public static final int ROWS_PER_STEP = 16;
 
-  /** The minimum time between slices of maintenance while the server has queries. */
-  private static final long MIN_PAUSE_NANOS = 1_000_000;
+  /** Keeps the queries that such a collection delays beyond the 99th percentile. */
+  private static final int PAUSE_PER_COLLECTION_TIME = 200;
 
-  /** Limits maintenance to 5 MB of allocation a second while the server has queries. */
-  private static final long PAUSE_NANOS_PER_ALLOCATED_BYTE = 200;
+  /** A slice that is this long was preempted: other threads need the core. */
+  private static final long PREEMPTED_SLICE_NANOS = 500_000;
+
+  private static final int PAUSE_PER_PREEMPTED_TIME = 10;
+
+  /** Bounds the pause after a full collection, or after a stall of the whole process. */
+  private static final long MAX_PAUSE_NANOS = 2_000_000_000;
 
   private static final long SLICE_NANOS = 100_000;
+  private static final long MAINTENANCE_SLICE_NANOS = 50_000;
   private static final long BUSY_NANOS = 100_000_000;
 
   /** Ends a slice under a simulated clock, which does not advance while a task runs. */
@@ -42,8 +48,8 @@ public final class SliceScheduler {
   private long busyUntilNanos;
 
   /**
-   * Creates a scheduler that counts the growth of {@code usedHeapBytes} during a slice as its
-   * allocation, and divides the pauses of maintenance by {@code speed}.
+   * Creates a scheduler that takes a decrease of {@code usedHeapBytes} during a slice for a
+   * collection, and divides the pauses of maintenance by {@code speed}.
    */
   public SliceScheduler(EventLoop loop, LongSupplier usedHeapBytes, int speed) {
     this.loop = loop;
@@ -101,11 +107,9 @@ public final class SliceScheduler {
       scheduleSlice(0);
     }
 
-    private void scheduleSlice(long allocatedBytes) {
+    private void scheduleSlice(long pauseNanos) {
       if (!scheduled && !tasks.isEmpty()) {
         scheduled = true;
-        long pauseNanos =
-            Math.max(MIN_PAUSE_NANOS, allocatedBytes * PAUSE_NANOS_PER_ALLOCATED_BYTE);
         // The loop polls its sockets before it runs a timer, but not between tasks from execute().
         loop.schedule(Duration.ofNanos(paced && isBusy() ? pauseNanos / speed : 0), this::runSlice);
       }
@@ -113,7 +117,8 @@ public final class SliceScheduler {
 
     private void runSlice() {
       long startBytes = paced ? usedHeapBytes.getAsLong() : 0;
-      long deadline = loop.nanoTime() + SLICE_NANOS;
+      long startNanos = loop.nanoTime();
+      long deadline = startNanos + (paced ? MAINTENANCE_SLICE_NANOS : SLICE_NANOS);
       for (int step = 0; step < MAX_STEPS_PER_SLICE && !tasks.isEmpty(); step++) {
         Task task = tasks.remove();
         if (!task.runStep()) {
@@ -124,7 +129,17 @@ public final class SliceScheduler {
         }
       }
       scheduled = false;
-      scheduleSlice(paced ? usedHeapBytes.getAsLong() - startBytes : 0);
+      scheduleSlice(paced ? computePauseNanos(loop.nanoTime() - startNanos, startBytes) : 0);
+    }
+
+    private long computePauseNanos(long sliceNanos, long startBytes) {
+      if (sliceNanos < PREEMPTED_SLICE_NANOS) {
+        return Math.max(sliceNanos, MAINTENANCE_SLICE_NANOS);
+      }
+      boolean collected = usedHeapBytes.getAsLong() < startBytes;
+      return Math.min(
+          MAX_PAUSE_NANOS,
+          sliceNanos * (collected ? PAUSE_PER_COLLECTION_TIME : PAUSE_PER_PREEMPTED_TIME));
     }
   }
 }

@@ -6,7 +6,6 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.protocol.change.RowImages;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One table's rows, under whatever name it has. Owned by the event loop. */
@@ -110,15 +109,15 @@ public final class StoredTable {
   }
 
   /** Moves a row to its new primary key in the format that it has, so that it does not grow. */
-  void moveRow(SortedView.Entry entry, TableLayout.Rekeying rekeying) {
-    byte[] row = layout.formats().decode(entry.value());
+  void moveRow(byte[] storageKey, byte[] storedValue, TableLayout.Rekeying rekeying) {
+    byte[] row = layout.formats().decode(storedValue);
     byte[] key = layout.encodePrimaryKey(row);
     if (map.getCurrentView().get(rekeying.superseded().addPrefix(key)) == null) {
-      var _ = replaceValue(layout.getStorageKey(key), entry.value());
+      var _ = replaceValue(layout.getStorageKey(key), storedValue);
       layout.updateIndexes(key, null, row, map);
       observeAutoIncrement(row);
     }
-    var _ = replaceValue(entry.key(), null);
+    var _ = replaceValue(storageKey, null);
   }
 
   public long getRowCount() {
@@ -157,25 +156,22 @@ public final class StoredTable {
     } else if (map.retainsTooMuch()) {
       return false;
     }
-    List<SortedView.Entry> entries = map.readStep(layout.rows(), compactionKey);
-    entries.forEach(this::compactRow);
-    if (entries.size() < SliceScheduler.ROWS_PER_STEP) {
+    compactionKey = map.visitStep(layout.rows(), compactionKey, this::compactRow);
+    if (compactionKey == null) {
       finishCompaction(skippedBytes);
-      return true;
     }
-    compactionKey = Keyspace.computeSuccessor(Keyspace.removePrefix(entries.getLast().key()));
-    return false;
+    return compactionKey == null;
   }
 
-  private void compactRow(SortedView.Entry entry) {
-    byte[] row = layout.formats().decode(entry.value());
+  private void compactRow(byte[] storageKey, byte[] storedValue) {
+    byte[] row = layout.formats().decode(storedValue);
     byte[] value = layout.formats().encode(row);
-    int growthBytes = value.length - entry.value().length;
+    int growthBytes = value.length - storedValue.length;
     maxRowBytes = Math.max(maxRowBytes, row.length);
     if (!budget.hasPhysicalRoom(growthBytes)) {
       skippedBytes += growthBytes;
-    } else if (!Arrays.equals(value, entry.value())) {
-      var _ = replaceValue(entry.key(), value);
+    } else if (!Arrays.equals(value, storedValue)) {
+      var _ = replaceValue(storageKey, value);
       setDeferredBytes(deferredBytes - Math.max(0, growthBytes));
     }
   }

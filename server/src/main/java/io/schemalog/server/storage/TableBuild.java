@@ -60,28 +60,25 @@ final class TableBuild implements SliceScheduler.Task {
     }
     TableLayout layout = table.layout();
     TableLayout.Rekeying rekeying = layout.rekeying();
-    List<SortedView.Entry> entries =
-        map.readStep(rekeying == null ? layout.rows() : rekeying.source(), nextKey);
-    for (SortedView.Entry entry : entries) {
-      if (rekeying == null) {
-        indexRow(layout, entry);
-      } else {
-        table.moveRow(entry, rekeying);
-      }
-    }
-    if (entries.size() < SliceScheduler.ROWS_PER_STEP) {
+    byte[] next =
+        rekeying == null
+            ? map.visitStep(layout.rows(), nextKey, (key, value) -> indexRow(layout, key, value))
+            : map.visitStep(
+                rekeying.source(), nextKey, (key, value) -> table.moveRow(key, value, rekeying));
+    if (next == null) {
       onFinished.run();
     } else {
-      nextKey = Keyspace.computeSuccessor(Keyspace.removePrefix(entries.getLast().key()));
+      nextKey = next;
     }
     return ended;
   }
 
-  private void indexRow(TableLayout layout, SortedView.Entry entry) {
-    RowCursor row = layout.formats().openRow(entry.value(), cursor);
-    for (SecondaryIndex index : layout.indexes()) {
+  private void indexRow(TableLayout layout, byte[] key, byte[] value) {
+    RowCursor row = layout.formats().openRow(value, cursor);
+    for (int ordinal = 0; ordinal < layout.indexes().size(); ordinal++) {
+      SecondaryIndex index = layout.indexes().get(ordinal);
       if (!index.complete()) {
-        loader.addRow(index, entry.key(), row);
+        loader.addRow(index, key, row);
       }
     }
   }

@@ -289,7 +289,7 @@ final class TreeNode extends PackedKeys {
     values[index] = value;
   }
 
-  private byte[] getValue(int index) {
+  byte[] getValue(int index) {
     return values == null ? Keyspace.EMPTY : (byte[]) values[index];
   }
 

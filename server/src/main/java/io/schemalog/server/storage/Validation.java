@@ -53,6 +53,8 @@ public final class Validation {
 
   private @Nullable SqlException violation;
   private long growthBytes;
+  private boolean measuresIndexes;
+  private long unbuiltIndexBytes;
 
   Validation(
       OrderedMap map,
@@ -111,25 +113,28 @@ public final class Validation {
         .toList();
   }
 
+  /**
+   * Tells, before the first step, that the change will not be applied. Indexes that only have to
+   * fit in memory are then measured instead of built.
+   */
+  public void markDryRun() {
+    measuresIndexes = !needsConvertedRows;
+  }
+
   /** Checks some more rows, and returns whether the scan has ended or has found a violation. */
   public boolean runStep() {
     byte[] from = nextKey;
     if (from != null && violation == null) {
       boolean needsRoom = table.getRowCount() > 0 && (growthBytes > 0 || !indexes.isEmpty());
-      if (needsRoom && !budget.hasRoomForRewrite(growthBytes)) {
+      if (needsRoom && !budget.hasRoomForRewrite(growthBytes + unbuiltIndexBytes)) {
         violation = budget.runMaintenanceStep() ? null : budget.createFullError(alter.name());
         return violation != null;
       } else if (needsRoom && map.retainsTooMuch()) {
         return false;
       }
       long sizeBytes = map.sizeBytes();
-      List<SortedView.Entry> entries = map.readStep(plan.source().rows(), from);
-      entries.forEach(this::checkStoredRow);
+      nextKey = map.visitStep(plan.source().rows(), from, this::checkStoredRow);
       budget.recordAdmission(map.sizeBytes() - sizeBytes);
-      nextKey =
-          entries.size() < SliceScheduler.ROWS_PER_STEP
-              ? null
-              : Keyspace.computeSuccessor(Keyspace.removePrefix(entries.getLast().key()));
     }
     return nextKey == null || violation != null;
   }
@@ -177,16 +182,21 @@ public final class Validation {
     return taken;
   }
 
-  private void checkStoredRow(SortedView.Entry entry) {
+  private void checkStoredRow(byte[] key, byte[] value) {
     RowFormats formats = plan.source().formats();
     if (needsConvertedRows) {
-      checkRow(Keyspace.removePrefix(entry.key()), null, formats.decode(entry.value()));
+      checkRow(Keyspace.removePrefix(key), null, formats.decode(value));
     } else if (violation == null) {
-      RowCursor row = formats.openRow(entry.value(), cursor);
+      RowCursor row = formats.openRow(value, cursor);
       try {
         plan.converter().checkRow(row);
-        for (SecondaryIndex index : indexes) {
-          loader.addRow(index, entry.key(), row);
+        // An iterator would be most of what the scan allocates.
+        for (int ordinal = 0; ordinal < indexes.size(); ordinal++) {
+          if (measuresIndexes) {
+            unbuiltIndexBytes += loader.measureRow(indexes.get(ordinal), key, row);
+          } else {
+            loader.addRow(indexes.get(ordinal), key, row);
+          }
         }
       } catch (SqlException e) {
         violation = e;
@@ -204,7 +214,7 @@ public final class Validation {
       if (measuresRows) {
         growthBytes += measureGrowth(key, after, newRow) - measureGrowth(key, before, oldRow);
       }
-      for (SecondaryIndex index : indexes) {
+      for (SecondaryIndex index : measuresIndexes ? List.<SecondaryIndex>of() : indexes) {
         index.update(key, oldRow, newRow, map);
         if (newRow != null
             && index.definition().isUnique()

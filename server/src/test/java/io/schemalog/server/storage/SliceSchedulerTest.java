@@ -7,38 +7,63 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SliceSchedulerTest {
-  private static final long TASK_BYTES = 100_000_000;
-  private static final int SPEED = 3;
+  private static final Duration STEP = Duration.ofNanos(25_000);
+  private static final Duration STALL = Duration.ofMillis(2);
+  private static final Duration RUN = Duration.ofSeconds(10);
 
   private final SteppedLoop loop = new SteppedLoop();
   private long usedHeapBytes;
-  private final SliceScheduler slices = new SliceScheduler(loop, () -> usedHeapBytes, SPEED);
+  private final SliceScheduler slices = new SliceScheduler(loop, () -> usedHeapBytes, 1);
+  private long workNanos;
 
   @Test
-  void maintenanceHasLimitedAllocationRateUntilQueriesStop() {
-    slices.addMaintenance(this::allocateStep);
-    runQueriesForOneSecond();
-    assertThat(usedHeapBytes).isBetween(SPEED * 4_800_000L, SPEED * 5_200_000L);
-    loop.runFor(Duration.ofMillis(300));
-    assertThat(usedHeapBytes).isEqualTo(TASK_BYTES);
+  void maintenanceThatCausesNoCollectionGetsHalfOfTheTime() {
+    slices.addMaintenance(() -> runStep(STEP));
+    assertThat(measureShareUnderQueries()).isBetween(0.49, 0.51);
   }
 
   @Test
-  void awaitedTaskHasNoAllocationLimit() {
-    slices.add(this::allocateStep);
-    runQueriesForOneSecond();
-    assertThat(usedHeapBytes).isEqualTo(TASK_BYTES);
+  void collectionsThatMaintenanceCausesTakeHalfAPercentOfTheTime() {
+    slices.addMaintenance(this::collectInStep);
+    assertThat(measureShareUnderQueries()).isBetween(0.0045, 0.0055);
   }
 
-  private boolean allocateStep() {
-    usedHeapBytes += 2_000;
-    return usedHeapBytes == TASK_BYTES;
+  @Test
+  void preemptedMaintenanceYieldsTheCore() {
+    slices.addMaintenance(() -> runStep(STALL));
+    assertThat(measureShareUnderQueries()).isBetween(0.08, 0.1);
   }
 
-  private void runQueriesForOneSecond() {
-    for (int count = 0; count < 100; count++) {
+  @Test
+  void maintenanceWithoutQueriesIsNotPaced() {
+    slices.addMaintenance(this::collectInStep);
+    loop.runFor(RUN.plusSeconds(1));
+    assertThat(workNanos).isEqualTo(RUN.toNanos());
+  }
+
+  @Test
+  void awaitedTaskIsNotPaced() {
+    slices.add(this::collectInStep);
+    assertThat(measureShareUnderQueries()).isEqualTo(1);
+  }
+
+  private boolean collectInStep() {
+    usedHeapBytes--;
+    return runStep(STALL);
+  }
+
+  private boolean runStep(Duration duration) {
+    loop.advanceClock(duration);
+    workNanos += duration.toNanos();
+    return workNanos >= RUN.toNanos();
+  }
+
+  private double measureShareUnderQueries() {
+    long startNanos = loop.nanoTime();
+    while (loop.nanoTime() - startNanos < RUN.toNanos()) {
       slices.recordQuery();
       loop.runFor(Duration.ofMillis(10));
     }
+    return (double) workNanos / RUN.toNanos();
   }
 }
