@@ -36,6 +36,12 @@ public final class Settings {
     NEVER
   }
 
+  /** Whether a router's query loops may delay events to handle several in one wake-up. */
+  public enum PollBatchingMode {
+    AUTO,
+    NEVER
+  }
+
   /** How a read on a primary is made linearizable. */
   public enum PrimaryReadMode {
     AUTO,
@@ -109,6 +115,12 @@ public final class Settings {
           Setting.ofCountOrAuto(
               "router_threads",
               "Query threads of each router; auto is 2 from 32 shards unless servers are packed, and otherwise 1."));
+  public static final Setting<PollBatchingMode> ROUTER_POLL_BATCHING =
+      declare(
+          Setting.ofChoice(
+              "router_poll_batching",
+              PollBatchingMode.AUTO,
+              "auto lets a busy router add a tenth to the latency of a slow network, to save CPU; never does not."));
   public static final Setting<Optional<Duration>> STREAM_BATCH_DELAY =
       declare(
           Setting.ofDurationOrAuto(

@@ -27,6 +27,7 @@ public final class QueryRouter {
   private final RoutingContext context;
   private final HedgeScheduler hedges;
   private final HedgeScheduler relayHedges;
+  private final PollInterval pollInterval;
   private final List<ShardClient> shards;
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
   private long lastTransactionId;
@@ -41,6 +42,8 @@ public final class QueryRouter {
    */
   public QueryRouter(RoutingContext context, long sessionId) {
     this.context = context;
+    this.pollInterval =
+        new PollInterval(context.settings().maxPollInterval(), context.loop().nanoTime());
     this.hedges = new HedgeScheduler(context.loop());
     this.relayHedges = new HedgeScheduler(context.loop());
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
@@ -199,6 +202,7 @@ public final class QueryRouter {
 
   /** Returns a shard on which a call is about to start, and so makes sure of the tick. */
   ShardClient getShardForCall(int shard) {
+    pollInterval.recordCall();
     scheduleTick();
     return shards.get(shard);
   }
@@ -215,11 +219,14 @@ public final class QueryRouter {
     hedges.hedgeLateRequests();
     relayHedges.hedgeLateRequests();
     long now = context.loop().nanoTime();
+    int newCallCount = 0;
     for (ShardClient shard : shards) {
       if (shard.getCalls().size() > 0) {
+        newCallCount += shard.getCalls().countNewCalls();
         scheduleTick();
         shard.onTick(now);
       }
     }
+    context.loop().setPollIntervalNanos(pollInterval.update(now, newCallCount));
   }
 }

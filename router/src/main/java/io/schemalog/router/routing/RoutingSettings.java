@@ -8,6 +8,7 @@ public record RoutingSettings(
     int shardCount,
     Duration queryTimeout,
     Duration maxReplicaLag,
+    Duration maxPollInterval,
     Settings.PrimaryReadMode primaryReadMode,
     boolean allowsMultiShardWrites) {
   public static RoutingSettings of(int shardCount, Settings settings) {
@@ -15,6 +16,9 @@ public record RoutingSettings(
         shardCount,
         settings.get(Settings.QUERY_TIMEOUT),
         settings.get(Settings.MAX_REPLICA_LAG),
+        settings.get(Settings.ROUTER_POLL_BATCHING) == Settings.PollBatchingMode.AUTO
+            ? PollInterval.DEFAULT_MAXIMUM
+            : Duration.ZERO,
         choosePrimaryReadMode(settings),
         settings.get(Settings.TRANSACTION_MODE) == Settings.TransactionMode.MULTI);
   }
