@@ -83,12 +83,16 @@ public final class TableDefinition {
    * Returns the definition that clients are shown: no aliases, and each {@link Column#visibleName}.
    */
   public TableDefinition withVisibleNames() {
-    return columns.stream().allMatch(column -> column.alias() == null)
+    return !hasAliases()
         ? this
         : withColumns(
             columns.stream()
                 .map(column -> column.withName(column.visibleName()).withAlias(null))
                 .toList());
+  }
+
+  public boolean hasAliases() {
+    return columns.stream().anyMatch(column -> column.alias() != null);
   }
 
   public List<Column> columns() {

@@ -20,6 +20,7 @@ public sealed interface ControlRequest {
   Codec<ControlRequest> CODEC =
       TaggedCodec.builder(ControlRequest.class)
           .add(1, DescribeTables.class, DescribeTables::encode, DescribeTables::decode)
+          .add(40, DescribeAliasedTables.class, (_, _) -> {}, _ -> new DescribeAliasedTables())
           .add(2, ApplySchemaChanges.class, ApplySchemaChanges::encode, ApplySchemaChanges::decode)
           .add(3, GetChangeStatus.class, GetChangeStatus::encode, GetChangeStatus::decode)
           .add(4, FenceRollout.class, FenceRollout::encode, FenceRollout::decode)
@@ -75,6 +76,11 @@ public sealed interface ControlRequest {
       return new DescribeTables(reader.readStrings());
     }
   }
+
+  /**
+   * Primary. Gets {@link ControlResponse.Tables} with the tables in which a column has an alias.
+   */
+  record DescribeAliasedTables() implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Tables} with all tables that it has applied. */
   record ListTables() implements ControlRequest {}

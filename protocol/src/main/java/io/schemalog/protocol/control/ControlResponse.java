@@ -110,6 +110,19 @@ public sealed interface ControlResponse {
       return new Tables(position, tables);
     }
 
+    /** Returns the current versions of the tables in which a column has an alias. */
+    public static Tables ofAliased(SchemaHistory history, LogPosition position) {
+      List<String> names = new ArrayList<>();
+      history
+          .catalog()
+          .forEach((name, definition) -> {
+            if (definition.hasAliases()) {
+              names.add(name);
+            }
+          });
+      return of(history, names, position);
+    }
+
     private void encode(ByteWriter writer) {
       position.encode(writer);
       DefinitionDictionary dictionary = new DefinitionDictionary();

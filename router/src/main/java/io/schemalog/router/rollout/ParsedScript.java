@@ -74,6 +74,20 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
     return groupSteps(allSteps, aliasCount);
   }
 
+  /** Returns this script with rollout {@code id} as the owner of the aliases that it adds. */
+  ParsedScript withRolloutId(String id) {
+    return aliasStepCount == 0
+        ? this
+        : groupSteps(
+            steps.stream()
+                .map(step ->
+                    step.resolver() instanceof AliasChange change
+                        ? new Step(step.index(), step.statement(), change.withRolloutId(id))
+                        : step)
+                .toList(),
+            aliasStepCount);
+  }
+
   /** Returns the script that consists of this one's alias steps. */
   ParsedScript getAliasScript() {
     return groupSteps(steps.subList(0, aliasStepCount), aliasStepCount);

@@ -1,14 +1,19 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnAlias;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.sql.ddl.Aliases;
 import io.schemalog.sql.ddl.ColumnRename;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
 
 /**
  * The aliases that a rollout adds to every shard before its statements run or, for {@code rollout
@@ -16,6 +21,9 @@ import java.util.concurrent.ConcurrentSkipListSet;
  */
 record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
   static final RolloutAliases NONE = new RolloutAliases(List.of(), false);
+
+  /** Every table of a shard may have an alias, so few responses are held at once. */
+  private static final int MAX_CONCURRENT_SHARDS = 4;
 
   boolean keepsOldNames() {
     return !renames.isEmpty() && !isRemoval;
@@ -40,7 +48,7 @@ record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
   }
 
   /** Asks every shard for the old names that rollout {@code id} has kept and that still exist. */
-  static RolloutAliases findRemoval(RolloutContext context, String id, RolloutPlan plan) {
+  static RolloutAliases findRemoval(RolloutContext context, String id) {
     Set<ColumnRename> renames =
         new ConcurrentSkipListSet<>(
             Comparator.comparing(ColumnRename::table)
@@ -49,13 +57,33 @@ record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
     context
         .scheduler()
         .forEachConcurrently(
-            plan.scriptsByShard().keySet(),
-            plan.getInspectionConcurrency(),
+            IntStream.range(0, context.shardCount()).boxed().toList(),
+            MAX_CONCURRENT_SHARDS,
             shard -> {
-              ControlResponse.RolloutChanges history = ShardRevert.fetchChanges(context, shard, id);
-              renames.addAll(
-                  Aliases.listKeptNames(id, history.changes(), history.current().tables()));
+              context
+                  .control()
+                  .callPrimary(
+                      shard,
+                      new ControlRequest.DescribeAliasedTables(),
+                      ControlResponse.Tables.class)
+                  .tables()
+                  .forEach((table, version) ->
+                      renames.addAll(listRenames(id, table, version.definition())));
             });
     return new RolloutAliases(List.copyOf(renames), true);
+  }
+
+  private static List<ColumnRename> listRenames(
+      String id, String table, TableDefinition definition) {
+    List<ColumnRename> renames = new ArrayList<>();
+    for (Column column : definition.columns()) {
+      ColumnAlias alias = column.alias();
+      if (alias != null && alias.rolloutId().equals(id)) {
+        renames.add(
+            new ColumnRename(
+                table, column.visibleName(), alias.isOldName() ? column.name() : alias.name()));
+      }
+    }
+    return renames;
   }
 }

@@ -26,20 +26,11 @@ record RolloutCleanup(RolloutContext context, RolloutStore store) implements Run
   @Override
   public void run() {
     try {
-      store.deleteOldRollouts(this::awaitsCompletion);
+      store.deleteOldRollouts();
       releaseDeletedRollouts();
     } catch (RuntimeException e) {
       LOG.warn("cannot clean up old rollouts", e);
     }
-  }
-
-  private boolean awaitsCompletion(String id) {
-    RolloutSpec spec = store.findSpec(id).orElse(null);
-    return spec != null
-        && spec.aliases().keepsOldNames()
-        && !RolloutAliases.findRemoval(context, id, RolloutPlan.parse(spec, context.shardCount()))
-            .renames()
-            .isEmpty();
   }
 
   /** Asks the shards first: an archived rollout that the store then lacks is gone for good. */

@@ -157,25 +157,19 @@ final class RolloutCommands {
 
   /** Removes the old names that rollout {@code id} has kept, in a new rollout. */
   RouterResponse.Rollouts complete(String id, boolean dryRun) {
-    RolloutPlan plan = controller.loadPlan(id);
-    if (!plan.spec().aliases().keepsOldNames()) {
-      throw new RolloutException(
-          "cannot complete rollout " + id + ": it renames no column with --keep-old-names");
+    RolloutAliases removal = RolloutAliases.findRemoval(context, id);
+    // Aliases can outlast the record of their rollout.
+    if (removal.renames().isEmpty() || store.find(id).isPresent()) {
+      requireCompletable(id);
     }
-    store.requireNotReverted(id);
-    Rollout rollout = store.get(id).rollout();
-    if (rollout.status() != RolloutStatus.DONE) {
-      throw createRefusal("complete", rollout);
-    }
-    RolloutAliases removal = RolloutAliases.findRemoval(context, id, plan);
     if (removal.renames().isEmpty()) {
       return new RouterResponse.Rollouts(
           List.of(),
           List.of("no old name of rollout " + id + " remains, so there is nothing to complete"));
     }
-    RolloutPlan completion = plan.createCompletion(removal, shardCount);
+    RolloutPlan completion = RolloutPlan.createCompletion(removal, shardCount);
     if (!dryRun) {
-      return controller.submit(completion, "completion of " + id + ": " + rollout.summary(), null);
+      return controller.submit(completion, "completion of " + id, null);
     }
     List<String> notes = new ArrayList<>(RolloutCheck.run(context, completion).notes());
     notes.add("nothing was changed");
@@ -223,6 +217,18 @@ final class RolloutCommands {
               stopped.shards(),
               RolloutPlan.MAX_CONCURRENT_SHARDS,
               progress -> context.control().callPrimary(progress.shard(), fence));
+    }
+  }
+
+  private void requireCompletable(String id) {
+    if (!store.getSpec(id).aliases().keepsOldNames()) {
+      throw new RolloutException(
+          "cannot complete rollout " + id + ": it renames no column with --keep-old-names");
+    }
+    store.requireNotReverted(id);
+    Rollout rollout = store.get(id).rollout();
+    if (rollout.status() != RolloutStatus.DONE) {
+      throw createRefusal("complete", rollout);
     }
   }
 

@@ -245,7 +245,12 @@ final class RolloutDriver {
         known -> {
           int shard = known.shard();
           ShardTask task =
-              new ShardMigration(context, shard, plan.getScript(shard).getAliasScript(), id, epoch);
+              new ShardMigration(
+                  context,
+                  shard,
+                  plan.getScript(shard).getAliasScript().withRolloutId(id),
+                  id,
+                  epoch);
           runTask(task, known).ifPresent(error -> failure.compareAndSet(null, error));
         });
     if (failure.get() != null) {
@@ -326,7 +331,7 @@ final class RolloutDriver {
     String revertedId = plan.spec().revertedId();
     return revertedId != null
         ? new ShardRevert(context, shard, revertedId, id, epoch, plan.spec().allowBreaking())
-        : new ShardMigration(context, shard, plan.getScript(shard), id, epoch);
+        : new ShardMigration(context, shard, plan.getScript(shard).withRolloutId(id), id, epoch);
   }
 
   private void retryWhileUnreachable(Runnable action) {

@@ -85,17 +85,18 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
         shardCount);
   }
 
-  /** Returns the plan that makes {@code removal} on all of this one's shards at once. */
-  RolloutPlan createCompletion(RolloutAliases removal, int shardCount) {
+  /** Returns the plan that makes {@code removal} on all shards at once. */
+  static RolloutPlan createCompletion(RolloutAliases removal, int shardCount) {
     return parse(
         new RolloutSpec(
             RolloutSpec.Origin.COMMAND,
-            List.of(new RolloutSpec.Script(List.copyOf(scriptsByShard.keySet()), List.of())),
+            List.of(
+                new RolloutSpec.Script(IntStream.range(0, shardCount).boxed().toList(), List.of())),
             removal.renames().stream().map(ColumnRename::table).distinct().toList(),
             Duration.ZERO,
             0,
             true,
-            spec.defaultCollation(),
+            DdlRules.forCluster(shardCount).databaseCollation(),
             null,
             0,
             removal),

@@ -24,7 +24,6 @@ import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -300,14 +299,13 @@ final class RolloutStore {
     findRecord(Kind.STATE, id).ifPresent(state -> deleteAll(List.of(state)));
   }
 
-  /** Deletes the final rollouts other than those that finished last, and those that are needed. */
-  void deleteOldRollouts(Predicate<String> isNeeded) {
+  /** Deletes the final rollouts other than those that finished last. */
+  void deleteOldRollouts() {
     deleteAll(
         readRecords(getPrefix(Kind.STATE)).stream()
             .filter(state -> decode(state, Rollout::decode).status().isFinal())
             .sorted(Comparator.comparingLong(SystemRecord::version).reversed())
             .skip(RETAINED_FINAL_ROLLOUTS)
-            .filter(state -> !isNeeded.test(parseId(Kind.STATE, state)))
             .toList());
   }
 

@@ -83,6 +83,8 @@ final class SimulatedShard {
     return switch (request) {
       case ControlRequest.DescribeTables(List<String> names) ->
           ControlResponse.Tables.of(history, names, position);
+      case ControlRequest.DescribeAliasedTables _ ->
+          ControlResponse.Tables.ofAliased(history, position);
       case ControlRequest.GetRolloutChanges(String id) ->
           ControlResponse.RolloutChanges.of(id, history, archive, position);
       case ControlRequest.GetChangeStatus(List<String> ids) ->

@@ -100,6 +100,13 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           read(
               responder,
               _ -> responder.accept(HistoryQueries.capture(state).describeTables(tables)));
+      case ControlRequest.DescribeAliasedTables _ ->
+          read(
+              responder,
+              _ ->
+                  responder.accept(
+                      ControlResponse.Tables.ofAliased(
+                          state.getHistory(), state.appliedPosition())));
       case ControlRequest.GetDefinition lookup ->
           read(
               responder,

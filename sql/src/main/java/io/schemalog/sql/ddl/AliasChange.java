@@ -20,8 +20,10 @@ import java.util.stream.Collectors;
  * Adds aliases to the columns of one table before they are renamed, or removes them afterwards.
  *
  * @param renames all belong to {@code table}
+ * @param rolloutId the owner of added aliases; empty in a check, before the rollout exists
  */
-public record AliasChange(String table, List<ColumnRename> renames, boolean isRemoval)
+public record AliasChange(
+    String table, List<ColumnRename> renames, boolean isRemoval, String rolloutId)
     implements ChangeResolver {
 
   /** Returns one change for each table among {@code renames}. */
@@ -31,8 +33,12 @@ public record AliasChange(String table, List<ColumnRename> renames, boolean isRe
             Collectors.groupingBy(ColumnRename::table, LinkedHashMap::new, Collectors.toList()))
         .entrySet()
         .stream()
-        .map(entry -> new AliasChange(entry.getKey(), entry.getValue(), isRemoval))
+        .map(entry -> new AliasChange(entry.getKey(), entry.getValue(), isRemoval, ""))
         .toList();
+  }
+
+  public AliasChange withRolloutId(String id) {
+    return new AliasChange(table, renames, isRemoval, id);
   }
 
   /** Returns the text for history and events. A consumer that runs it on MySQL changes nothing. */
@@ -67,7 +73,10 @@ public record AliasChange(String table, List<ColumnRename> renames, boolean isRe
     List<Column> columns = new ArrayList<>(definition.columns());
     for (ColumnRename rename : renames) {
       if (isRemoval) {
-        columns.replaceAll(column -> isRenamed(column, rename) ? column.withAlias(null) : column);
+        columns.replaceAll(column ->
+            column.hasName(rename.oldName()) && column.hasName(rename.newName())
+                ? column.withAlias(null)
+                : column);
       } else {
         addAlias(columns, definition.findOrdinal(rename.oldName()), rename);
       }
@@ -92,16 +101,23 @@ public record AliasChange(String table, List<ColumnRename> renames, boolean isRe
         && column.visibleName().equalsIgnoreCase(rename.oldName());
   }
 
-  private static void addAlias(List<Column> columns, int ordinal, ColumnRename rename) {
+  private void addAlias(List<Column> columns, int ordinal, ColumnRename rename) {
     if (ordinal < 0) {
       throw createRefusal(rename, "the table has no such column before the rollout");
     }
     DdlLimits.checkName(rename.newName(), "column", SqlError.WRONG_COLUMN_NAME);
     Column column = columns.get(ordinal);
-    ColumnAlias alias = new ColumnAlias(rename.newName(), false);
+    ColumnAlias alias = new ColumnAlias(rename.newName(), false, rolloutId);
     ColumnAlias existing = column.alias();
-    if (existing != null && !existing.equals(alias)) {
-      throw createRefusal(rename, "it already has the alias '" + existing.name() + "'");
+    if (existing != null
+        && existing.rolloutId().equals(rolloutId)
+        && existing.name().equals(alias.name())) {
+      return;
+    } else if (existing != null) {
+      throw createRefusal(
+          rename,
+          "rollout %s has given it the alias '%s'"
+              .formatted(existing.rolloutId(), existing.name()));
     }
     if (columns.stream()
         .anyMatch(other -> other.id() != column.id() && other.hasName(alias.name()))) {

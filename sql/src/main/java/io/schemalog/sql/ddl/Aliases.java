@@ -4,48 +4,13 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TableVersion;
-import io.schemalog.catalog.history.SavedChange;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How aliases pass through DDL, which refers to columns by their stored names only. */
-public final class Aliases {
+final class Aliases {
   private Aliases() {}
-
-  /**
-   * Returns the old names that rollout {@code rolloutId} has kept on a shard and that still exist,
-   * each with the name that its table has now. The arguments are those of {@link Revert#plan}.
-   */
-  public static List<ColumnRename> listKeptNames(
-      String rolloutId, List<SavedChange> history, Map<String, TableVersion> tables) {
-    List<ColumnRename> renames = new ArrayList<>();
-    for (TableTimeline timeline : TableTimeline.listAll(rolloutId, history)) {
-      TableTimeline.State before = timeline.steps().getFirst().before();
-      TableTimeline.State after = timeline.listOwnSteps().getLast().after();
-      TableTimeline.State last = timeline.steps().getLast().after();
-      TableVersion current = last == null ? null : tables.get(last.name());
-      if (before == null || after == null || last == null || current == null) {
-        continue;
-      }
-      for (Column column : current.definition().columns()) {
-        if (hasOldName(after.definition(), column) && !hasOldName(before.definition(), column)) {
-          renames.add(new ColumnRename(last.name(), column.visibleName(), column.name()));
-        }
-      }
-    }
-    return renames;
-  }
-
-  /** Both names are reserved, so they identify the column even after a revert has restored it. */
-  private static boolean hasOldName(TableDefinition definition, Column column) {
-    Column namesake = definition.findColumn(column.name());
-    ColumnAlias alias = column.alias();
-    return alias != null && alias.isOldName() && namesake != null && alias.equals(namesake.alias());
-  }
 
   /**
    * Returns {@code columns}, which succeed those of {@code old} by id, with their aliases.
@@ -55,7 +20,7 @@ public final class Aliases {
    */
   static List<Column> deriveAliases(
       String table, TableDefinition old, List<Column> columns, Set<Integer> resetIds) {
-    if (old.columns().stream().allMatch(column -> column.alias() == null)) {
+    if (!old.hasAliases()) {
       return columns;
     }
     List<Column> derived =
@@ -73,10 +38,11 @@ public final class Aliases {
               .anyMatch(other -> other.id() != column.id() && other.hasName(alias.name()))) {
         throw DdlErrors.create(
             SqlError.DUPLICATE_COLUMN_NAME,
-            "Duplicate column name '%s': --keep-old-names reserves it for column %s.%s until 'rollout complete'",
+            "Duplicate column name '%s': --keep-old-names reserves it for column %s.%s until 'rollout complete %s'",
             alias.name(),
             table,
-            column.name());
+            column.name(),
+            alias.rolloutId());
       }
     }
     return derived;
@@ -88,16 +54,17 @@ public final class Aliases {
     if (predecessor == null || alias == null) {
       return null;
     } else if (!alias.isOldName() && alias.name().equals(newName)) {
-      return new ColumnAlias(predecessor.name(), true);
+      return new ColumnAlias(predecessor.name(), true, alias.rolloutId());
     } else if (predecessor.name().equalsIgnoreCase(newName)) {
       return alias;
     }
     throw DdlErrors.create(
         SqlError.ROLLOUT_STOPPED,
-        "Column %s.%s has the alias '%s'; complete or revert that rollout before it is renamed to '%s'",
+        "Column %s.%s has the alias '%s'; complete or revert rollout %s before it is renamed to '%s'",
         table,
         predecessor.name(),
         alias.name(),
+        alias.rolloutId(),
         newName);
   }
 

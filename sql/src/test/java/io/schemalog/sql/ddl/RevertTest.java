@@ -25,7 +25,7 @@ class RevertTest {
           DROP TABLE t, u                                     | its rows cannot be restored
           TRUNCATE t                                          | truncated from table t cannot be restored
           ALTER TABLE t DROP a, ADD c INT FIRST, RENAME TO w  | dropped column t.a cannot be restored
-          ALTER TABLE t MODIFY a BIGINT FIRST                 | make the revert fail
+          ALTER TABLE t MODIFY a BIGINT FIRST                 | prevent the revert
           DROP TABLE u; CREATE TABLE u (k INT PRIMARY KEY)    | table u is recreated empty
           RENAME TABLE t TO old; CREATE TABLE t LIKE u        | rows written to the new table t
           DROP TABLE t; RENAME TABLE u TO t                   | table t is recreated empty
