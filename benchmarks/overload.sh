@@ -3,16 +3,16 @@
 # and at half again. Clients do not retry error 9004. The servers are pinned to SERVER_CORES, the
 # router to ROUTER_CORES and the generator to GENERATOR_CORES, which selects the bottleneck.
 #
-# Capacity is the rate of answers while 256 connections to primaries are always busy.
+# Capacity is the rate of answers while 768 connections to primaries are always busy.
 #
 # Usage: benchmarks/overload.sh [OPTION OF 'cluster up']...
 set -euo pipefail
 
 server_cores=${SERVER_CORES:-0}
-router_cores=${ROUTER_CORES:-1-3}
-generator_cores=${GENERATOR_CORES:-4-$(($(nproc) - 1))}
+router_cores=${ROUTER_CORES:-1-4}
+generator_cores=${GENERATOR_CORES:-5-$(($(nproc) - 1))}
 workload=${WORKLOAD:-steady}
-connections=${CONNECTIONS:-3000}
+connections=${CONNECTIONS:-6000}
 phase_seconds=${SECONDS_PER_PHASE:-8}
 rounds=${ROUNDS:-3}
 
@@ -41,14 +41,14 @@ print_median() {
     awk '{ values[NR] = $1 } END { print values[int((NR + 1) / 2)] }'
 }
 
-"$schemalog" cluster up "${cluster[@]}" --shards "${SHARDS:-4}" --routers 1 \
-  --set router_threads=2 "$@" >&2
+"$schemalog" cluster up "${cluster[@]}" --shards "${SHARDS:-8}" --routers 1 \
+  --set router_threads="${ROUTER_THREADS:-4}" "$@" >&2
 "$generator" bench prepare "${cluster[@]}" --tables 16 --rows 10000 >&2
-run_load --rate 15000 --warm-up "${WARM_UP:-65s}" --duration 1s >/dev/null
+run_load --rate 20000 --warm-up "${WARM_UP:-65s}" --duration 1s >/dev/null
 pin_processes ServerMain "$server_cores"
 pin_processes RouterMain "$router_cores"
 
-capacity=$(run_load --rate "${SATURATING_RATE:-80000}" --connections 256 --warm-up 0s --duration 6s |
+capacity=$(run_load --rate "${SATURATING_RATE:-80000}" --connections 768 --warm-up 0s --duration 6s |
   print_median 1 3 7)
 echo "capacity: $capacity answers/s"
 for _ in $(seq "$rounds"); do

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures the latency of unchanged tables on one shard while other tables of that shard change.
-# Runs without DDL alternate with runs during which one kind of DDL repeats from start to end.
+# Runs without DDL alternate with runs during which one kind of DDL, or a reader that catches up,
+# repeats from start to end.
 #
 # Usage: benchmarks/unchanged-tables.sh [BASE_PORT]    (needs the mysql client on PATH)
 set -euo pipefail
@@ -41,7 +42,7 @@ build_index() {
 }
 
 catch_up() {
-  "$schemalog" stream "${cluster[@]}" --from earliest --until now >/dev/null
+  "$schemalog" stream "${cluster[@]}" --from earliest --until now >/dev/null 2>&1
 }
 
 migrate_tables() { run_rollout add && run_rollout drop; }
@@ -68,7 +69,8 @@ echo "Latency in ms: count, p50, p99, p99.9, max"
 for _ in $(seq "$rounds"); do
   for kind in $kinds; do
     touch "$work/repeat"
-    while [[ -e $work/repeat ]]; do "$kind"; done &
+    # After the warm-up has begun, since a server without queries does not pace DDL.
+    sleep 6 && while [[ -e $work/repeat ]]; do "$kind"; done &
     run_load 5s | awk -v kind="$kind" '
       /^(reads|writes)  +[0-9]|^(failed requests|violations)/ { $1 = $1; line = line " | " $0 }
       END { printf "%-14s%s\n", kind, line }'

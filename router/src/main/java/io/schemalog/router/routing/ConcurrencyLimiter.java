@@ -5,12 +5,12 @@ import java.time.Duration;
 /**
  * Bounds the unfinished statements of one queue, but only while that queue stands: once most
  * statements have queued longer than {@link #TARGET_DELAY} for {@link #DETECTION_INTERVAL_COUNT}
- * intervals in a row. The limit then follows the concurrency at which half of them do. Latency is
- * measured end to end, so it includes socket buffers, event loops and the log. See
- * journal/overload.md. Owned by one loop.
+ * intervals. The limit then follows the concurrency at which half of them do. Latency is measured
+ * end to end, so it includes socket buffers, event loops and the log. See journal/overload.md.
+ * Owned by one loop.
  */
 final class ConcurrencyLimiter {
-  static final Duration TARGET_DELAY = Duration.ofMillis(50);
+  static final Duration TARGET_DELAY = Duration.ofMillis(25);
   static final Duration INTERVAL = Duration.ofMillis(100);
 
   /** Longer than a pause of some hundred milliseconds takes to drain. */
@@ -21,6 +21,9 @@ final class ConcurrencyLimiter {
 
   /** This many statements are always admitted, however slow they are. */
   static final int MIN_LIMIT = 32;
+
+  /** A saturated queue can empty for a moment, while its clients are the ones that pause. */
+  private static final int CREDIT_PER_CLEAR_INTERVAL = 3;
 
   private static final int RECOVERY_INTERVAL_COUNT = 10;
   private static final int UNLIMITED = Integer.MAX_VALUE;
@@ -94,9 +97,9 @@ final class ConcurrencyLimiter {
     } else if (limit != UNLIMITED) {
       adjustLimit(congested, throughput);
     } else if (!congested || unfinishedCount <= MIN_LIMIT) {
-      removeLimit();
+      congestedIntervalCount = Math.max(0, congestedIntervalCount - CREDIT_PER_CLEAR_INTERVAL);
     } else {
-      saturatedThroughput += throughput / DETECTION_INTERVAL_COUNT;
+      saturatedThroughput += (throughput - saturatedThroughput) / (congestedIntervalCount + 1);
       if (++congestedIntervalCount == DETECTION_INTERVAL_COUNT) {
         limit = unfinishedCount;
       }
@@ -124,6 +127,5 @@ final class ConcurrencyLimiter {
     limit = UNLIMITED;
     congestedIntervalCount = 0;
     intervalsSinceRefusal = 0;
-    saturatedThroughput = 0;
   }
 }

@@ -27,7 +27,7 @@ final class ConcurrencyLimiterTest {
     run(6_000, 2 * CAPACITY, CAPACITY);
     run(10_000, 2 * CAPACITY, CAPACITY);
     assertThat(servedCount).isEqualTo(10_000 * CAPACITY);
-    assertThat(maxLatencyMillis).isLessThan(75);
+    assertThat(maxLatencyMillis).isLessThan(40);
     run(200, CAPACITY / 2, CAPACITY);
     run(5_000, CAPACITY / 2, CAPACITY);
     assertThat(refusedCount).isZero();
