@@ -147,6 +147,15 @@ class InformationSchemaDifferentialTest {
     SELECT table_name FROM ~tables WHERE table_name = 'a'' OR ''1''=''1' OR table_name = '\\\\'
     SELECT table_name FROM ~tables WHERE table_name COLLATE utf8mb3_general_ci = 'ORDER_ITEM' ORDER BY 1
     SELECT IFNULL(column_default, 0), COALESCE(numeric_scale, ''), IF(numeric_scale, '007', 1 = 1), CASE data_type WHEN 'int' THEN -1 ELSE column_type END FROM ~columns WHERE table_name = 'order_item' ORDER BY ordinal_position
+    SELECT table_name FROM ~tables WHERE table_name LIKE CONCAT('Order', '%') ORDER BY 1
+    SELECT table_name FROM ~tables WHERE table_name = LOWER('Order_Item') OR table_name = UPPER('orderXitem')
+    SELECT table_name FROM ~tables WHERE table_name IN ('Order_Item ', 'no') OR table_name = 'orderXitem  ' ORDER BY 1
+    SELECT column_name FROM ~columns WHERE table_name = 'order_item ' AND (column_name = 'LINE ' OR data_type = 'json ') ORDER BY 1
+    SELECT column_name FROM ~columns WHERE table_name = 'order_item' AND column_name = 'líne'
+    SELECT table_comment = 'ÍTEMS ', table_comment LIKE 'ít%', engine IN ('ínnodb', NULL) FROM ~tables WHERE table_name = 'order_item'
+    SELECT 'a' = 'Á', 'a' = 'a ', 'a' < 'B', 'ß' <=> 'ss', 'a' NOT IN ('A', 'b'), 'B' BETWEEN 'a' AND 'c', 'é' LIKE 'E' FROM ~schemata LIMIT 1
+    SELECT column_name FROM ~columns WHERE table_name = 'Order_Item' AND IF(is_nullable = 'YES', 'Y', 'N') = 'y'
+    SELECT column_name, CASE data_type WHEN 'int' THEN 'Number' END kind FROM ~columns WHERE table_name = 'Order_Item' HAVING kind IN ('NUMBER') ORDER BY 1
     SELECT missing FROM ~tables
     SELECT table_name FROM ~tables, ~columns
     SHOW INDEX FROM order_item

@@ -50,6 +50,25 @@ final class BranchTypes {
     return hasText ? new Node(node.kind(), node.text(), output, node.start(), node.end()) : node;
   }
 
+  /** Returns the expressions of which {@code node} yields one; none if it makes no such choice. */
+  static List<List<Node>> listAlternatives(Node node) {
+    if (node.kind() == Kind.CALL) {
+      List<List<Node>> operands = Node.splitAtCommas(node.children());
+      return switch (node.text()) {
+        case "IF" -> operands.subList(1, operands.size());
+        case "IFNULL", "COALESCE" -> operands;
+        default -> List.of();
+      };
+    }
+    List<List<Node>> alternatives = new ArrayList<>();
+    List<Node> rest = node.children();
+    for (int start; (start = Node.findKeyword(rest, "THEN", "ELSE") + 1) <= rest.size(); ) {
+      rest = rest.subList(start, rest.size());
+      alternatives.add(rest.subList(0, Node.findKeyword(rest, "WHEN", "ELSE")));
+    }
+    return alternatives;
+  }
+
   private static boolean isText(Node node) {
     return node.kind() == Kind.STRING
         || (node.kind() == Kind.NAME

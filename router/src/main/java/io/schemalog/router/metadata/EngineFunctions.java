@@ -1,5 +1,8 @@
 package io.schemalog.router.metadata;
 
+import java.nio.charset.StandardCharsets;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.catalog.collation.Collator;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.value.WildcardSyntax;
@@ -29,6 +32,7 @@ public final class EngineFunctions {
           "SUBSTRING_INDEX", "extractUpToDelimiter",
           "LOCATE", "findPosition",
           "LIKE", "matchesPattern",
+          "WEIGHT_STRING", "computeWeights",
           "GROUP_CONCAT", "countAggregatedText");
 
   static final int MAX_SEPARATOR_LENGTH = 16;
@@ -123,14 +127,32 @@ public final class EngineFunctions {
     return offset < 0 ? 0 : text.codePointCount(0, offset) + 1;
   }
 
-  /** H2's own LIKE backtracks exponentially in the number of wildcards. */
-  public static @Nullable Boolean matchesPattern(@Nullable Value left, @Nullable Value right) {
+  /** Returns bytes whose order is that of {@code text} in {@code collation}. */
+  public static byte @Nullable [] computeWeights(@Nullable String text, String collation) {
+    if (text == null) {
+      return null;
+    }
+    checkLength(text.length(), MAX_TEXT_LENGTH);
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    ByteWriter weights = new ByteWriter();
+    getCollator(collation).writeKey(utf8, 0, utf8.length, Integer.MAX_VALUE, weights);
+    return weights.toByteArray();
+  }
+
+  /**
+   * H2's own LIKE backtracks exponentially in the number of wildcards. If {@code collation} is
+   * null, the operands' types decide whether case is ignored.
+   */
+  public static @Nullable Boolean matchesPattern(@Nullable Value left, @Nullable Value right, @Nullable String collation) {
     String text = left == null ? null : left.getString();
     String pattern = right == null ? null : right.getString();
     if (text == null || pattern == null) {
       return null;
     }
     checkLength(pattern.length(), MAX_PATTERN_LENGTH);
+    if (collation != null) {
+      return WildcardSyntax.LIKE.matches(pattern, text, getCollator(collation)::foldForLike, _ -> {});
+    }
     return (ignoresCase(left, right) ? WildcardSyntax.LIKE_IGNORING_CASE : WildcardSyntax.LIKE)
         .matches(pattern, text);
   }
@@ -142,6 +164,10 @@ public final class EngineFunctions {
           .addAggregatedBytes((long) Character.BYTES * (text.length() + MAX_SEPARATOR_LENGTH));
     }
     return text;
+  }
+
+  private static Collator getCollator(String collation) {
+    return Objects.requireNonNull(Collator.find(collation));
   }
 
   private static boolean ignoresCase(@Nullable Value left, @Nullable Value right) {

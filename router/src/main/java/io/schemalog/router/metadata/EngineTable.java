@@ -132,7 +132,8 @@ final class EngineTable<R> extends VirtualTable {
 
     private @Nullable String readKey(@Nullable SearchRow bound) {
       Value key = bound == null || keyIndex < 0 ? null : bound.getValue(keyIndex);
-      return key == null ? null : key.getString();
+      String name = key == null ? null : key.getString();
+      return name == null ? null : PaddedCompareMode.removePadding(name);
     }
 
     @Override

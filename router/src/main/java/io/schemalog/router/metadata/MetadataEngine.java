@@ -57,6 +57,7 @@ final class MetadataEngine implements AutoCloseable {
                     EngineFunctions.class.getName(),
                     function.getValue()));
       }
+      getSession(admin).getDatabase().setCompareMode(new PaddedCompareMode());
       Schema schema = getSession(admin).getDatabase().getSchema(QueryTranslator.ENGINE_SCHEMA);
       MetadataSchema.TABLES.forEach(table -> schema.add(new EngineTable<>(schema, table)));
       connection = connect(url, "reader");

@@ -1,5 +1,6 @@
 package io.schemalog.router.metadata;
 
+import io.schemalog.catalog.Collation;
 import com.sun.management.ThreadMXBean;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -57,7 +58,7 @@ public final class MetadataService {
 
   /** Starts {@code query}. The future fails with an {@link SqlException} if it is refused. */
   public CompletableFuture<MetadataResult> submit(
-      MetadataQuery query, @Nullable Object[] arguments, SchemaSnapshot snapshot) {
+      MetadataQuery query, @Nullable Object[] arguments, Collation connectionCollation, SchemaSnapshot snapshot) {
     long deadlineNanos = System.nanoTime() + limits.timeout().toNanos();
     try {
       return CompletableFuture.supplyAsync(
@@ -65,7 +66,7 @@ public final class MetadataService {
             if (System.nanoTime() - deadlineNanos > 0) {
               throw createOverloadError();
             }
-            String sql = query.translate(snapshot.databaseName(), arguments);
+            String sql = query.translate(snapshot.databaseName(), arguments, connectionCollation);
             return execute(sql, snapshot, deadlineNanos);
           },
           worker);

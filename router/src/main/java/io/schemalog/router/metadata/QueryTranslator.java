@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -36,18 +37,20 @@ final class QueryTranslator {
           .collect(toUnmodifiableSet());
 
   private final SelectRewriter rewriter;
+  private final TextComparisons comparisons;
   private final String databaseName;
   private final @Nullable Object[] arguments;
   private long outputLength;
 
-  QueryTranslator(String sql, String databaseName, @Nullable Object[] arguments) {
+  QueryTranslator(String sql, String databaseName, @Nullable Object[] arguments, Collation connectionCollation) {
+    this.comparisons = new TextComparisons(connectionCollation, arguments);
     this.rewriter = new SelectRewriter(sql);
     this.databaseName = databaseName;
     this.arguments = arguments;
   }
 
   String translate(List<Node> written) {
-    List<Node> nodes = rewriter.rewriteSelects(written);
+    List<Node> nodes = comparisons.rewriteComparisons(rewriter.rewriteSelects(written));
     List<String> terms = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
       Node node = nodes.get(index);
@@ -59,7 +62,8 @@ final class QueryTranslator {
         }
         String negation = isNegated ? terms.removeLast() + " " : "";
         String pattern = translateOperand(nodes.get(leftIndex), nodes.get(index));
-        terms.add("(" + negation + formatOwnCall("LIKE", terms.removeLast(), pattern) + ")");
+        String collation = formatCollation(List.of(nodes.get(leftIndex), nodes.get(index)));
+        terms.add("(" + negation + formatOwnCall("LIKE", terms.removeLast(), pattern, collation) + ")");
       } else if (node.isKeyword("BINARY")) {
         checkRedundantBinary(nodes, index);
       } else if (index >= 2 && nodes.get(index - 1).isKeyword("=")) {
@@ -69,6 +73,27 @@ final class QueryTranslator {
       }
     }
     return String.join(" ", terms);
+  }
+
+  /** Returns the collation of {@code operands} as an argument, which is NULL if H2's applies. */
+  private String formatCollation(List<Node> operands) {
+    Collation collation = comparisons.findCollation(operands);
+    return collation == null ? "NULL" : quoteString(collation.name());
+  }
+
+  /** Refuses a construct that would compare {@code operands} exactly, in place of MySQL's rule. */
+  private void checkComparesColumn(String construct, List<Node> operands) {
+    if (operands.stream().allMatch(node -> node.isKeyword(",") || comparisons.isCoercible(node))) {
+      throw NodeReader.createRefusal(construct + " on text that comes from no column");
+    }
+  }
+
+  private String translateCase(Node node) {
+    List<Node> operand = node.children().subList(0, Node.findKeyword(node.children(), "WHEN"));
+    if (!operand.isEmpty()) {
+      checkComparesColumn("CASE", operand);
+    }
+    return "CASE " + translate(BranchTypes.unifyAlternatives(node).children()) + " END";
   }
 
   /** As in a qualified table name, {@code orders} means the session's target. */
@@ -97,7 +122,7 @@ final class QueryTranslator {
           case STRING -> quoteString(node.text());
           case PARAMETER -> formatArgument(arguments[Integer.parseInt(node.text())]);
           case GROUP -> "(" + translate(node.children()) + ")";
-          case CASE -> "CASE " + translate(BranchTypes.unifyAlternatives(node).children()) + " END";
+          case CASE -> translateCase(node);
           case CALL -> translateCall(BranchTypes.unifyAlternatives(node));
         };
     outputLength += node.children().isEmpty() ? text.length() : 1;
@@ -129,7 +154,12 @@ final class QueryTranslator {
   private String translateCall(Node call) {
     String name = call.text();
     List<Node> inside = call.children();
+    if (name.matches("NULLIF|LEAST|GREATEST|LOCATE|INSTR")) {
+      checkComparesColumn(name, inside);
+    }
     return switch (name) {
+      case TextComparisons.WEIGHT_CALL ->
+          formatOwnCall("WEIGHT_STRING", translateNode(inside.getFirst()), translateNode(inside.getLast()));
       case "DATABASE", "SCHEMA" -> quoteString(databaseName);
       case "VERSION" -> quoteString(MysqlServer.VERSION);
       case "COUNT", "SUM", "MIN", "MAX", "ABS", "COALESCE", "IFNULL", "NULLIF", "CHAR_LENGTH" ->
@@ -219,9 +249,9 @@ final class QueryTranslator {
             translate(inside.subList(end, inside.size())));
   }
 
-  /** In MySQL a function's result is case-sensitive if one of its arguments is. */
-  private static String applyCaseRule(Node call, String text) {
-    return isCaseSensitive(call) ? text : "CAST(" + text + " AS VARCHAR_IGNORECASE)";
+  /** In MySQL a function's result has the collation of the columns among its arguments. */
+  private String applyCaseRule(Node call, String text) {
+    return isCaseSensitive(call) || comparisons.isCoercible(call) ? text : "CAST(" + text + " AS VARCHAR_IGNORECASE)";
   }
 
   private static boolean isCaseSensitive(Node node) {

@@ -55,7 +55,7 @@ record MetadataStatement(
     var _ =
         context
             .getMetadata()
-            .submit(query, arguments, snapshot)
+            .submit(query, arguments, state.getVariables().getCollation(), snapshot)
             .whenCompleteAsync(
                 (result, failure) -> {
                   if (failure != null) {

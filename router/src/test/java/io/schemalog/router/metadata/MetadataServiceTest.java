@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
@@ -59,7 +60,7 @@ class MetadataServiceTest {
 
   private static MetadataResult execute(MetadataService service, String sql, Object... arguments) {
     try {
-      return service.submit(parse(sql), arguments, SNAPSHOT).join();
+      return service.submit(parse(sql), arguments, Collation.SERVER_DEFAULT, SNAPSHOT).join();
     } catch (CompletionException e) {
       throw (RuntimeException) e.getCause();
     }
@@ -125,6 +126,17 @@ class MetadataServiceTest {
     assertThatThrownBy(() -> execute(SERVICE, sql))
         .isInstanceOfSatisfying(
             SqlException.class, e -> assertThat(e.error()).isEqualTo(SqlError.NOT_SUPPORTED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT /*+ SET_VAR(sql_select_limit=1) */ * FROM ~schemata",
+        "SELECT NULLIF('a', 'A') FROM ~schemata",
+        "SELECT CASE 'a' WHEN 'A' THEN 1 END FROM ~schemata"
+      })
+  void refusesWhatWouldDifferFromMySql(String sql) {
+    refusesAnythingButReadingMetadata(sql);
   }
 
   /** The second barrier, in case the translator ever let such a call through. */
