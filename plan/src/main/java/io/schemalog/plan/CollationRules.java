@@ -12,6 +12,12 @@ public final class CollationRules {
   /** Results from columns whose collations have no precedence. Such a value cannot be compared. */
   public static final Collation CONFLICT = new Collation("utf8mb4_conflict");
 
+  /**
+   * Replaces the connection's collation in a statement whose introducers give some literals another
+   * one. Strings that come from no column then cannot be compared.
+   */
+  public static final Collation INTRODUCED = new Collation("utf8mb4_introduced");
+
   /** Each of these character sets contains those before it, and prevails over them. */
   private static final List<String> NESTED_CHARACTER_SETS =
       List.of("ascii", "latin1", "utf8mb3", "utf8mb4");

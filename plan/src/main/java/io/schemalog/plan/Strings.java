@@ -107,7 +107,10 @@ public final class Strings {
   private static Collator getCollator(Collation collation) {
     Collator collator = collation.findCollator();
     if (collator == null) {
-      throw Refusals.create("comparing strings in the collation " + collation.name());
+      throw Refusals.create(
+          collation.equals(CollationRules.INTRODUCED)
+              ? "comparing two constant strings in a statement with a character set introducer"
+              : "comparing strings in the collation " + collation.name());
     }
     return collator;
   }

@@ -170,6 +170,17 @@ class CollationTest {
   }
 
   @Test
+  void constantsAreNotComparedInACollationThatTheirIntroducersOverride() throws SQLException {
+    execute(
+        "CREATE TABLE constants (id INT PRIMARY KEY, a VARCHAR(9))",
+        "INSERT INTO constants VALUES (1, 'a')");
+    assertError(1235, "SELECT id FROM constants WHERE _latin1'a' = _latin1'a '");
+    assertError(1235, "SELECT id FROM constants WHERE N'ss' LIKE N'S%' AND id = 1");
+    assertThat(query("SELECT id FROM constants WHERE _utf8mb4'a' = 'A'")).containsExactly("1");
+    assertThat(query("SELECT id FROM constants WHERE a = _latin1'A'")).containsExactly("1");
+  }
+
+  @Test
   void wideCharacterSetsConvertToAndFromTheirOwnBytes() throws SQLException {
     execute(
         "CREATE TABLE wide (id INT PRIMARY KEY, a VARCHAR(9) CHARSET ucs2, b VARCHAR(9) CHARSET utf16)",

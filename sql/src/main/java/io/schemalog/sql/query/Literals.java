@@ -57,6 +57,11 @@ final class Literals {
         : KnownCollations.findIntroducedCharacterSet(decodeIdentifier(lexer));
   }
 
+  /** Returns whether the token is a string such as {@code N'a'}. */
+  static boolean isNationalString(ByteLexer lexer) {
+    return lexer.kind() == ByteLexer.Kind.STRING && findContentStart(lexer) == lexer.start() + 2;
+  }
+
   /** Decodes the literal that follows the introducer of {@code characterSet}. */
   static Object decodeIntroduced(ByteLexer lexer, String characterSet) {
     byte[] bytes =

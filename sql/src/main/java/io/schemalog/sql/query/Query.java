@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.plan.CollationRules;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
@@ -61,7 +62,12 @@ public final class Query {
       Instant now,
       Collation connectionCollation) {
     long timestampMicros = now.getEpochSecond() * Values.MICROS_PER_SECOND + now.getNano() / 1000;
-    Parameters parameters = new Parameters(values, List.of(), timestampMicros, connectionCollation);
+    Collation introduced = scanned.introducedCollation();
+    Collation collation =
+        introduced == null || introduced.equals(connectionCollation)
+            ? connectionCollation
+            : CollationRules.INTRODUCED;
+    Parameters parameters = new Parameters(values, List.of(), timestampMicros, collation);
     if (shape.statement() instanceof Statement.Insert insert) {
       parameters = evaluateRows(insert, shape.parameterCount(), scanned.rowTemplates(), parameters);
     }

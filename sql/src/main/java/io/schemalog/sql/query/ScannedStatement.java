@@ -1,5 +1,7 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.plan.CollationRules;
+import io.schemalog.catalog.Collation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param values the lifted literals and the placeholders, in order of appearance
  * @param rowTemplates for each row of an INSERT's VALUES, which row of the shape it is like
+ * @param introducedCollation null, or the collation that introducers give to the literals that have
+ *     one, which is {@link CollationRules#INTRODUCED} if there are several
  */
 record ScannedStatement(
     ShapeKey key,
@@ -14,7 +18,8 @@ record ScannedStatement(
     String tableName,
     @Nullable Object[] values,
     int placeholderCount,
-    int[] rowTemplates) {
+    int[] rowTemplates,
+    @Nullable Collation introducedCollation) {
   /** Stands in {@link #values} for an argument of a prepared statement. */
   static final Object PLACEHOLDER = new Object();
 }

@@ -1,5 +1,8 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.sql.parser.KnownCollations;
+import io.schemalog.plan.CollationRules;
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
@@ -43,6 +46,7 @@ final class ShapeScanner {
   private boolean placeholdersAllowed;
   private boolean inClockFunction;
   private @Nullable String databaseName;
+  private @Nullable Collation introducedCollation;
 
   /** Returns null if the text is not a query on a table. */
   @Nullable ScannedStatement scan(byte[] sql, int offset, int length, boolean prepared) {
@@ -50,6 +54,7 @@ final class ShapeScanner {
     placeholderCount = 0;
     inClockFunction = false;
     databaseName = null;
+    introducedCollation = null;
     try {
       lexer.reset(sql, offset, length);
       return scanStatement();
@@ -89,7 +94,8 @@ final class ShapeScanner {
         tableName,
         values.toArray(),
         placeholderCount,
-        rowTemplates);
+        rowTemplates,
+        introducedCollation);
   }
 
   /** Returns false for a SELECT that has no table. */
@@ -281,6 +287,9 @@ final class ShapeScanner {
   private void liftOrCopyToken() {
     String characterSet = Literals.findIntroducedCharacterSet(lexer);
     if (Literals.isLiteral(lexer.kind()) && !isClockPrecision()) {
+      if (Literals.isNationalString(lexer)) {
+        recordIntroducer("utf8mb3");
+      }
       liftValue(Literals.decodeValue(lexer));
     } else if (lexer.isSymbol('?')) {
       if (!placeholdersAllowed) {
@@ -289,6 +298,7 @@ final class ShapeScanner {
       placeholderCount++;
       liftValue(ScannedStatement.PLACEHOLDER);
     } else if (characterSet != null) {
+      recordIntroducer(characterSet);
       lexer.advance();
       liftValue(Literals.decodeIntroduced(lexer, characterSet));
     } else {
@@ -297,6 +307,16 @@ final class ShapeScanner {
               ? inClockFunction
               : lexer.isKeyword("NOW") || lexer.isKeyword("CURRENT_TIMESTAMP");
       copyToken();
+    }
+  }
+
+  private void recordIntroducer(String characterSet) {
+    if (!characterSet.equals("binary")) {
+      Collation collation = KnownCollations.getDefaultCollation(characterSet);
+      introducedCollation =
+          introducedCollation == null || introducedCollation.equals(collation)
+              ? collation
+              : CollationRules.INTRODUCED;
     }
   }
 
