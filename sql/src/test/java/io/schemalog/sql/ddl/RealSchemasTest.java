@@ -16,7 +16,10 @@ class RealSchemasTest {
   @ValueSource(strings = {"killbill", "sakila", "temporal"})
   void replayReproducesMySqlColumns(String name) throws IOException {
     Path directory = Path.of(System.getProperty("schemalog.home"), "../shared/schemas", name);
-    assumeTrue(Files.isDirectory(directory), directory + " is absent");
+    // Where tools are required, as under .ci/run, reading an absent directory fails the test.
+    assumeTrue(
+        Files.isDirectory(directory) || Boolean.getBoolean("schemalog.requireTools"),
+        directory + " is absent");
     SchemaReplay replay = new SchemaReplay();
     for (String file : Files.readAllLines(directory.resolve("files.txt"))) {
       replay.applyScript(MigrationScript.readFile(directory.resolve(file)));
