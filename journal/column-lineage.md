@@ -41,13 +41,27 @@ equal shards stayed in conflict until their names were confirmed. The model allo
 addition or an upgrade of shards that differed. That allowance was widened to an upgrade in the middle of a change, after two seeds
 in which name reuse on single shards followed one.
 
-## What the definition decides
+## Columns that are the same by name alone
 
-- `DROP a` and a later `ADD a` start a new lineage. If `a` had been renamed or its name reused, the new column matches other shards'
-  `a` by name only, and a further rename on one shard can make them different columns. The model generates the two-statement
-  form only for a column without such a past.
-- A column that 0.2.0 renamed on one shard and dropped on another counts as dropped, even if the second has added one of the old name.
-  Its definitions equal those of an ordinary drop. Telling them apart would cost every `SELECT *` a round trip while any old column is dropped.
+`DROP a` and a later `ADD a` start a new lineage. The model at first generated that only for a column that had never been renamed,
+which hid two wrong answers. If the other shards' `a` had generation 1, `RENAME a TO b, ADD a` gave the new `a` that origin by chance, and
+`SELECT *` omitted `b`. If it was formerly `z`, a rename back removed the only name that the two had in common.
+
+| Option | Outcome |
+|---|---|
+| Keep dropped lineages for a later `ADD` | Not built. A scratch column on one shard puts them out of step, and the chance match returns. |
+| `ADD` takes the other shards' lineage | Not built. A shard that is behind in a script would take that of a later column. |
+| Refuse the rename | Not built. It would stop an operator from catching a shard up by hand. |
+| **Align at the rename, from the router's views** | Chosen. A shard that is behind looks the same, so it can end with a higher generation than the others. That causes only refusals, and the next rollout aligns it. |
+
+With the restriction lifted, seed 125 showed the second fault in rollouts too: a shard keeps its own lineage until its turn. An aligned
+lineage now keeps the current name through a rename back. Rollouts also align column by column, since one extra column on one shard
+had switched alignment off. 10,000 seeds: 1,829,801 answers, 367,982 required refusals, 15,001 needless ones, none wrong, and 820
+confirmations. The model now also allows a confirmation after such an `ADD` or such an alignment.
+
+A column that 0.2.0 renamed on one shard, while another dropped and added its old name, has the definitions of an ordinary drop.
+Refusing all of those would refuse `SELECT *` during every drop of an old column. The router instead reads the two histories, once for each
+pair of definitions. If the rename was pruned, nothing records it, and the column counts as dropped.
 
 ## Lagging replicas
 

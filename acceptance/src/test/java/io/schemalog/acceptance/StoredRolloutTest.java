@@ -103,7 +103,7 @@ final class StoredRolloutTest {
     }
   }
 
-  private static TestCluster startRelease(Path release, Path temporary) throws IOException {
+  static TestCluster startRelease(Path release, Path temporary) throws IOException {
     return TestCluster.start(
         ReleaseCompatibilityTest.restoreCluster(release, temporary.resolve("cluster")),
         System.getProperty("java.class.path"));

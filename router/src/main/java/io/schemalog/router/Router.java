@@ -66,7 +66,7 @@ final class Router {
     SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.shardCount());
     SchemaTimestamps timestamps = recordTimestamps(tracker.view());
     tracker.start();
-    RolloutService rollouts = new RolloutService(controlLoop, name);
+    RolloutService rollouts = new RolloutService(controlLoop, name, tracker.view());
 
     PlanCache plans = new PlanCache();
     RoutingSettings settings = RoutingSettings.of(config.shardCount(), config.settings());

@@ -20,10 +20,17 @@ import java.util.Set;
  * into a retryable one.
  *
  * @param removalCount how often the name was dropped or renamed away
+ * @param isPruned whether changes were pruned, so that {@code removalCount} is only a lower bound
+ * @param lastTableId the table id of the newest retained version, or 0
  * @param isComplete whether {@code namings} covers every version that the name has had
  * @param namings each naming once for every run of consecutive versions that have it
  */
-public record TableLineage(int removalCount, boolean isComplete, List<Naming> namings) {
+public record TableLineage(
+    int removalCount,
+    boolean isPruned,
+    long lastTableId,
+    boolean isComplete,
+    List<Naming> namings) {
   /** Only the newest versions count: an older one is not part of a rollout that is under way. */
   private static final int MAX_VERSION_COUNT = 64;
 
@@ -72,7 +79,21 @@ public record TableLineage(int removalCount, boolean isComplete, List<Naming> na
         !versions.isEmpty()
             && versions.size() < MAX_VERSION_COUNT
             && history.findChange(versions.getLast().index()) != null;
-    return new TableLineage(history.countRemovals(table), isComplete, List.copyOf(namings));
+    return new TableLineage(
+        history.countRemovals(table),
+        !history.retainsChangesAfter(0),
+        versions.isEmpty() ? 0 : versions.getFirst().tableId(),
+        isComplete,
+        List.copyOf(namings));
+  }
+
+  /**
+   * Returns whether this shard, which lacks the table, has removed the one that {@code other} has.
+   * Otherwise {@code other} may have removed it too, and created it again.
+   */
+  public boolean hasRemovedTableOf(TableLineage other) {
+    return removalCount > other.removalCount
+        && (!other.isPruned || lastTableId == other.lastTableId);
   }
 
   /**
@@ -101,12 +122,18 @@ public record TableLineage(int removalCount, boolean isComplete, List<Naming> na
 
   void encode(ByteWriter writer) {
     writer.writeVarInt(removalCount);
+    writer.writeBoolean(isPruned);
+    writer.writeVarLong(lastTableId);
     writer.writeBoolean(isComplete);
     writer.writeList(namings, Naming::encode);
   }
 
   static TableLineage decode(ByteReader reader) {
     return new TableLineage(
-        reader.readVarInt(), reader.readBoolean(), reader.readList(Naming::decode));
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readList(Naming::decode));
   }
 }

@@ -257,6 +257,8 @@ class NotificationFaultTest {
                 2,
                 new TableLineage(
                     1,
+                    false,
+                    1,
                     true,
                     List.of(new TableLineage.Naming(1, new ColumnLineage.Name("id", 0))))));
     TrackerMessage message = messages.get(random.nextInt(messages.size()));

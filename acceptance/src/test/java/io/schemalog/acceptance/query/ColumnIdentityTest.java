@@ -62,6 +62,36 @@ class ColumnIdentityTest {
   }
 
   @Test
+  void refusesToOmitARenamedColumnThatWasAddedAgainAfterItsNameWasReused() throws SQLException {
+    createTableWithReusedName("readded");
+    cluster.execute("orders:0", "ALTER TABLE readded RENAME COLUMN a TO b, ADD a INT");
+
+    assertRetryable("SELECT * FROM readded");
+    assertRetryable("SELECT a FROM readded");
+  }
+
+  @Test
+  void aRolloutAlignsAColumnThatWasAddedAgainWhileOtherColumnsDiffer() throws SQLException {
+    createTableWithReusedName("drifted");
+    cluster.execute("orders:1", "ALTER TABLE drifted ADD extra INT");
+    startCanary("ALTER TABLE drifted RENAME COLUMN a TO b, ADD a INT");
+
+    assertRetryable("SELECT * FROM drifted");
+  }
+
+  @Test
+  void refusesToOmitAColumnThatIsRenamedBackAfterAnotherShardAddedItAgain() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE returned (id INT PRIMARY KEY, z INT)",
+        "ALTER TABLE returned RENAME COLUMN z TO a");
+    cluster.execute("orders:0", "ALTER TABLE returned DROP a", "ALTER TABLE returned ADD a INT");
+    cluster.execute("orders:1", "ALTER TABLE returned RENAME COLUMN a TO z");
+
+    assertRetryable("SELECT * FROM returned");
+  }
+
+  @Test
   void omitsARenamedColumnThatAnotherShardHasDropped() throws SQLException {
     cluster.execute(
         "orders",
@@ -83,6 +113,24 @@ class ColumnIdentityTest {
 
     assertRetryable("SELECT a FROM pending");
     assertRows("SELECT * FROM pending");
+  }
+
+  @Test
+  void aTableThatAShardIsYetToReceiveAgainIsRetryableAfterAnotherShardIsPruned()
+      throws SQLException {
+    String create = "CREATE TABLE recreated (id INT PRIMARY KEY)";
+    cluster.execute(
+        "orders", "CREATE TABLE dropped (id INT PRIMARY KEY)", create, "DROP TABLE recreated");
+    cluster.execute("orders:0", create);
+    String position =
+        cluster.queryRows("orders", "SHOW SHARD VERSIONS").getFirst().split("\\|", -1)[1];
+    cluster.runCommand("prune", "--through", position).requireSuccess();
+    cluster.execute("orders:1", "DROP TABLE dropped");
+
+    assertRetryable("SELECT * FROM recreated WHERE id = 3");
+    assertThatThrownBy(() -> cluster.execute("orders", "SELECT * FROM dropped WHERE id = 3"))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getErrorCode()).isEqualTo(1146));
   }
 
   @Test
@@ -161,6 +209,17 @@ class ColumnIdentityTest {
         "ALTER TABLE crossed RENAME COLUMN sender TO sender, RENAME COLUMN receiver TO receiver");
     assertRows("SELECT * FROM crossed", "1|to|from", "3|from|to");
     assertThat(listDifferingTables()).doesNotContain("crossed");
+  }
+
+  /** Column {@code a} is the second of its name, and shard 0 has dropped and added it again. */
+  private static void createTableWithReusedName(String table) throws SQLException {
+    String alter = "ALTER TABLE " + table;
+    cluster.execute(
+        "orders",
+        "CREATE TABLE " + table + " (id INT PRIMARY KEY, a INT)",
+        alter + " RENAME COLUMN a TO old, ADD a INT",
+        alter + " DROP old");
+    cluster.execute("orders:0", alter + " DROP a", alter + " ADD a INT");
   }
 
   private static void createParcels(String table) throws SQLException {

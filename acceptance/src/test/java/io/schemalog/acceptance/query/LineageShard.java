@@ -11,6 +11,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.catalog.identity.RenameAlignment;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.codec.ByteReader;
@@ -90,6 +91,15 @@ final class LineageShard {
     Map<String, Long> fillValues = new LinkedHashMap<>(values);
     fillValues.putAll(step.addedLineages());
     saveAndConvertRow(changes, rolloutId, fillValues);
+  }
+
+  /** Returns the alignment that a router computes for {@code step} on this shard alone. */
+  ColumnAlignment alignRenames(Step step, List<LineageShard> shards) {
+    return RenameAlignment.computeAlignment(
+        getTables(),
+        DdlResolver.parse("ALTER TABLE t " + step.clauses(), RULES)
+            .resolve(getTables(), InMemoryCluster.NOW),
+        _ -> shards.stream().map(LineageShard::getDefinition).toList());
   }
 
   /** Reverts a rollout, and writes {@code earlierValues} to the columns that it restores. */

@@ -159,14 +159,16 @@ final class LineageSimulation {
                   new Step("ADD " + other + " INT", Map.of(other, scripts.createLineage())),
                   new Step("DROP " + other));
           case 2 -> List.of(new Step("DROP " + name + ", " + addition.clauses()));
-          default ->
-              isNeverRenamed(name) ? List.of(new Step("DROP " + name), addition) : List.<Step>of();
+          default -> {
+            hasUnequalLineages |= !isNeverRenamed(name);
+            yield List.of(new Step("DROP " + name), addition);
+          }
         };
     int shard = random.nextInt(shards.size());
     script.forEach(step -> alterTable(shard, step, ColumnAlignment.NONE, null));
   }
 
-  /** A separate ADD starts a lineage, which matches another shard's only if that has no renames. */
+  /** A separate ADD starts a lineage, which equals another shard's only if that has no renames. */
   private boolean isNeverRenamed(String name) {
     long lineage = shards.getFirst().getValues().get(name);
     return shards.stream()
@@ -229,7 +231,11 @@ final class LineageSimulation {
 
   private void alterTable(int shard, Step step, ColumnAlignment alignment, String rolloutId) {
     trace.add("shard %d: %s (rollout %s)".formatted(shard, step.clauses(), rolloutId));
-    shards.get(shard).alterTable(step, alignment, rolloutId);
+    LineageShard target = shards.get(shard);
+    ColumnAlignment renames =
+        rolloutId == null ? target.alignRenames(step, shards) : ColumnAlignment.NONE;
+    hasUnequalLineages |= !renames.lineages().isEmpty();
+    target.alterTable(step, rolloutId == null ? renames : alignment, rolloutId);
     checkShards();
   }
 

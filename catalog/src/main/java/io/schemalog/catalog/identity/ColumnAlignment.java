@@ -142,24 +142,21 @@ public record ColumnAlignment(
       return new ColumnAlignment(Map.copyOf(idFloors), lineages);
     }
 
-    /** Replaces nothing unless every two variants agree: a conflict must not be overwritten. */
+    /** Aligns the columns that all variants have, except in a conflict, which must remain. */
     private static Map<Fingerprint, Map<String, ColumnLineage>> computeReplacements(
         Set<TableDefinition> variants) {
-      for (TableDefinition first : variants) {
-        for (TableDefinition second : variants) {
-          if (!first.equals(second) && !ColumnCorrespondence.between(first, second).isOneToOne()) {
-            return Map.of();
-          }
-        }
-      }
       if (variants.size() == 1) {
         return Map.of();
       }
       TableDefinition reference = Collections.max(variants, REFERENCE_ORDER);
       Map<Fingerprint, Map<String, ColumnLineage>> replacements = new HashMap<>();
-      for (TableDefinition variant : variants) {
-        for (Column column : variant.columns()) {
-          ColumnLineage lineage = chooseLineage(column.name(), reference, variants);
+      for (Column referenceColumn : reference.columns()) {
+        if (!isSameInAll(referenceColumn.name(), variants)) {
+          continue;
+        }
+        ColumnLineage lineage = chooseLineage(referenceColumn.name(), reference, variants);
+        for (TableDefinition variant : variants) {
+          Column column = requireNonNull(variant.findColumn(referenceColumn.name()));
           if (!lineage.equals(column.lineage())) {
             replacements
                 .computeIfAbsent(variant.fingerprint(), _ -> new HashMap<>())
@@ -170,18 +167,34 @@ public record ColumnAlignment(
       return replacements;
     }
 
+    private static boolean isSameInAll(String name, Set<TableDefinition> variants) {
+      for (TableDefinition first : variants) {
+        Column column = first.findColumn(name);
+        if (column == null
+            || variants.stream()
+                .anyMatch(second ->
+                    ColumnCorrespondence.between(first, second).findConflict(column) != null)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
     /**
      * With the highest generation, a later use of {@code name} equals none that a shard has now.
      */
     private static ColumnLineage chooseLineage(
         String name, TableDefinition reference, Set<TableDefinition> variants) {
-      ColumnLineage lineage = requireNonNull(reference.findColumn(name)).lineage();
-      int generation = lineage.generation();
+      Column column = requireNonNull(reference.findColumn(name));
+      int generation = 0;
+      boolean areEqual = true;
       for (TableDefinition variant : variants) {
-        generation =
-            Math.max(generation, requireNonNull(variant.findColumn(name)).lineage().generation());
+        ColumnLineage lineage = requireNonNull(variant.findColumn(name)).lineage();
+        generation = Math.max(generation, lineage.generation());
+        areEqual &= lineage.equals(column.lineage());
       }
-      return new ColumnLineage(lineage.legacyId(), lineage.formerNames(), generation);
+      // A shard keeps its own lineage until the rollout reaches it.
+      return areEqual ? column.lineage() : Lineages.retainCurrentName(column, generation);
     }
   }
 }

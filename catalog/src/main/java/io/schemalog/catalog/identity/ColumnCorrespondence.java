@@ -78,13 +78,6 @@ public final class ColumnCorrespondence {
     return null;
   }
 
-  /** Returns whether both have the same column names, and each name means the same column. */
-  public boolean isOneToOne() {
-    return conflicts.isEmpty()
-        && first.columns().size() == second.columns().size()
-        && first.columns().stream().allMatch(column -> second.findColumn(column.name()) != null);
-  }
-
   /**
    * Returns the first ordinal that both definitions have and at which their columns are not the
    * same, or -1. A renamed column is still the same column.

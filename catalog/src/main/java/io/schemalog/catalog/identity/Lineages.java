@@ -65,6 +65,22 @@ public final class Lineages {
     return derived;
   }
 
+  /**
+   * Returns the lineage of {@code column} with {@code generation}, and such that it keeps the
+   * current name even through a rename back to the previous one. For a column that is the same as
+   * another shard's by that name alone.
+   */
+  static ColumnLineage retainCurrentName(Column column, int generation) {
+    List<Name> formerNames = new ArrayList<>(column.lineage().formerNames());
+    if (!formerNames.isEmpty()) {
+      if (formerNames.getLast().text().equalsIgnoreCase(column.name())) {
+        formerNames.removeLast();
+      }
+      appendName(formerNames, new Name(column.name(), generation));
+    }
+    return new ColumnLineage(column.lineage().legacyId(), formerNames, generation);
+  }
+
   /** Returns the name under which {@code column} was added, as far as it is recorded. */
   static Name getFirstName(Column column) {
     List<Name> formerNames = column.lineage().formerNames();
@@ -105,10 +121,14 @@ public final class Lineages {
       int generation = formerNames.removeLast().generation();
       return new Draft(lineage.legacyId(), formerNames, generation);
     }
-    formerNames.add(getCurrentName(predecessor));
+    appendName(formerNames, getCurrentName(predecessor));
+    return new Draft(lineage.legacyId(), formerNames, null);
+  }
+
+  private static void appendName(List<Name> formerNames, Name name) {
+    formerNames.add(name);
     if (formerNames.size() > MAX_FORMER_NAME_COUNT) {
       formerNames.remove(1);
     }
-    return new Draft(lineage.legacyId(), formerNames, null);
   }
 }

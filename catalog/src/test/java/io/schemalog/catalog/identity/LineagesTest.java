@@ -20,8 +20,9 @@ class LineagesTest {
 
   @Test
   void aChangeOfCaseIsNoConflict() {
-    assertThat(ColumnCorrespondence.between(ORIGINAL, renameColumn(ORIGINAL, "Price")).isOneToOne())
-        .isTrue();
+    assertThat(
+            ColumnCorrespondence.between(ORIGINAL, renameColumn(ORIGINAL, "Price")).getConflicts())
+        .isEmpty();
   }
 
   @Test

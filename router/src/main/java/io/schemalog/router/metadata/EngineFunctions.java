@@ -1,11 +1,11 @@
 package io.schemalog.router.metadata;
 
-import java.nio.charset.StandardCharsets;
-import io.schemalog.codec.ByteWriter;
-import io.schemalog.catalog.collation.Collator;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.collation.Collator;
 import io.schemalog.catalog.value.WildcardSyntax;
+import io.schemalog.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -143,7 +143,8 @@ public final class EngineFunctions {
    * H2's own LIKE backtracks exponentially in the number of wildcards. If {@code collation} is
    * null, the operands' types decide whether case is ignored.
    */
-  public static @Nullable Boolean matchesPattern(@Nullable Value left, @Nullable Value right, @Nullable String collation) {
+  public static @Nullable Boolean matchesPattern(
+      @Nullable Value left, @Nullable Value right, @Nullable String collation) {
     String text = left == null ? null : left.getString();
     String pattern = right == null ? null : right.getString();
     if (text == null || pattern == null) {
@@ -151,7 +152,8 @@ public final class EngineFunctions {
     }
     checkLength(pattern.length(), MAX_PATTERN_LENGTH);
     if (collation != null) {
-      return WildcardSyntax.LIKE.matches(pattern, text, getCollator(collation)::foldForLike, _ -> {});
+      return WildcardSyntax.LIKE.matches(
+          pattern, text, getCollator(collation)::foldForLike, _ -> {});
     }
     return (ignoresCase(left, right) ? WildcardSyntax.LIKE_IGNORING_CASE : WildcardSyntax.LIKE)
         .matches(pattern, text);

@@ -101,7 +101,9 @@ public final class MetadataQuery {
     return source.table();
   }
 
-  String translate(String databaseName, @Nullable Object[] arguments, Collation connectionCollation) {
-    return new QueryTranslator(source.sql(), databaseName, arguments, connectionCollation).translate(nodes);
+  String translate(
+      String databaseName, @Nullable Object[] arguments, Collation connectionCollation) {
+    return new QueryTranslator(source.sql(), databaseName, arguments, connectionCollation)
+        .translate(nodes);
   }
 }

@@ -1,7 +1,7 @@
 package io.schemalog.router.metadata;
 
-import io.schemalog.catalog.Collation;
 import com.sun.management.ThreadMXBean;
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import java.lang.management.ManagementFactory;
@@ -58,7 +58,10 @@ public final class MetadataService {
 
   /** Starts {@code query}. The future fails with an {@link SqlException} if it is refused. */
   public CompletableFuture<MetadataResult> submit(
-      MetadataQuery query, @Nullable Object[] arguments, Collation connectionCollation, SchemaSnapshot snapshot) {
+      MetadataQuery query,
+      @Nullable Object[] arguments,
+      Collation connectionCollation,
+      SchemaSnapshot snapshot) {
     long deadlineNanos = System.nanoTime() + limits.timeout().toNanos();
     try {
       return CompletableFuture.supplyAsync(

@@ -104,7 +104,10 @@ final class NodeReader {
 
   private Node readWord(Token token) {
     String word = token.value().toUpperCase(Locale.ROOT);
-    if (word.equals("SELECT") && sql.substring(token.end(), cursor.peekToken(0).start()).stripLeading().startsWith("/*+")) {
+    if (word.equals("SELECT")
+        && sql.substring(token.end(), cursor.peekToken(0).start())
+            .stripLeading()
+            .startsWith("/*+")) {
       throw createRefusal("an optimizer hint");
     }
     if (word.equals("CASE")) {

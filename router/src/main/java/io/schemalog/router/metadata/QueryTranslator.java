@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.value.ValueText;
@@ -42,7 +42,11 @@ final class QueryTranslator {
   private final @Nullable Object[] arguments;
   private long outputLength;
 
-  QueryTranslator(String sql, String databaseName, @Nullable Object[] arguments, Collation connectionCollation) {
+  QueryTranslator(
+      String sql,
+      String databaseName,
+      @Nullable Object[] arguments,
+      Collation connectionCollation) {
     this.comparisons = new TextComparisons(connectionCollation, arguments);
     this.rewriter = new SelectRewriter(sql);
     this.databaseName = databaseName;
@@ -63,7 +67,8 @@ final class QueryTranslator {
         String negation = isNegated ? terms.removeLast() + " " : "";
         String pattern = translateOperand(nodes.get(leftIndex), nodes.get(index));
         String collation = formatCollation(List.of(nodes.get(leftIndex), nodes.get(index)));
-        terms.add("(" + negation + formatOwnCall("LIKE", terms.removeLast(), pattern, collation) + ")");
+        terms.add(
+            "(" + negation + formatOwnCall("LIKE", terms.removeLast(), pattern, collation) + ")");
       } else if (node.isKeyword("BINARY")) {
         checkRedundantBinary(nodes, index);
       } else if (index >= 2 && nodes.get(index - 1).isKeyword("=")) {
@@ -159,7 +164,8 @@ final class QueryTranslator {
     }
     return switch (name) {
       case TextComparisons.WEIGHT_CALL ->
-          formatOwnCall("WEIGHT_STRING", translateNode(inside.getFirst()), translateNode(inside.getLast()));
+          formatOwnCall(
+              "WEIGHT_STRING", translateNode(inside.getFirst()), translateNode(inside.getLast()));
       case "DATABASE", "SCHEMA" -> quoteString(databaseName);
       case "VERSION" -> quoteString(MysqlServer.VERSION);
       case "COUNT", "SUM", "MIN", "MAX", "ABS", "COALESCE", "IFNULL", "NULLIF", "CHAR_LENGTH" ->
@@ -251,7 +257,9 @@ final class QueryTranslator {
 
   /** In MySQL a function's result has the collation of the columns among its arguments. */
   private String applyCaseRule(Node call, String text) {
-    return isCaseSensitive(call) || comparisons.isCoercible(call) ? text : "CAST(" + text + " AS VARCHAR_IGNORECASE)";
+    return isCaseSensitive(call) || comparisons.isCoercible(call)
+        ? text
+        : "CAST(" + text + " AS VARCHAR_IGNORECASE)";
   }
 
   private static boolean isCaseSensitive(Node node) {

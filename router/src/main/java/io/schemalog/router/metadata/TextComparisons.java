@@ -1,15 +1,12 @@
 package io.schemalog.router.metadata;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
-
-import java.util.regex.Pattern;
 import io.schemalog.catalog.Collation;
 import io.schemalog.plan.Refusals;
 import io.schemalog.router.metadata.Node.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +79,9 @@ final class TextComparisons {
 
   /** Returns the collation in which {@code operands} compare, or null if H2's applies. */
   @Nullable Collation findCollation(List<Node> operands) {
-    if (!operands.stream().allMatch(node -> isCoercible(node) || isGeneralColumn(node) || isColumn(node, COMPUTED_COLUMNS))) {
+    if (!operands.stream()
+        .allMatch(node ->
+            isCoercible(node) || isGeneralColumn(node) || isColumn(node, COMPUTED_COLUMNS))) {
       return null;
     }
     if (operands.stream().anyMatch(TextComparisons::isGeneralColumn)

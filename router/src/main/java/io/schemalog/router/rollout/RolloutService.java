@@ -2,7 +2,6 @@ package io.schemalog.router.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
@@ -13,6 +12,7 @@ import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.tracker.ClusterView;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
@@ -29,13 +29,15 @@ public final class RolloutService implements SchemaChangeService {
   private static final Executor THREADS = Thread::startVirtualThread;
 
   private final EventLoop loop;
+  private final ClusterView view;
   private final RolloutContext context;
   private final RolloutStore store;
   private final RolloutController controller;
   private final RolloutCommands commands;
 
-  public RolloutService(NettyEventLoop controlLoop, NodeName router) {
+  public RolloutService(NettyEventLoop controlLoop, NodeName router, ClusterView view) {
     loop = controlLoop;
+    this.view = view;
     ControlClient control = new ControlClient(controlLoop);
     context =
         new RolloutContext(
@@ -82,7 +84,7 @@ public final class RolloutService implements SchemaChangeService {
               DdlRules.forCluster(context.shardCount()));
       ShardMigration migration = new ShardMigration(context, shard, script, null, 0);
       try {
-        migration.apply(ColumnAlignment.NONE);
+        migration.applyAlone(view::listDefinitions);
       } catch (UncheckedIOException e) {
         throw migration.hasSentChange()
             ? e

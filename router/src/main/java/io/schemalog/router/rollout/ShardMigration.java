@@ -9,6 +9,7 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.catalog.identity.RenameAlignment;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a script to one shard, each statement exactly once. */
@@ -67,6 +69,10 @@ final class ShardMigration implements ShardTask {
 
   @Override
   public void apply(ColumnAlignment alignment) {
+    applyAligned(_ -> alignment);
+  }
+
+  private void applyAligned(Function<Map<String, TableVersion>, ColumnAlignment> alignment) {
     for (List<Step> batch : script.batches()) {
       while (!listRemaining(batch).isEmpty()) {
         try {
@@ -84,6 +90,17 @@ final class ShardMigration implements ShardTask {
         }
       }
     }
+  }
+
+  /**
+   * Applies the script's only statement to this shard alone. {@code definitionSource} returns the
+   * definitions that the shards have for a table name.
+   */
+  void applyAlone(Function<String, List<TableDefinition>> definitionSource) {
+    Step step = script.steps().getFirst();
+    applyAligned(tables ->
+        RenameAlignment.computeAlignment(
+            tables, step.resolve(tables, context.scheduler().now()), definitionSource));
   }
 
   /** Checks the shard's rows against the script's only statement, and changes nothing. */
@@ -169,7 +186,8 @@ final class ShardMigration implements ShardTask {
   }
 
   /** Applies the statements of {@code batch} that precede the first one that would fail. */
-  private void applyBatch(List<Step> batch, ColumnAlignment alignment) {
+  private void applyBatch(
+      List<Step> batch, Function<Map<String, TableVersion>, ColumnAlignment> alignment) {
     ControlResponse.Tables tables =
         control.callPrimary(
             shard,
@@ -177,8 +195,8 @@ final class ShardMigration implements ShardTask {
             ControlResponse.Tables.class);
     LogPosition describedPosition = tables.position();
     List<ResolvedStep> resolved =
-        ResolutionLock.callExclusively(
-            () -> resolvePrefix(batch, alignment.alignTables(tables.tables())));
+        ResolutionLock.callExclusively(() ->
+            resolvePrefix(batch, alignment.apply(tables.tables()).alignTables(tables.tables())));
     if (resolved.size() > 1 && needsValidation(resolved)) {
       long passingCount =
           send(resolved, true).stream()

@@ -98,7 +98,7 @@ final class PendingChanges {
         continue;
       }
       if (here == null) {
-        if (answer.lineage().removalCount() >= lineage.removalCount()) {
+        if (!lineage.hasRemovedTableOf(answer.lineage())) {
           return createTableError(other);
         }
         continue;

@@ -2,11 +2,14 @@ package io.schemalog.router.routing;
 
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.Query;
+import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.sql.query.ResultMerger;
 import io.schemalog.sql.query.Route;
 import io.schemalog.sql.query.ShardResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadGatherer {
   private final RoutingContext context;
   private final Query query;
+  private final List<Route.Part> parts;
   private final ShardResult[] results;
   private final List<ShardCall> calls = new ArrayList<>();
   private final Consumer<CallOutcome> listener;
@@ -33,6 +37,7 @@ final class ReadGatherer {
     this.context = context;
     this.inTransaction = inTransaction;
     this.query = query;
+    this.parts = parts;
     this.results = new ShardResult[parts.size()];
     this.listener = listener;
     this.remainingCount = parts.size();
@@ -68,8 +73,10 @@ final class ReadGatherer {
     try {
       ResultMerger merger = new ResultMerger(query, List.of(results));
       merge =
-          CompletableFuture.supplyAsync(
-              merger::mergeShards, merger.isShort() ? Runnable::run : context.mergeExecutor());
+          checkOmittedColumns()
+              .thenApplyAsync(
+                  _ -> merger.mergeShards(),
+                  merger.isShort() ? Runnable::run : context.mergeExecutor());
     } catch (RuntimeException e) {
       // Every part has finished, so no deadline would end a statement that got no outcome here.
       merge = CompletableFuture.failedFuture(e);
@@ -83,6 +90,16 @@ final class ReadGatherer {
           }
         },
         context.loop());
+  }
+
+  private CompletableFuture<Void> checkOmittedColumns() {
+    Map<QueryPlan, Integer> shardsByPlan = new HashMap<>(4);
+    for (int index = 0; index < results.length; index++) {
+      shardsByPlan.putIfAbsent(results[index].partialPlan(), parts.get(index).shard());
+    }
+    return shardsByPlan.size() == 1
+        ? CompletableFuture.completedFuture(null)
+        : context.legacyRenames().checkOmittedColumns(context, query.tableName(), shardsByPlan);
   }
 
   private void finish(CallOutcome outcome) {

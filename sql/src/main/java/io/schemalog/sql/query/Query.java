@@ -1,12 +1,12 @@
 package io.schemalog.sql.query;
 
-import io.schemalog.plan.CollationRules;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
+import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.ColumnValues;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.FieldValues;

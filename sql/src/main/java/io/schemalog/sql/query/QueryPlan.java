@@ -85,7 +85,7 @@ public final class QueryPlan {
   }
 
   /** Returns the table's columns that any part of the statement reads. */
-  List<Column> readColumns() {
+  public List<Column> readColumns() {
     return readColumns;
   }
 

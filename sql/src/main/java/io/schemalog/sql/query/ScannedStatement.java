@@ -1,7 +1,7 @@
 package io.schemalog.sql.query;
 
-import io.schemalog.plan.CollationRules;
 import io.schemalog.catalog.Collation;
+import io.schemalog.plan.CollationRules;
 import org.jspecify.annotations.Nullable;
 
 /**

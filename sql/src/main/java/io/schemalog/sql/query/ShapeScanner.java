@@ -1,14 +1,14 @@
 package io.schemalog.sql.query;
 
-import io.schemalog.sql.parser.KnownCollations;
-import io.schemalog.plan.CollationRules;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.HeapLimits;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Refusals;
+import io.schemalog.sql.parser.KnownCollations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
