@@ -148,10 +148,11 @@ class TransactionTest {
   }
 
   @Test
-  void snapshotOlderThanTableVersionRollsBack() {
+  void snapshotOlderThanNarrowingRollsBack() {
     server.applyDdl("CREATE TABLE other (id INT PRIMARY KEY)");
     first.begin().queryRows("SELECT * FROM other");
-    server.applyDdl("ALTER TABLE account ADD INDEX (owner, balance)");
+
+server.applyDdl("ALTER TABLE account MODIFY balance SMALLINT");
     assertRolledBack(first.call("SELECT * FROM account"), "'account' changed");
   }
 
@@ -165,9 +166,9 @@ class TransactionTest {
   }
 
   @Test
-  void schemaChangeRollsBackTransactionWhoseCommitFollowsIt() {
+  void narrowingRollsBackTransactionWhoseCommitFollowsIt() {
     first.begin().write(createIncrement(1));
-    var change = server.submitDdl("ALTER TABLE account ADD note INT FIRST");
+    var change = server.submitDdl("ALTER TABLE account MODIFY balance SMALLINT");
     server.runWithoutCommitting();
     assertRolledBack(first.commit(), "'account' changed");
     assertThat(server.await(change)).isInstanceOf(ChangeOutcome.Saved.class);

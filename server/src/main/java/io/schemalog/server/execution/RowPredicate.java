@@ -1,5 +1,9 @@
 package io.schemalog.server.execution;
 
+import io.schemalog.plan.Expression;
+import io.schemalog.plan.Plan;
+import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.Evaluator;
@@ -16,6 +20,8 @@ public final class RowPredicate {
 
   /** The work of decoding the parameters, in {@link WorkMeter}'s units for each byte. */
   private static final int WORK_PER_PARAMETER_BYTE = 4;
+
+private static final int CONVERTED_BYTES_PER_WORK_UNIT = 16;
 
   private final CompiledPlan compiled;
   private final byte[] parameters;
@@ -37,12 +43,12 @@ public final class RowPredicate {
 
   /**
    * Returns whether a row after one of {@code changes} matches. It is also true if that cannot be
-   * decided: the rows have another definition, an expression fails, or {@code meter} is exhausted.
+   * decided: a column was dropped, an expression fails, or {@code meter} is exhausted.
+   *
+   * @param definition the table's, which only compatible changes separate from the statement's
+   * @param converter brings the rows of {@code changes} to {@code definition}, unless they have it
    */
-  public boolean mayMatch(TableDefinition definition, List<RowChange> changes, WorkMeter meter) {
-    if (!definition.equals(compiled.keys().definition())) {
-      return true;
-    }
+  public boolean mayMatch(TableDefinition definition, List<RowChange> changes, @Nullable RowConverter converter, WorkMeter meter) {
     EncodedRow row = new EncodedRow(meter);
     try {
       meter.addWork((long) WORK_PER_PARAMETER_BYTE * parameters.length);
@@ -52,12 +58,20 @@ public final class RowPredicate {
               /* strict= */ false,
               meter,
               StatementMemory.UNACCOUNTED);
+      List<Expression> conditions = compiled.selection().conditions();
+      if (!definition.equals(compiled.keys().definition())) {
+        conditions = conditions.stream().map(condition -> rebind(condition, definition)).toList();
+      }
       for (RowChange change : changes) {
         byte[] after = change.after();
         meter.addWork(1);
+        if (after != null && converter != null) {
+          meter.addWork(1 + after.length / CONVERTED_BYTES_PER_WORK_UNIT);
+          after = converter.convert(after);
+        }
         if (after != null
-            && evaluator.matchesAll(compiled.selection().conditions(), row.reset(after))
-            && precedesLastRow(evaluator, after)) {
+            && evaluator.matchesAll(conditions, row.reset(after))
+            && precedesLastRow(definition, evaluator, after)) {
           return true;
         }
       }
@@ -67,13 +81,36 @@ public final class RowPredicate {
     }
   }
 
-  private boolean precedesLastRow(Evaluator evaluator, byte[] candidate) {
+  private boolean precedesLastRow(TableDefinition definition, Evaluator evaluator, byte[] candidate) {
     if (lastRow == null) {
       return true;
     }
-    SortOrder order = new SortOrder(compiled.selection().order(), evaluator);
+    List<Plan.SortKey> keys = compiled.selection().order();
+    byte[] last = lastRow;
+    TableDefinition original = compiled.keys().definition();
+    if (!definition.equals(original)) {
+      keys = keys.stream().map(key -> new Plan.SortKey(rebind(key.expression(), definition), key.descending())).toList();
+      // No key reads an added column, so NULL can stand in for its value.
+      TableDefinition nullable = definition.withColumns(definition.columns().stream().map(column -> column.withNullable(true)).toList());
+      last = RowConverter.between(original, nullable, List.of()).convert(last);
+    }
+    SortOrder order = new SortOrder(keys, evaluator);
     EncodedRow row = new EncodedRow(evaluator.getMeter());
     @Nullable Object[] candidateKeys = order.evaluateKeys(row.reset(candidate));
-    return order.compare(candidateKeys, order.evaluateKeys(row.reset(lastRow))) < 0;
+    return order.compare(candidateKeys, order.evaluateKeys(row.reset(last))) < 0;
+  }
+
+  /** Returns {@code expression} with the ordinals and types that its columns have now. */
+  private static Expression rebind(Expression expression, TableDefinition definition) {
+    if (expression instanceof Expression.Call call) {
+      return new Expression.Call(call.operator(), call.operands().stream().map(operand -> rebind(operand, definition)).toList());
+    } else if (expression instanceof Expression.Field field) {
+      int ordinal = definition.findOrdinalById(field.columnId());
+      if (ordinal < 0) {
+        throw new SqlException(SqlError.UNKNOWN_COLUMN, "Column " + field.columnId() + " was dropped");
+      }
+      return Expression.Field.of(field.source(), definition, ordinal);
+    }
+    return expression;
   }
 }

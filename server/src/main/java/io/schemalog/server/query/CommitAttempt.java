@@ -38,6 +38,10 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
         return;
       }
     }
+    if (transaction.needsConversion()) {
+      WriteConversion.start(path, transaction, this);
+      return;
+    }
     SqlException conflict = transaction.abortReason();
     StorageBudget storage = path.context().state().rows().getBudget();
     if (conflict == null

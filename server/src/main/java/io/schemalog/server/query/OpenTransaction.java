@@ -1,5 +1,8 @@
 package io.schemalog.server.query;
 
+import java.util.Map;
+import io.schemalog.catalog.row.RowConverter;
+import java.util.HashMap;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.change.RowBatch;
@@ -49,6 +52,10 @@ final class OpenTransaction {
   private final Set<String> usedTables = new HashSet<>();
   private final List<TableWrites> tableWrites = new ArrayList<>();
   private final List<LockTable.RowLock> locks = new ArrayList<>();
+  
+  /** For each table that has changed since its rows were written, what makes them current. */
+  private Map<String, RowConverter> pendingConverters = Map.of();
+
   private WriteSet writes = WriteSet.EMPTY;
   private long sizeBytes;
   private long reservedReadKeyBytes;
@@ -76,6 +83,10 @@ final class OpenTransaction {
         "The transaction was rolled back because table '" + table + "' changed");
   }
 
+  static SqlException createTooLargeError(int maxBytes) {
+    return new SqlException(SqlError.TRANSACTION_TOO_LARGE, "The transaction's rows exceed the limit of " + maxBytes + " bytes");
+  }
+
   static SqlException createUnknownTransactionError() {
     return new SqlException(
         SqlError.CONFLICT,
@@ -89,12 +100,12 @@ final class OpenTransaction {
     }
     if (result instanceof ExecutionResult.Changes changes) {
       for (RowChange change : changes.changes()) {
-        byte[] before = change.before();
-        byte[] after = change.after();
-        byteCount += (before == null ? 0L : before.length) + (after == null ? 0 : after.length);
-      }
-    }
-    return byteCount;
+        byteCount += measureImages(change); } } return byteCount; }
+
+  static long measureImages(RowChange change) {
+    byte[] before = change.before();
+    byte[] after = change.after();
+    return (before == null ? 0L : before.length) + (after == null ? 0 : after.length);
   }
 
   @Nullable SqlException abortReason() {
@@ -124,6 +135,36 @@ final class OpenTransaction {
 
   List<TableWrites> tableWrites() {
     return tableWrites;
+  }
+
+  /** Records a compatible change of {@code table}; see {@link WriteConversion}. */
+  void addPendingConverter(String table, RowConverter converter) {
+    if (tableWrites.stream().anyMatch(earlier -> earlier.table().equals(table))) {
+      pendingConverters = new HashMap<>(pendingConverters);
+      pendingConverters.merge(table, converter, RowConverter::andThen);
+    }
+  }
+
+  @Nullable RowConverter findPendingConverter(String table) {
+    return pendingConverters.get(table);
+  }
+
+  boolean needsConversion() {
+    return !pendingConverters.isEmpty();
+  }
+
+  /** Drops the write set, which is about to be rebuilt, and returns the bytes still charged for it. */
+  long discardWriteSet() {
+    writes = WriteSet.EMPTY;
+    return memory.getSizeBytes() - sizeBytes - reservedReadKeyBytes;
+  }
+
+  /** Takes the write set of the converted rows, which have grown by {@code growthBytes}. */
+  void finishConversion(WriteSet newWrites, long growthBytes) {
+    writes = newWrites;
+    pendingConverters = Map.of();
+    sizeBytes += growthBytes;
+    registry.addBytes(growthBytes);
   }
 
   boolean usesTable(String table) {
@@ -226,6 +267,7 @@ final class OpenTransaction {
     memory.close();
     writes = WriteSet.EMPTY;
     tableWrites.clear();
+pendingConverters = Map.of();
     closeSnapshot();
     if (lockWait != null) {
       lockWait.cancel();

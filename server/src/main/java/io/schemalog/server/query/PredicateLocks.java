@@ -53,7 +53,7 @@ final class PredicateLocks {
     for (Map.Entry<OpenTransaction, List<RowPredicate>> holder : holders.entrySet()) {
       if (!holder.getKey().equals(writer)
           && holder.getValue().stream()
-              .anyMatch(predicate -> predicate.mayMatch(definition, changes, meter))) {
+              .anyMatch(predicate -> predicate.mayMatch(definition, changes, null, meter))) {
         return holder.getKey();
       }
     }
@@ -77,8 +77,7 @@ final class PredicateLocks {
       }
       for (OpenTransaction.TableWrites writes : candidate.tableWrites()) {
         if (writes.table().equals(table)
-            && (writes.versionIndex() != version.index()
-                || predicate.mayMatch(version.definition(), writes.changes(), meter))) {
+            && predicate.mayMatch(version.definition(), writes.changes(), candidate.findPendingConverter(table), meter)) {
           return candidate;
         }
       }

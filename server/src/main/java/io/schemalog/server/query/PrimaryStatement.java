@@ -110,6 +110,10 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     }
     if (transaction != null) {
       transaction.recordUse(request.table());
+      if (transaction.findPendingConverter(request.table()) != null) {
+        WriteConversion.start(path, transaction, this);
+        return;
+      }
     }
     if (!locking) {
       readSnapshot(requireNonNull(transaction), table);
@@ -223,10 +227,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     if (conflict != null) {
       waitForLock(conflict);
     } else if (byteCount + (transaction == null ? 0 : transaction.sizeBytes()) > maxBytes) {
-      onError(
-          new SqlException(
-              SqlError.TRANSACTION_TOO_LARGE,
-              "The transaction's rows exceed the limit of " + maxBytes + " bytes"));
+      onError(OpenTransaction.createTooLargeError(maxBytes));
     } else {
       finishWithinBudget(table, result, staged, byteCount);
     }

@@ -72,10 +72,10 @@ public final class QueryService {
     writePath = term == null ? null : new WritePath(context, term);
   }
 
-  /** Rolls back the transactions that used a table of {@code change}, which has been applied. */
+  /** Tells the open transactions of {@code change}, which has been applied. */
   public void onSchemaChanged(SchemaChange change) {
     if (writePath != null) {
-      writePath.transactions().abortUsersOf(change);
+      writePath.transactions().onSchemaChanged(change, context.state().rows());
     }
   }
 

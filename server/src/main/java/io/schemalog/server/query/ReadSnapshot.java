@@ -1,5 +1,8 @@
 package io.schemalog.server.query;
 
+import static java.util.Objects.requireNonNull;
+import io.schemalog.server.storage.LayoutChanges;
+import io.schemalog.server.storage.ConvertedSnapshot;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.server.execution.KeyRange;
@@ -32,12 +35,15 @@ final class ReadSnapshot {
 
   private final StoreSnapshot snapshot;
   private final long layoutEpoch;
+private final LayoutChanges layoutChanges;
   private final Set<ByteBuffer> readKeys = new HashSet<>();
   private long readKeyBytes;
+private @Nullable ConvertedSnapshot lastConverted;
 
   ReadSnapshot(RowStore rows) {
     this.snapshot = rows.takeSnapshot();
     this.layoutEpoch = rows.layoutEpoch();
+this.layoutChanges = rows.watchLayoutChanges();
   }
 
   void close() {
@@ -49,12 +55,24 @@ final class ReadSnapshot {
   }
 
   boolean canRead(TableLayout layout) {
-    return layout.epoch() <= layoutEpoch;
+    return findView(layout) != null;
+  }
+
+  /** Returns the snapshot as {@code layout} would store it, unless a change prevents that. */
+  private @Nullable SortedView findView(TableLayout layout) {
+    if (layout.epoch() <= layoutEpoch) {
+      return snapshot.view();
+    } else if (lastConverted == null || lastConverted.getLayout().epoch() != layout.epoch()) {
+      lastConverted = layoutChanges.convertSnapshot(snapshot.view(), layoutEpoch, layout);
+    }
+    return lastConverted;
   }
 
   /** Returns a reader of the snapshot plus {@code ownWrites} that records the rows it returns. */
   TableReader openTable(StoredTable table, WriteSet ownWrites) {
-    return new RecordingReader(table.getView(ownWrites.overlay(snapshot.view())));
+    SortedView base = requireNonNull(findView(table.layout()));
+    TableView view = table.getView(ownWrites.overlay(base));
+    return new RecordingReader(base instanceof ConvertedSnapshot converted ? new TableView(converted.getLayout(), view.view(), view.highestAutoIncrement()) : view);
   }
 
   /** Records that a locking read has returned the row's latest value. */
@@ -68,11 +86,10 @@ final class ReadSnapshot {
    * Returns whether the transaction has read a value of the row other than that in {@code latest}.
    */
   boolean isStale(TableLayout layout, byte[] storageKey, SortedView latest) {
-    boolean wasRead =
-        readKeys.size() < MAX_TRACKED_ROWS
-            ? readKeys.contains(ByteBuffer.wrap(storageKey))
-            : canRead(layout);
-    return wasRead && !Arrays.equals(snapshot.view().get(storageKey), latest.get(storageKey));
+    boolean wasRead = readKeys.size() >= MAX_TRACKED_ROWS || readKeys.contains(ByteBuffer.wrap(storageKey));
+    // An incompatible change of a table that the transaction has read would have aborted it.
+    SortedView view = wasRead ? findView(layout) : null;
+    return view != null && !layout.isSameRow(view.get(storageKey), latest.get(storageKey));
   }
 
   private final class RecordingReader implements TableReader {

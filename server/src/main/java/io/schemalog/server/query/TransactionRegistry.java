@@ -1,5 +1,7 @@
 package io.schemalog.server.query;
 
+import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.server.storage.RowStore;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SchemaChange;
@@ -114,11 +116,19 @@ final class TransactionRegistry {
     }
   }
 
-  void abortUsersOf(SchemaChange change) {
+  /** Lets the users of the tables of {@code change}, which is applied, continue or aborts them. */
+  void onSchemaChanged(SchemaChange change, RowStore rows) {
     for (OpenTransaction transaction : List.copyOf(open)) {
-      for (TableChange table : change.tables()) {
-        if (transaction.usesTable(table.name())) {
-          transaction.abort(OpenTransaction.createTableChangedError(table.name()));
+      for (TableChange tableChange : change.tables()) {
+        String name = tableChange.name();
+        if (!transaction.usesTable(name)) {
+          continue;
+        }
+        RowConverter converter = rows.findTransactionConverter(name);
+        if (converter == null) {
+          transaction.abort(OpenTransaction.createTableChangedError(name));
+        } else {
+          transaction.addPendingConverter(name, converter);
         }
       }
     }

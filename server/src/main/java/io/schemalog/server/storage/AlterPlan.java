@@ -1,5 +1,7 @@
 package io.schemalog.server.storage;
 
+import java.util.Objects;
+import io.schemalog.catalog.value.TypeConversion;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
@@ -46,6 +48,36 @@ record AlterPlan(
             .anyMatch(column ->
                 before.findOrdinalById(column.id()) >= 0
                     && !converter.preservesEncoding(column.id()));
+  }
+
+  /**
+   * Returns whether open transactions can continue: their rows stay valid and keep their keys and
+   * values, and no name or position that they use comes to mean another column.
+   */
+  boolean preservesTransactions() {
+    TableDefinition before = source.version().definition();
+    int previousOrdinal = -1;
+    for (Column column : target.columns()) {
+      int ordinal = before.findOrdinalById(column.id());
+      int namesakeOrdinal = before.resolveOrdinal(column.name());
+      if (namesakeOrdinal >= 0 && namesakeOrdinal != ordinal) {
+        return false;
+      } else if (ordinal >= 0 && (ordinal < previousOrdinal || !preservesValues(before.columns().get(ordinal), column))) {
+        return false;
+      } else if (ordinal < 0 && column.autoIncrement()) {
+        return false;
+      }
+      previousOrdinal = Math.max(previousOrdinal, ordinal);
+    }
+    return !changesPrimaryKey()
+        && target.indexes().stream().filter(IndexDefinition::isUnique).allMatch(index ->
+            before.indexes().stream().anyMatch(old -> old.isUnique() && old.parts().equals(index.parts())));
+  }
+
+  private static boolean preservesValues(Column before, Column after) {
+    return TypeConversion.isWidening(before.type(), after.type())
+        && Objects.equals(before.type().findCollator(), after.type().findCollator())
+        && (after.nullable() || !before.nullable());
   }
 
   /** Returns whether the rows get other primary keys, and so every index gets other entries. */

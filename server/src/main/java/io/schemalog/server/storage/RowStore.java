@@ -1,5 +1,7 @@
 package io.schemalog.server.storage;
 
+import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.catalog.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.IndexDefinition;
@@ -35,6 +37,8 @@ public final class RowStore {
   private final EventLoop loop;
   private final SliceScheduler slices;
   private long layoutEpoch;
+private LayoutChanges layoutChanges = new LayoutChanges();
+private Map<String, RowConverter> transactionConverters = new HashMap<>();
 
   public RowStore(EventLoop loop, SliceScheduler slices, MemoryLimits limits) {
     this.map = new OrderedMap(limits);
@@ -83,6 +87,19 @@ public final class RowStore {
   /** Returns a number that grows whenever a table gets a new layout. */
   public long layoutEpoch() {
     return layoutEpoch;
+  }
+
+  /**
+   * Returns what converts the rows of open transactions for a table of the latest schema change,
+   * or null if they cannot continue.
+   */
+  public @Nullable RowConverter findTransactionConverter(String table) {
+    return transactionConverters.get(table);
+  }
+
+  /** Returns a list that is empty now, and gets every later change of a layout. */
+  public LayoutChanges watchLayoutChanges() {
+    return layoutChanges;
   }
 
   /**
@@ -189,7 +206,8 @@ public final class RowStore {
   /** Applies a committed change; {@code newVersions} gives the version that it made for a name. */
   public void applySchemaChange(
       List<TableChange> changes, Function<String, TableVersion> newVersions) {
-    Map<String, StoredTable> detached = new HashMap<>();
+    transactionConverters = new HashMap<>();
+Map<String, StoredTable> detached = new HashMap<>();
     for (TableChange tableChange : changes) {
       StoredTable table = tables.remove(tableChange.name());
       if (table != null) {
@@ -261,10 +279,10 @@ public final class RowStore {
         plan.changesPrimaryKey()
             ? new TableLayout.Rekeying(source.rows(), map.createKeyspace())
             : null;
-    replaceLayout(
-        table,
-        new TableLayout(
-            version,
+    if (!alter.isRename() && plan.preservesTransactions()) {
+      transactionConverters.put(alter.name(), plan.converter());
+    }
+    replaceLayout(table, findTransactionConverter(alter.name()), new TableLayout(version,
             ++layoutEpoch,
             rekeying == null ? source.rows() : map.createKeyspace(),
             source.formats().evolve(plan.converter(), converters),
@@ -284,10 +302,8 @@ public final class RowStore {
   private void finishBuild(StoredTable table) {
     TableLayout layout = table.layout();
     stopTasks(table);
-    replaceLayout(
-        table,
-        new TableLayout(
-            layout.version(),
+    TableDefinition definition = layout.version().definition();
+    replaceLayout(table, layout.isRekeying() ? null : RowConverter.between(definition, definition, List.of()), new TableLayout(layout.version(),
             ++layoutEpoch,
             layout.rows(),
             layout.formats(),
@@ -295,7 +311,8 @@ public final class RowStore {
             null));
   }
 
-  private void replaceLayout(StoredTable table, TableLayout layout) {
+  private void replaceLayout(StoredTable table, @Nullable RowConverter transactionConverter, TableLayout layout) {
+layoutChanges = layoutChanges.append(table.layout(), layout, transactionConverter);
     List<Keyspace> unused = table.layout().getKeyspaces();
     unused.removeAll(layout.getKeyspaces());
     table.setLayout(layout);

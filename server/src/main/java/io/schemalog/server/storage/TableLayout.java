@@ -1,5 +1,6 @@
 package io.schemalog.server.storage;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.IndexDefinition;
@@ -90,6 +91,12 @@ public final class TableLayout {
   /** Returns how many entries of the ordered map one row has. */
   public int countEntriesPerRow() {
     return 1 + indexes.size();
+  }
+
+  /** Returns whether two stored values, each null if absent, are the same row in any formats. */
+  public boolean isSameRow(byte @Nullable [] first, byte @Nullable [] second) {
+    return Arrays.equals(first, second)
+        || (first != null && second != null && Arrays.equals(formats.decode(first), formats.decode(second)));
   }
 
   public byte[] encodePrimaryKey(byte[] row) {
