@@ -29,6 +29,9 @@ public final class DatasetColumn {
   public static final DatasetColumn QUANTITY = define("quantity", ValueType.INT);
   public static final DatasetColumn NOTE = define("note", ValueType.VARCHAR);
 
+  /** The name that rollouts with aliases give {@link #SELLER_ID}, and take from it again. */
+  public static final String SELLER_ID_ALIAS = "vendor_id";
+
   /** The columns that every table has. */
   public static final List<DatasetColumn> COMMON = List.copyOf(BY_NAME.values());
 
@@ -64,7 +67,7 @@ public final class DatasetColumn {
     Matcher added = ADDED_NAME.matcher(name);
     return added.matches()
         ? new DatasetColumn(name, ValueType.BIGINT, 0, Integer.parseInt(added.group(1)))
-        : BY_NAME.get(name);
+        : BY_NAME.get(name.equals(SELLER_ID_ALIAS) ? SELLER_ID.name : name);
   }
 
   /** Returns the column that schema change {@code round} adds. All rows hold its default. */

@@ -1,5 +1,6 @@
 package io.schemalog.workload.faults;
 
+import io.schemalog.workload.load.SellerNames;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.RolloutClient;
@@ -110,7 +111,11 @@ public final class CheckedRun implements AutoCloseable {
     return generator.getCompletedCount();
   }
 
-  /** Returns the violations found so far. Those that need the whole history come at the end. */
+  SellerNames getSellerNames() {
+return generator.getSellerNames();
+}
+
+/** Returns the violations found so far. Those that need the whole history come at the end. */
   public Violations getViolations() {
     return generator.getViolations();
   }

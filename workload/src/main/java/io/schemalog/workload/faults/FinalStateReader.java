@@ -113,7 +113,7 @@ final class FinalStateReader {
             .tables()
             .get(item.table());
     return requireNonNull(version).definition().columns().stream()
-        .map(column -> column.name())
+        .map(column -> column.visibleName())
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.workload.faults;
 
+import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
@@ -21,7 +22,8 @@ import java.util.function.Consumer;
 
 /** Changes a run's tables, one change at a time, and records what is reported as saved. */
 public final class SchemaDriver {
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   /** A start whose response was lost has taken effect by then, or never will. */
   private static final Duration LOST_START_DELAY = Duration.ofSeconds(5);
@@ -37,7 +39,34 @@ public final class SchemaDriver {
    * Rolls {@code script} out over {@code duration}, and returns the rollout's id once it is done.
    */
   public String rollOut(String script, Duration duration, Consumer<Rollout> progressListener) {
-    String id = startRollout(script, duration);
+    return awaitRollout(startRollout(script, duration, false), progressListener);
+  }
+
+  /** Starts a rename that keeps the old names, and returns once every shard accepts the new ones. */
+  String startRename(String script, Duration duration) {
+    String id = startRollout(script, duration, true);
+    // A start that was repeated through another router may return before the aliases are saved.
+    while (!hasSavedShard(id)) {
+      Futures.sleep(POLL_INTERVAL);
+    }
+    return id;
+  }
+
+  private boolean hasSavedShard(String id) {
+    try {
+      Rollout rollout = run.getRollouts().getRollout(id);
+      return rollout.countShards(ShardProgress.State.SAVED) > 0 || !rollout.status().needsDriver();
+    } catch (RolloutException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** Removes the old names that rollout {@code id} has kept. */
+  void completeRename(String id) {
+    awaitRollout(sendUntilStarted(new RouterRequest.CompleteRollout(id, false)), _ -> {});
+  }
+
+  String awaitRollout(String id, Consumer<Rollout> progressListener) {
     Set<Integer> savedShards = new HashSet<>();
     Rollout finished =
         run.getRollouts()
@@ -109,7 +138,11 @@ public final class SchemaDriver {
     rollOut(script, duration, _ -> {});
   }
 
-  private String startRollout(String script, Duration duration) {
+  private String startRollout(String script, Duration duration, boolean keepOldNames) {
+    return sendUntilStarted(new RouterRequest.StartRollout(script, duration, 0, !keepOldNames, false, keepOldNames));
+  }
+
+  private String sendUntilStarted(RouterRequest request) {
     Deadline deadline = Deadline.after(START_TIMEOUT);
     boolean mayHaveStarted = false;
     while (true) {
@@ -123,7 +156,7 @@ public final class SchemaDriver {
                     .findFirst()
                 : Optional.empty();
         String id =
-            started.orElseGet(() -> run.getRollouts().startRollout(script, duration, true)).id();
+            started.orElseGet(() -> run.getRollouts().sendCommand(request).rollouts().getFirst()).id();
         knownRolloutIds.add(id);
         return id;
       } catch (RolloutException | UncheckedIOException exception) {

@@ -1,5 +1,6 @@
 package io.schemalog.workload.history;
 
+import java.util.List;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.load.ShardViewSample;
@@ -33,6 +34,10 @@ public final class History {
   public void addOperation(CompletedOperation operation) {
     operations.add(operation);
   }
+
+public List<CompletedOperation> listOperations() {
+return List.copyOf(operations);
+}
 
   public void addViewSample(ShardViewSample sample) {
     viewSamples.add(sample);

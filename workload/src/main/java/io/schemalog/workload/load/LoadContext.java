@@ -16,4 +16,4 @@ record LoadContext(
     Dataset dataset,
     LoadSettings settings,
     AtomicIntegerArray committedRevisions,
-    Violations violations) {}
+    Violations violations, SellerNames sellerNames) {}

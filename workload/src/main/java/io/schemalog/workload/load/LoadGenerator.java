@@ -37,6 +37,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<GeneratorThread> threads = new ArrayList<>();
   private final List<ViewPoller> pollers = new ArrayList<>();
   private final ShardTimeline timeline;
+private final SellerNames sellerNames;
   private @Nullable TableAudit audit;
   private Instant measurementStart = Instant.EPOCH;
   private double surgeFactor = 1;
@@ -53,13 +54,14 @@ public final class LoadGenerator implements AutoCloseable {
     this.dataset = dataset;
     this.timeline =
         new ShardTimeline(routers, dataset.getShardCount(), measurements.getViolations());
-    LoadContext context =
+    this.sellerNames = new SellerNames(settings.changingTableCount());
+LoadContext context =
         new LoadContext(
             routers,
             dataset,
             settings,
             new AtomicIntegerArray(dataset.getTotalRowCount()),
-            measurements.getViolations());
+            measurements.getViolations(), sellerNames);
     SplittableRandom random =
         new SplittableRandom(settings.seed() * 1_000_003 + settings.generatorIndex());
     for (int index = 0; index < settings.threadCount(); index++) {
@@ -129,7 +131,11 @@ public final class LoadGenerator implements AutoCloseable {
     surgeFactor = factor;
   }
 
-  /** Ends the arrivals early. Thread-safe. */
+  public SellerNames getSellerNames() {
+return sellerNames;
+}
+
+/** Ends the arrivals early. Thread-safe. */
   public void stopArrivals() {
     threads.forEach(GeneratorThread::stopArrivals);
   }

@@ -69,7 +69,7 @@ final class LoadSession implements ResponseHandler {
         send(next, statements.update(), parameters);
       }
       case TRANSACTION -> connection.sendText("BEGIN", this);
-      case INSERT -> connection.sendText(next.table.buildInsert(next.ids, 0), this);
+      case INSERT -> connection.sendText(statements.buildInsert(next.table, next.ids), this);
       case DELETE -> send(next, statements.delete(), next.ids);
     }
   }

@@ -47,7 +47,11 @@ final class RequestTracker {
   private final Consumer<CompletedOperation> listener;
   private final Applications applications;
   private final ClientSettings clients;
-  private final @Nullable TableStatements[] statements;
+  private final SellerNames sellerNames;
+
+/** For each table, without and then with the alias. */
+private final @Nullable TableStatements[] statements;
+
 
   /** In a capped pool, a stalled shard may hold only this many connections. */
   private final int maxAdmittedPerShard;
@@ -76,7 +80,8 @@ final class RequestTracker {
     this.listener = listener;
     this.applications = new Applications(loop, context, this);
     this.clients = settings.clients();
-    this.statements = new TableStatements[getTableCount()];
+    this.statements = new TableStatements[2 * getTableCount()];
+this.sellerNames = context.sellerNames();
     boolean singleShard = settings.workload() == Workload.HOT_SHARD || dataset.getShardCount() == 1;
     this.maxAdmittedPerShard =
         singleShard || settings.clients().poolSize() != ClientSettings.CAPPED_POOL
@@ -121,12 +126,14 @@ final class RequestTracker {
   }
 
   TableStatements getStatements(Table table) {
-    TableStatements found = statements[table.index()];
+    boolean usesAlias = sellerNames.drawAlias(table);
+int index = 2 * table.index() + (usesAlias ? 1 : 0);
+TableStatements found = statements[index];
     if (found == null) {
       found =
           TableStatements.create(
-              table, Math.min(OperationSource.MULTI_SHARD_KEY_COUNT, dataset.getShardCount()));
-      statements[table.index()] = found;
+              table, Math.min(OperationSource.MULTI_SHARD_KEY_COUNT, dataset.getShardCount()), usesAlias);
+statements[index] = found;
     }
     return found;
   }
