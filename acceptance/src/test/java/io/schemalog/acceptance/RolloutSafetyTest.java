@@ -75,6 +75,21 @@ final class RolloutSafetyTest {
   }
 
   @Test
+  void revertOfWideningRoundsNoValueUnlessThatIsAllowed() throws SQLException {
+    createTable("rounded");
+    String widening = "ALTER TABLE rounded MODIFY price DECIMAL(14,6)";
+    revert(rollOut(widening)).requireSuccess();
+    String id = rollOut(widening);
+    cluster.execute("orders", "UPDATE rounded SET price = 1.234567 WHERE id = 3");
+
+    assertRefused(id, "shard 1", "column 'price' would change", "--allow-breaking");
+
+    assertThat(readRows("rounded")).containsExactly("1|10.000000", "3|1.234567");
+    cluster.runCommand("rollout", "revert", id, "--allow-breaking", "--wait").requireSuccess();
+    assertThat(readRows("rounded")).containsExactly("1|10.00", "3|1.23");
+  }
+
+@Test
   void revertUndoesOnlyWhatTookEffect() throws SQLException {
     String create = "CREATE TABLE IF NOT EXISTS partial (id INT PRIMARY KEY)";
     String id = rollOut(create, "--pause-after", "1");
