@@ -1,16 +1,18 @@
 package io.schemalog.acceptance;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.stream.Collectors;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Runs the walk-through of docs/rollouts.md, and checks the table after each block of commands. */
 final class RolloutManualTest {
   private static final String HEADING = "## Rename and drop with no client error\n";
@@ -20,32 +22,52 @@ final class RolloutManualTest {
 
   @Test
   void commandsRenameAndDropAColumn() throws Exception {
-    String manual = Files.readString(Path.of(System.getProperty("schemalog.home"), "docs/rollouts.md"));
+    String manual =
+        Files.readString(Path.of(System.getProperty("schemalog.home"), "docs/rollouts.md"));
     int start = manual.indexOf(HEADING);
-    Iterator<String> blocks = BLOCK.matcher(manual.substring(start, manual.indexOf("\n## ", start))).results().map(match -> match.group(1)).iterator();
+    Iterator<String> blocks =
+        BLOCK
+            .matcher(manual.substring(start, manual.indexOf("\n## ", start)))
+            .results()
+            .map(match -> match.group(1))
+            .iterator();
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       writeLauncher(cluster);
       runBlock(blocks.next());
-      cluster.execute("orders", "INSERT INTO invoice VALUES (1, 'Ann', NULL)", "INSERT INTO invoice VALUES (3, 'Bo', NULL)");
+      cluster.execute(
+          "orders",
+          "INSERT INTO invoice VALUES (1, 'Ann', NULL)",
+          "INSERT INTO invoice VALUES (3, 'Bo', NULL)");
       for (int count = 0; count < 2; count++) {
         runBlock(blocks.next());
-        assertThat(cluster.queryRows("orders", "SELECT customer, buyer FROM invoice ORDER BY id")).containsExactly("Ann|Ann", "Bo|Bo");
+        assertThat(cluster.queryRows("orders", "SELECT customer, buyer FROM invoice ORDER BY id"))
+            .containsExactly("Ann|Ann", "Bo|Bo");
       }
       runBlock(blocks.next());
-      assertThatThrownBy(() -> cluster.queryRows("orders", "SELECT customer FROM invoice")).hasMessageContaining("Unknown column");
+      assertThatThrownBy(() -> cluster.queryRows("orders", "SELECT customer FROM invoice"))
+          .hasMessageContaining("Unknown column");
       runBlock(blocks.next());
-      assertThat(cluster.queryRows("orders", "SELECT * FROM invoice ORDER BY buyer")).containsExactly("1|Ann", "3|Bo");
+      assertThat(cluster.queryRows("orders", "SELECT * FROM invoice ORDER BY buyer"))
+          .containsExactly("1|Ann", "3|Bo");
       assertThat(blocks).isExhausted();
     }
   }
 
   private void writeLauncher(TestCluster cluster) throws IOException {
-    String command = cluster.createCommand("$@").stream().map(word -> '"' + word + '"').collect(Collectors.joining(" "));
+    String command =
+        cluster.createCommand("$@").stream()
+            .map(word -> '"' + word + '"')
+            .collect(Collectors.joining(" "));
     Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("schemalog");
-    assertThat(Files.writeString(launcher, "#!/bin/sh\nexec " + command + "\n").toFile().setExecutable(true)).isTrue();
+    assertThat(
+            Files.writeString(launcher, "#!/bin/sh\nexec " + command + "\n")
+                .toFile()
+                .setExecutable(true))
+        .isTrue();
   }
 
   private void runBlock(String commands) {
-    CommandResult.run(List.of("sh", "-ec", "cd \"$0\"\n" + commands, directory.toString())).requireSuccess();
+    CommandResult.run(List.of("sh", "-ec", "cd \"$0\"\n" + commands, directory.toString()))
+        .requireSuccess();
   }
 }

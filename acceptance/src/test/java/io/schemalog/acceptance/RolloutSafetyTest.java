@@ -89,7 +89,7 @@ final class RolloutSafetyTest {
     assertThat(readRows("rounded")).containsExactly("1|10.00", "3|1.23");
   }
 
-@Test
+  @Test
   void revertUndoesOnlyWhatTookEffect() throws SQLException {
     String create = "CREATE TABLE IF NOT EXISTS partial (id INT PRIMARY KEY)";
     String id = rollOut(create, "--pause-after", "1");

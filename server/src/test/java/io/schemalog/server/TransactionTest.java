@@ -152,7 +152,7 @@ class TransactionTest {
     server.applyDdl("CREATE TABLE other (id INT PRIMARY KEY)");
     first.begin().queryRows("SELECT * FROM other");
 
-server.applyDdl("ALTER TABLE account MODIFY balance SMALLINT");
+    server.applyDdl("ALTER TABLE account MODIFY balance SMALLINT");
     assertRolledBack(first.call("SELECT * FROM account"), "'account' changed");
   }
 

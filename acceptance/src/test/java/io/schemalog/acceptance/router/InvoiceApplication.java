@@ -1,34 +1,39 @@
 package io.schemalog.acceptance.router;
 
+import static io.schemalog.acceptance.router.RouterFixtures.findScript;
+import static io.schemalog.acceptance.router.RouterFixtures.getOptionFile;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.schemalog.acceptance.TestCluster;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.IOException;
-import io.schemalog.protocol.rpc.Futures;
-import java.time.Duration;
 import io.schemalog.protocol.cluster.ClusterDirectory;
-import java.util.concurrent.FutureTask;
-import org.hibernate.engine.jdbc.env.spi.JdbcEnvironment;
-import org.hibernate.boot.model.naming.PhysicalNamingStrategyStandardImpl;
-import org.hibernate.boot.model.naming.Identifier;
-import org.hibernate.cfg.Configuration;
-import org.hibernate.SessionFactory;
-import jakarta.persistence.GenerationType;
+import io.schemalog.protocol.rpc.Futures;
+import jakarta.persistence.Entity;
 import jakarta.persistence.GeneratedValue;
+import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
 import jakarta.persistence.Table;
-import jakarta.persistence.Entity;
-import static io.schemalog.acceptance.router.RouterFixtures.getOptionFile;
-import static io.schemalog.acceptance.router.RouterFixtures.findScript;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.hibernate.SessionFactory;
+import org.hibernate.boot.model.naming.Identifier;
+import org.hibernate.boot.model.naming.PhysicalNamingStrategyStandardImpl;
+import org.hibernate.cfg.Configuration;
+import org.hibernate.engine.jdbc.env.spi.JdbcEnvironment;
+
 /** An application that writes and reads the table invoice through an ORM until it is closed. */
 final class InvoiceApplication implements AutoCloseable {
   @Entity(name = "Invoice")
   @Table(name = "invoice")
   static class Invoice {
-    @Id @GeneratedValue(strategy = GenerationType.IDENTITY) Long id;
+    @Id
+    @GeneratedValue(strategy = GenerationType.IDENTITY)
+    Long id;
+
     String customer = "draft";
   }
 
@@ -41,10 +46,11 @@ final class InvoiceApplication implements AutoCloseable {
   private final FutureTask<Void> task;
 
   private InvoiceApplication(Body body) {
-    task = new FutureTask<>(() -> {
-      body.run(this);
-      return null;
-    });
+    task =
+        new FutureTask<>(() -> {
+          body.run(this);
+          return null;
+        });
     Thread.ofPlatform().daemon().start(task);
   }
 
@@ -54,12 +60,17 @@ final class InvoiceApplication implements AutoCloseable {
   }
 
   /** Likewise for a script, which prints a line for each invoice and ends with its input. */
-  static InvoiceApplication startScript(TestCluster cluster, String interpreter, String script, String column) {
+  static InvoiceApplication startScript(
+      TestCluster cluster, String interpreter, String script, String column) {
     return new InvoiceApplication(application -> {
-      Process process = new ProcessBuilder(interpreter, findScript(script), getOptionFile(cluster), column).start();
+      Process process =
+          new ProcessBuilder(interpreter, findScript(script), getOptionFile(cluster), column)
+              .start();
       application.stop.thenRun(() -> closeInput(process));
       process.inputReader().lines().forEach(_ -> application.invoiceCount.incrementAndGet());
-      assertThat(process.waitFor()).as(process.errorReader().lines().collect(Collectors.joining("\n"))).isZero();
+      assertThat(process.waitFor())
+          .as(process.errorReader().lines().collect(Collectors.joining("\n")))
+          .isZero();
     });
   }
 
@@ -67,10 +78,14 @@ final class InvoiceApplication implements AutoCloseable {
     return invoiceCount.get();
   }
 
-  /** Waits until the application has finished two more invoices; throws its failure if it has one. */
+  /**
+   * Waits until the application has finished two more invoices; throws its failure if it has one.
+   */
   void awaitProgress() {
     int expectedCount = invoiceCount.get() + 2;
-    TestCluster.waitUntil("the application makes progress", () -> task.isDone() || invoiceCount.get() >= expectedCount);
+    TestCluster.waitUntil(
+        "the application makes progress",
+        () -> task.isDone() || invoiceCount.get() >= expectedCount);
     if (task.isDone()) {
       Futures.await(task);
     }
@@ -83,18 +98,24 @@ final class InvoiceApplication implements AutoCloseable {
   }
 
   private void runHibernate(TestCluster cluster, String column) {
-    try (SessionFactory factory = new Configuration()
-        .addAnnotatedClass(Invoice.class)
-        .setPhysicalNamingStrategy(new PhysicalNamingStrategyStandardImpl() {
-          @Override
-          public Identifier toPhysicalColumnName(Identifier name, JdbcEnvironment environment) {
-            return name.getText().equals("customer") ? Identifier.toIdentifier(column) : name;
-          }
-        })
-        .setJdbcUrl(cluster.getJdbcUrl(1, "orders", "useServerPrepStmts=true", "cachePrepStmts=true"))
-        .setCredentials(ClusterDirectory.APPLICATION_USER, cluster.getPassword())
-        .setProperty("hibernate.connection.autocommit", "true")
-        .buildSessionFactory()) {
+    try (SessionFactory factory =
+        new Configuration()
+            .addAnnotatedClass(Invoice.class)
+            .setPhysicalNamingStrategy(
+                new PhysicalNamingStrategyStandardImpl() {
+                  @Override
+                  public Identifier toPhysicalColumnName(
+                      Identifier name, JdbcEnvironment environment) {
+                    return name.getText().equals("customer")
+                        ? Identifier.toIdentifier(column)
+                        : name;
+                  }
+                })
+            .setJdbcUrl(
+                cluster.getJdbcUrl(1, "orders", "useServerPrepStmts=true", "cachePrepStmts=true"))
+            .setCredentials(ClusterDirectory.APPLICATION_USER, cluster.getPassword())
+            .setProperty("hibernate.connection.autocommit", "true")
+            .buildSessionFactory()) {
       while (!Futures.awaitCompletion(stop, Duration.ofMillis(10))) {
         String customer = "hibernate " + column + " " + invoiceCount.get();
         Invoice invoice = new Invoice();
@@ -104,8 +125,13 @@ final class InvoiceApplication implements AutoCloseable {
           invoice.customer = customer;
         });
         factory.inSession(session ->
-            assertThat(session.createSelectionQuery("from Invoice where customer = ?1", Invoice.class).setParameter(1, customer).getSingleResult())
-                .usingRecursiveComparison().isEqualTo(invoice));
+            assertThat(
+                    session
+                        .createSelectionQuery("from Invoice where customer = ?1", Invoice.class)
+                        .setParameter(1, customer)
+                        .getSingleResult())
+                .usingRecursiveComparison()
+                .isEqualTo(invoice));
         invoiceCount.incrementAndGet();
       }
     }

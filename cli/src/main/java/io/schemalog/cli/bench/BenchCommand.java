@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
       ReportCommand.class,
       StatementsCommand.class,
       FaultsCommand.class,
-ChangesCommand.class,
+      ChangesCommand.class,
       NotificationCommand.class,
       ColdStartCommand.class,
       HistoryCostCommand.class,

@@ -1,13 +1,13 @@
 package io.schemalog.server.execution;
 
-import io.schemalog.plan.Expression;
-import io.schemalog.plan.Plan;
-import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.plan.Evaluator;
+import io.schemalog.plan.Expression;
 import io.schemalog.plan.Parameters;
+import io.schemalog.plan.Plan;
 import io.schemalog.plan.SortOrder;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.plan.WorkMeter;
@@ -21,7 +21,7 @@ public final class RowPredicate {
   /** The work of decoding the parameters, in {@link WorkMeter}'s units for each byte. */
   private static final int WORK_PER_PARAMETER_BYTE = 4;
 
-private static final int CONVERTED_BYTES_PER_WORK_UNIT = 16;
+  private static final int CONVERTED_BYTES_PER_WORK_UNIT = 16;
 
   private final CompiledPlan compiled;
   private final byte[] parameters;
@@ -48,7 +48,11 @@ private static final int CONVERTED_BYTES_PER_WORK_UNIT = 16;
    * @param definition the table's, which only compatible changes separate from the statement's
    * @param converter brings the rows of {@code changes} to {@code definition}, unless they have it
    */
-  public boolean mayMatch(TableDefinition definition, List<RowChange> changes, @Nullable RowConverter converter, WorkMeter meter) {
+  public boolean mayMatch(
+      TableDefinition definition,
+      List<RowChange> changes,
+      @Nullable RowConverter converter,
+      WorkMeter meter) {
     EncodedRow row = new EncodedRow(meter);
     try {
       meter.addWork((long) WORK_PER_PARAMETER_BYTE * parameters.length);
@@ -81,7 +85,8 @@ private static final int CONVERTED_BYTES_PER_WORK_UNIT = 16;
     }
   }
 
-  private boolean precedesLastRow(TableDefinition definition, Evaluator evaluator, byte[] candidate) {
+  private boolean precedesLastRow(
+      TableDefinition definition, Evaluator evaluator, byte[] candidate) {
     if (lastRow == null) {
       return true;
     }
@@ -89,9 +94,14 @@ private static final int CONVERTED_BYTES_PER_WORK_UNIT = 16;
     byte[] last = lastRow;
     TableDefinition original = compiled.keys().definition();
     if (!definition.equals(original)) {
-      keys = keys.stream().map(key -> new Plan.SortKey(rebind(key.expression(), definition), key.descending())).toList();
+      keys =
+          keys.stream()
+              .map(key -> new Plan.SortKey(rebind(key.expression(), definition), key.descending()))
+              .toList();
       // No key reads an added column, so NULL can stand in for its value.
-      TableDefinition nullable = definition.withColumns(definition.columns().stream().map(column -> column.withNullable(true)).toList());
+      TableDefinition nullable =
+          definition.withColumns(
+              definition.columns().stream().map(column -> column.withNullable(true)).toList());
       last = RowConverter.between(original, nullable, List.of()).convert(last);
     }
     SortOrder order = new SortOrder(keys, evaluator);
@@ -103,11 +113,14 @@ private static final int CONVERTED_BYTES_PER_WORK_UNIT = 16;
   /** Returns {@code expression} with the ordinals and types that its columns have now. */
   private static Expression rebind(Expression expression, TableDefinition definition) {
     if (expression instanceof Expression.Call call) {
-      return new Expression.Call(call.operator(), call.operands().stream().map(operand -> rebind(operand, definition)).toList());
+      return new Expression.Call(
+          call.operator(),
+          call.operands().stream().map(operand -> rebind(operand, definition)).toList());
     } else if (expression instanceof Expression.Field field) {
       int ordinal = definition.findOrdinalById(field.columnId());
       if (ordinal < 0) {
-        throw new SqlException(SqlError.UNKNOWN_COLUMN, "Column " + field.columnId() + " was dropped");
+        throw new SqlException(
+            SqlError.UNKNOWN_COLUMN, "Column " + field.columnId() + " was dropped");
       }
       return Expression.Field.of(field.source(), definition, ordinal);
     }

@@ -1,10 +1,8 @@
 package io.schemalog.server.query;
 
-import java.util.Map;
-import io.schemalog.catalog.row.RowConverter;
-import java.util.HashMap;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.transport.EventLoop;
@@ -16,8 +14,10 @@ import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.WriteSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,7 @@ final class OpenTransaction {
   private final Set<String> usedTables = new HashSet<>();
   private final List<TableWrites> tableWrites = new ArrayList<>();
   private final List<LockTable.RowLock> locks = new ArrayList<>();
-  
+
   /** For each table that has changed since its rows were written, what makes them current. */
   private Map<String, RowConverter> pendingConverters = Map.of();
 
@@ -84,7 +84,9 @@ final class OpenTransaction {
   }
 
   static SqlException createTooLargeError(int maxBytes) {
-    return new SqlException(SqlError.TRANSACTION_TOO_LARGE, "The transaction's rows exceed the limit of " + maxBytes + " bytes");
+    return new SqlException(
+        SqlError.TRANSACTION_TOO_LARGE,
+        "The transaction's rows exceed the limit of " + maxBytes + " bytes");
   }
 
   static SqlException createUnknownTransactionError() {
@@ -100,7 +102,11 @@ final class OpenTransaction {
     }
     if (result instanceof ExecutionResult.Changes changes) {
       for (RowChange change : changes.changes()) {
-        byteCount += measureImages(change); } } return byteCount; }
+        byteCount += measureImages(change);
+      }
+    }
+    return byteCount;
+  }
 
   static long measureImages(RowChange change) {
     byte[] before = change.before();
@@ -153,7 +159,9 @@ final class OpenTransaction {
     return !pendingConverters.isEmpty();
   }
 
-  /** Drops the write set, which is about to be rebuilt, and returns the bytes still charged for it. */
+  /**
+   * Drops the write set, which is about to be rebuilt, and returns the bytes still charged for it.
+   */
   long discardWriteSet() {
     writes = WriteSet.EMPTY;
     return memory.getSizeBytes() - sizeBytes - reservedReadKeyBytes;
@@ -267,7 +275,7 @@ final class OpenTransaction {
     memory.close();
     writes = WriteSet.EMPTY;
     tableWrites.clear();
-pendingConverters = Map.of();
+    pendingConverters = Map.of();
     closeSnapshot();
     if (lockWait != null) {
       lockWait.cancel();

@@ -77,7 +77,11 @@ final class PredicateLocks {
       }
       for (OpenTransaction.TableWrites writes : candidate.tableWrites()) {
         if (writes.table().equals(table)
-            && predicate.mayMatch(version.definition(), writes.changes(), candidate.findPendingConverter(table), meter)) {
+            && predicate.mayMatch(
+                version.definition(),
+                writes.changes(),
+                candidate.findPendingConverter(table),
+                meter)) {
           return candidate;
         }
       }

@@ -1,13 +1,14 @@
 package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
-import io.schemalog.server.storage.LayoutChanges;
-import io.schemalog.server.storage.ConvertedSnapshot;
+
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.server.execution.KeyRange;
 import io.schemalog.server.execution.StoredRow;
 import io.schemalog.server.execution.TableReader;
+import io.schemalog.server.storage.ConvertedSnapshot;
+import io.schemalog.server.storage.LayoutChanges;
 import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StoreSnapshot;
@@ -16,7 +17,6 @@ import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.TableView;
 import io.schemalog.server.storage.WriteSet;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
@@ -35,15 +35,15 @@ final class ReadSnapshot {
 
   private final StoreSnapshot snapshot;
   private final long layoutEpoch;
-private final LayoutChanges layoutChanges;
+  private final LayoutChanges layoutChanges;
   private final Set<ByteBuffer> readKeys = new HashSet<>();
   private long readKeyBytes;
-private @Nullable ConvertedSnapshot lastConverted;
+  private @Nullable ConvertedSnapshot lastConverted;
 
   ReadSnapshot(RowStore rows) {
     this.snapshot = rows.takeSnapshot();
     this.layoutEpoch = rows.layoutEpoch();
-this.layoutChanges = rows.watchLayoutChanges();
+    this.layoutChanges = rows.watchLayoutChanges();
   }
 
   void close() {
@@ -72,7 +72,10 @@ this.layoutChanges = rows.watchLayoutChanges();
   TableReader openTable(StoredTable table, WriteSet ownWrites) {
     SortedView base = requireNonNull(findView(table.layout()));
     TableView view = table.getView(ownWrites.overlay(base));
-    return new RecordingReader(base instanceof ConvertedSnapshot converted ? new TableView(converted.getLayout(), view.view(), view.highestAutoIncrement()) : view);
+    return new RecordingReader(
+        base instanceof ConvertedSnapshot converted
+            ? new TableView(converted.getLayout(), view.view(), view.highestAutoIncrement())
+            : view);
   }
 
   /** Records that a locking read has returned the row's latest value. */
@@ -86,7 +89,8 @@ this.layoutChanges = rows.watchLayoutChanges();
    * Returns whether the transaction has read a value of the row other than that in {@code latest}.
    */
   boolean isStale(TableLayout layout, byte[] storageKey, SortedView latest) {
-    boolean wasRead = readKeys.size() >= MAX_TRACKED_ROWS || readKeys.contains(ByteBuffer.wrap(storageKey));
+    boolean wasRead =
+        readKeys.size() >= MAX_TRACKED_ROWS || readKeys.contains(ByteBuffer.wrap(storageKey));
     // An incompatible change of a table that the transaction has read would have aborted it.
     SortedView view = wasRead ? findView(layout) : null;
     return view != null && !layout.isSameRow(view.get(storageKey), latest.get(storageKey));

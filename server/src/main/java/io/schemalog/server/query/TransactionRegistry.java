@@ -1,17 +1,17 @@
 package io.schemalog.server.query;
 
-import io.schemalog.catalog.row.RowConverter;
-import io.schemalog.server.storage.RowStore;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.RowPredicate;
 import io.schemalog.server.memory.MemoryBudget;
+import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.TableLayout;
 import java.util.LinkedHashSet;
 import java.util.List;

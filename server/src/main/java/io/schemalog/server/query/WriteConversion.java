@@ -1,17 +1,19 @@
 package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
-import io.schemalog.catalog.row.RowConverter;
+
 import io.schemalog.catalog.SqlError;
-import java.util.List;
-import io.schemalog.server.storage.WriteSet;
-import org.jspecify.annotations.Nullable;
-import io.schemalog.server.storage.StoredTable;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.plan.StatementMemory;
-import io.schemalog.server.storage.SliceScheduler;
-import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.execution.RowChange;
+import io.schemalog.server.storage.SliceScheduler;
+import io.schemalog.server.storage.StoredTable;
+import io.schemalog.server.storage.TableLayout;
+import io.schemalog.server.storage.WriteSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Brings a transaction's buffered rows to their tables' current definitions, and rebuilds its write
  * set with the current indexes. It runs before the transaction next uses a changed table or
@@ -32,7 +34,8 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
   private int batchIndex;
   private int rowIndex;
 
-  private WriteConversion(WritePath path, OpenTransaction transaction, List<String> tables, Runnable onFinished) {
+  private WriteConversion(
+      WritePath path, OpenTransaction transaction, List<String> tables, Runnable onFinished) {
     this.path = path;
     this.transaction = transaction;
     this.tables = tables;
@@ -42,7 +45,11 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
 
   /** Converts the writes, or aborts the transaction, or waits; and then runs {@code retry}. */
   static void start(WritePath path, OpenTransaction transaction, Runnable retry) {
-    List<String> tables = transaction.tableWrites().stream().map(OpenTransaction.TableWrites::table).distinct().toList();
+    List<String> tables =
+        transaction.tableWrites().stream()
+            .map(OpenTransaction.TableWrites::table)
+            .distinct()
+            .toList();
     for (String name : tables) {
       StoredTable table = requireNonNull(path.context().state().rows().findTable(name));
       if (table.isBuilding()) {
@@ -65,7 +72,13 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
         return false;
       }
     } catch (SqlException e) {
-      transaction.abort(e.error().isRetryable() ? e : new SqlException(SqlError.SCHEMA_MISMATCH, "The transaction was rolled back after a schema change: " + e.getMessage(), e));
+      transaction.abort(
+          e.error().isRetryable()
+              ? e
+              : new SqlException(
+                  SqlError.SCHEMA_MISMATCH,
+                  "The transaction was rolled back after a schema change: " + e.getMessage(),
+                  e));
     }
     tables.forEach(path.term().writeGates()::release);
     onFinished.run();
@@ -82,14 +95,20 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
         return false;
       }
       OpenTransaction.TableWrites batch = batches.get(batchIndex);
-      TableLayout layout = requireNonNull(path.context().state().rows().findTable(batch.table())).layout();
-      RowChange change = convertChange(batch.changes().get(rowIndex), transaction.findPendingConverter(batch.table()));
+      TableLayout layout =
+          requireNonNull(path.context().state().rows().findTable(batch.table())).layout();
+      RowChange change =
+          convertChange(
+              batch.changes().get(rowIndex), transaction.findPendingConverter(batch.table()));
       batch.changes().set(rowIndex, change);
       writes = writes.plusChanges(layout, List.of(change), this);
       entryCount += layout.countEntriesPerRow();
       byteCount += OpenTransaction.measureImages(change);
       if (++rowIndex == batch.changes().size()) {
-        batches.set(batchIndex++, new OpenTransaction.TableWrites(batch.table(), layout.version().index(), batch.changes()));
+        batches.set(
+            batchIndex++,
+            new OpenTransaction.TableWrites(
+                batch.table(), layout.version().index(), batch.changes()));
         rowIndex = 0;
       }
     }
@@ -104,8 +123,13 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
     }
     byte[] before = change.before();
     byte[] after = change.after();
-    RowChange converted = new RowChange(change.key(), before == null ? null : converter.convert(before), after == null ? null : converter.convert(after));
-    long addedBytes = OpenTransaction.measureImages(converted) - OpenTransaction.measureImages(change);
+    RowChange converted =
+        new RowChange(
+            change.key(),
+            before == null ? null : converter.convert(before),
+            after == null ? null : converter.convert(after));
+    long addedBytes =
+        OpenTransaction.measureImages(converted) - OpenTransaction.measureImages(change);
     growthBytes += addedBytes;
     if (transaction.sizeBytes() + growthBytes > getMaxStatementBytes()) {
       throw OpenTransaction.createTooLargeError(getMaxStatementBytes());

@@ -1,7 +1,5 @@
 package io.schemalog.server.storage;
 
-import java.util.Objects;
-import io.schemalog.catalog.value.TypeConversion;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
@@ -11,9 +9,11 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.catalog.value.TypeConversion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** What one ALTER means for a table's stored rows and indexes. */
 record AlterPlan(
@@ -62,7 +62,9 @@ record AlterPlan(
       int namesakeOrdinal = before.resolveOrdinal(column.name());
       if (namesakeOrdinal >= 0 && namesakeOrdinal != ordinal) {
         return false;
-      } else if (ordinal >= 0 && (ordinal < previousOrdinal || !preservesValues(before.columns().get(ordinal), column))) {
+      } else if (ordinal >= 0
+          && (ordinal < previousOrdinal
+              || !preservesValues(before.columns().get(ordinal), column))) {
         return false;
       } else if (ordinal < 0 && column.autoIncrement()) {
         return false;
@@ -70,8 +72,11 @@ record AlterPlan(
       previousOrdinal = Math.max(previousOrdinal, ordinal);
     }
     return !changesPrimaryKey()
-        && target.indexes().stream().filter(IndexDefinition::isUnique).allMatch(index ->
-            before.indexes().stream().anyMatch(old -> old.isUnique() && old.parts().equals(index.parts())));
+        && target.indexes().stream()
+            .filter(IndexDefinition::isUnique)
+            .allMatch(index ->
+                before.indexes().stream()
+                    .anyMatch(old -> old.isUnique() && old.parts().equals(index.parts())));
   }
 
   private static boolean preservesValues(Column before, Column after) {

@@ -1,11 +1,12 @@
 package io.schemalog.server.storage;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
-import java.util.List;
 import io.schemalog.catalog.row.RowConverter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One table in a snapshot that is older than the table's layout, with its rows as that layout would
  * store them. Immutable.
@@ -16,13 +17,18 @@ public final class ConvertedSnapshot implements SortedView {
   private final RowConverter converter;
   private final TableLayout layout;
 
-  ConvertedSnapshot(SortedView snapshot, TableLayout original, RowConverter converter, TableLayout current) {
+  ConvertedSnapshot(
+      SortedView snapshot, TableLayout original, RowConverter converter, TableLayout current) {
     this.snapshot = snapshot;
     this.original = original;
     this.converter = converter;
     List<SecondaryIndex> indexes = new ArrayList<>(current.indexes());
-    indexes.removeIf(index -> original.indexes().stream().noneMatch(old -> old.complete() && old.keyspace().equals(index.keyspace())));
-    this.layout = new TableLayout(current.version(), current.epoch(), current.rows(), current.formats(), indexes, null);
+    indexes.removeIf(index ->
+        original.indexes().stream()
+            .noneMatch(old -> old.complete() && old.keyspace().equals(index.keyspace())));
+    this.layout =
+        new TableLayout(
+            current.version(), current.epoch(), current.rows(), current.formats(), indexes, null);
   }
 
   /** Returns the table's layout, without the indexes whose entries the snapshot lacks. */
@@ -40,13 +46,14 @@ public final class ConvertedSnapshot implements SortedView {
   public Iterator<Entry> scan(byte[] from, byte[] to, boolean descending) {
     Iterator<Entry> entries = snapshot.scan(from, to, descending);
     return isRowKey(from)
-        ? LookaheadIterator.<Entry, Entry>mapNonNull(entries, entry -> new Entry(entry.key(), convertValue(entry.value())))
+        ? LookaheadIterator.<Entry, Entry>mapNonNull(
+            entries, entry -> new Entry(entry.key(), convertValue(entry.value())))
         : entries;
   }
 
   private boolean isRowKey(byte[] key) {
- return ByteBuffer.wrap(key).getInt() == layout.rows().id();
-}
+    return ByteBuffer.wrap(key).getInt() == layout.rows().id();
+  }
 
   private byte[] convertValue(byte[] value) {
     return layout.formats().encode(converter.convert(original.formats().decode(value)));

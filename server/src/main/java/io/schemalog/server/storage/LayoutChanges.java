@@ -1,14 +1,16 @@
 package io.schemalog.server.storage;
 
-import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.row.RowConverter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The layouts that tables have lost since some moment, as a list that only points forward: an
  * element is reachable for as long as a snapshot that precedes it. Owned by the event loop.
  */
 public final class LayoutChanges {
   /** {@code converter} is null if open transactions cannot continue across the change. */
-  private record Change(TableLayout before, Keyspace rows, @Nullable RowConverter converter, LayoutChanges later) {}
+  private record Change(
+      TableLayout before, Keyspace rows, @Nullable RowConverter converter, LayoutChanges later) {}
 
   private @Nullable Change first;
 
@@ -24,7 +26,8 @@ public final class LayoutChanges {
    * layoutEpoch}, in a table's {@code current} layout; or null if the table is new or was changed
    * incompatibly.
    */
-  public @Nullable ConvertedSnapshot convertSnapshot(SortedView snapshot, long layoutEpoch, TableLayout current) {
+  public @Nullable ConvertedSnapshot convertSnapshot(
+      SortedView snapshot, long layoutEpoch, TableLayout current) {
     TableLayout original = null;
     RowConverter converter = null;
     for (Change change = first; change != null; change = change.later().first) {

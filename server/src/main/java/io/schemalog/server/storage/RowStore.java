@@ -1,13 +1,13 @@
 package io.schemalog.server.storage;
 
-import io.schemalog.catalog.row.RowConverter;
-import io.schemalog.catalog.TableDefinition;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.memory.MemoryLimits;
 import java.util.ArrayList;
@@ -37,8 +37,8 @@ public final class RowStore {
   private final EventLoop loop;
   private final SliceScheduler slices;
   private long layoutEpoch;
-private LayoutChanges layoutChanges = new LayoutChanges();
-private Map<String, RowConverter> transactionConverters = new HashMap<>();
+  private LayoutChanges layoutChanges = new LayoutChanges();
+  private Map<String, RowConverter> transactionConverters = new HashMap<>();
 
   public RowStore(EventLoop loop, SliceScheduler slices, MemoryLimits limits) {
     this.map = new OrderedMap(limits);
@@ -90,8 +90,8 @@ private Map<String, RowConverter> transactionConverters = new HashMap<>();
   }
 
   /**
-   * Returns what converts the rows of open transactions for a table of the latest schema change,
-   * or null if they cannot continue.
+   * Returns what converts the rows of open transactions for a table of the latest schema change, or
+   * null if they cannot continue.
    */
   public @Nullable RowConverter findTransactionConverter(String table) {
     return transactionConverters.get(table);
@@ -207,7 +207,7 @@ private Map<String, RowConverter> transactionConverters = new HashMap<>();
   public void applySchemaChange(
       List<TableChange> changes, Function<String, TableVersion> newVersions) {
     transactionConverters = new HashMap<>();
-Map<String, StoredTable> detached = new HashMap<>();
+    Map<String, StoredTable> detached = new HashMap<>();
     for (TableChange tableChange : changes) {
       StoredTable table = tables.remove(tableChange.name());
       if (table != null) {
@@ -282,7 +282,11 @@ Map<String, StoredTable> detached = new HashMap<>();
     if (!alter.isRename() && plan.preservesTransactions()) {
       transactionConverters.put(alter.name(), plan.converter());
     }
-    replaceLayout(table, findTransactionConverter(alter.name()), new TableLayout(version,
+    replaceLayout(
+        table,
+        findTransactionConverter(alter.name()),
+        new TableLayout(
+            version,
             ++layoutEpoch,
             rekeying == null ? source.rows() : map.createKeyspace(),
             source.formats().evolve(plan.converter(), converters),
@@ -303,7 +307,11 @@ Map<String, StoredTable> detached = new HashMap<>();
     TableLayout layout = table.layout();
     stopTasks(table);
     TableDefinition definition = layout.version().definition();
-    replaceLayout(table, layout.isRekeying() ? null : RowConverter.between(definition, definition, List.of()), new TableLayout(layout.version(),
+    replaceLayout(
+        table,
+        layout.isRekeying() ? null : RowConverter.between(definition, definition, List.of()),
+        new TableLayout(
+            layout.version(),
             ++layoutEpoch,
             layout.rows(),
             layout.formats(),
@@ -311,8 +319,9 @@ Map<String, StoredTable> detached = new HashMap<>();
             null));
   }
 
-  private void replaceLayout(StoredTable table, @Nullable RowConverter transactionConverter, TableLayout layout) {
-layoutChanges = layoutChanges.append(table.layout(), layout, transactionConverter);
+  private void replaceLayout(
+      StoredTable table, @Nullable RowConverter transactionConverter, TableLayout layout) {
+    layoutChanges = layoutChanges.append(table.layout(), layout, transactionConverter);
     List<Keyspace> unused = table.layout().getKeyspaces();
     unused.removeAll(layout.getKeyspaces());
     table.setLayout(layout);

@@ -1,6 +1,5 @@
 package io.schemalog.server.storage;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.IndexDefinition;
@@ -8,6 +7,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.KeyCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +96,9 @@ public final class TableLayout {
   /** Returns whether two stored values, each null if absent, are the same row in any formats. */
   public boolean isSameRow(byte @Nullable [] first, byte @Nullable [] second) {
     return Arrays.equals(first, second)
-        || (first != null && second != null && Arrays.equals(formats.decode(first), formats.decode(second)));
+        || (first != null
+            && second != null
+            && Arrays.equals(formats.decode(first), formats.decode(second)));
   }
 
   public byte[] encodePrimaryKey(byte[] row) {

@@ -1,6 +1,5 @@
 package io.schemalog.workload.faults;
 
-import io.schemalog.workload.load.SellerNames;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.RolloutClient;
@@ -26,6 +25,7 @@ import io.schemalog.workload.history.SeenEvent;
 import io.schemalog.workload.load.ClientSettings;
 import io.schemalog.workload.load.LoadGenerator;
 import io.schemalog.workload.load.LoadSettings;
+import io.schemalog.workload.load.SellerNames;
 import io.schemalog.workload.load.Workload;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.Metric;
@@ -112,10 +112,10 @@ public final class CheckedRun implements AutoCloseable {
   }
 
   SellerNames getSellerNames() {
-return generator.getSellerNames();
-}
+    return generator.getSellerNames();
+  }
 
-/** Returns the violations found so far. Those that need the whole history come at the end. */
+  /** Returns the violations found so far. Those that need the whole history come at the end. */
   public Violations getViolations() {
     return generator.getViolations();
   }

@@ -126,17 +126,19 @@ public final class FaultHarness {
   private void changeSchemas(CheckedRun run, SplittableRandom random, Deadline end) {
     SchemaDriver driver = new SchemaDriver(run);
     List<Table> tables = run.getChangingTables();
-SellerRename rename = new SellerRename(run, driver);
+    SellerRename rename = new SellerRename(run, driver);
     for (int round = 1; !end.hasPassed(); round++) {
       int currentRound = round;
       Function<SchemaChangeKind, Runnable> rollOut =
           kind ->
               () ->
                   driver.rollOut(
-                      rename.adaptDdl(kind.buildScript(tables, currentRound)), drawDuration(random, 0, 3), _ -> {});
+                      rename.adaptDdl(kind.buildScript(tables, currentRound)),
+                      drawDuration(random, 0, 3),
+                      _ -> {});
       List<Runnable> steps = new ArrayList<>();
       steps.add(rollOut.apply(SchemaChangeKind.EXPAND_REORDER));
-steps.add(() -> rename.advance(drawDuration(random, 0, 3)));
+      steps.add(() -> rename.advance(drawDuration(random, 0, 3)));
       steps.add(() ->
           driver.cutOver(
               run.getReadOnlyTable(),

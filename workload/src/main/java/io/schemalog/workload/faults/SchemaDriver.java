@@ -1,9 +1,9 @@
 package io.schemalog.workload.faults;
 
-import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 /** Changes a run's tables, one change at a time, and records what is reported as saved. */
 public final class SchemaDriver {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   /** A start whose response was lost has taken effect by then, or never will. */
   private static final Duration LOST_START_DELAY = Duration.ofSeconds(5);
@@ -42,7 +42,9 @@ private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     return awaitRollout(startRollout(script, duration, false), progressListener);
   }
 
-  /** Starts a rename that keeps the old names, and returns once every shard accepts the new ones. */
+  /**
+   * Starts a rename that keeps the old names, and returns once every shard accepts the new ones.
+   */
   String startRename(String script, Duration duration) {
     String id = startRollout(script, duration, true);
     // A start that was repeated through another router may return before the aliases are saved.
@@ -139,7 +141,8 @@ private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   }
 
   private String startRollout(String script, Duration duration, boolean keepOldNames) {
-    return sendUntilStarted(new RouterRequest.StartRollout(script, duration, 0, !keepOldNames, false, keepOldNames));
+    return sendUntilStarted(
+        new RouterRequest.StartRollout(script, duration, 0, !keepOldNames, false, keepOldNames));
   }
 
   private String sendUntilStarted(RouterRequest request) {
@@ -156,7 +159,9 @@ private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
                     .findFirst()
                 : Optional.empty();
         String id =
-            started.orElseGet(() -> run.getRollouts().sendCommand(request).rollouts().getFirst()).id();
+            started
+                .orElseGet(() -> run.getRollouts().sendCommand(request).rollouts().getFirst())
+                .id();
         knownRolloutIds.add(id);
         return id;
       } catch (RolloutException | UncheckedIOException exception) {

@@ -1,16 +1,18 @@
 package io.schemalog.workload.faults;
 
 import static java.util.Objects.requireNonNull;
-import io.schemalog.workload.load.SellerNames;
-import io.schemalog.workload.dataset.DatasetColumn;
-import java.time.Duration;
-import io.schemalog.protocol.rpc.Futures;
+
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.workload.dataset.DatasetColumn;
+import io.schemalog.workload.load.SellerNames;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Renames the seller column of a run's changing tables as the manual says, and back again. The load
  * uses both names while the rename rolls out, and only the new one before it is completed.
@@ -42,12 +44,18 @@ final class SellerRename {
   }
 
   /** {@code scriptFilter} sees the script before it is sent. */
-  void rename(Duration duration, UnaryOperator<String> scriptFilter, Consumer<Rollout> progressListener) {
+  void rename(
+      Duration duration, UnaryOperator<String> scriptFilter, Consumer<Rollout> progressListener) {
     String oldName = storedName;
-    String newName = oldName.equals(DatasetColumn.SELLER_ID_ALIAS) ? DatasetColumn.SELLER_ID.getName() : DatasetColumn.SELLER_ID_ALIAS;
-    String script = run.getChangingTables().stream()
-        .map(table -> "ALTER TABLE %s RENAME COLUMN %s TO %s;".formatted(table.name(), oldName, newName))
-        .collect(Collectors.joining("\n"));
+    String newName =
+        oldName.equals(DatasetColumn.SELLER_ID_ALIAS)
+            ? DatasetColumn.SELLER_ID.getName()
+            : DatasetColumn.SELLER_ID_ALIAS;
+    String script =
+        run.getChangingTables().stream()
+            .map(table ->
+                "ALTER TABLE %s RENAME COLUMN %s TO %s;".formatted(table.name(), oldName, newName))
+            .collect(Collectors.joining("\n"));
     String id = driver.startRename(scriptFilter.apply(script), duration);
     run.getSellerNames().setNames(oldName, newName);
     incompleteId = driver.awaitRollout(id, progressListener);

@@ -1,9 +1,9 @@
 package io.schemalog.workload.history;
 
-import java.util.List;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.workload.load.CompletedOperation;
 import io.schemalog.workload.load.ShardViewSample;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,9 +35,9 @@ public final class History {
     operations.add(operation);
   }
 
-public List<CompletedOperation> listOperations() {
-return List.copyOf(operations);
-}
+  public List<CompletedOperation> listOperations() {
+    return List.copyOf(operations);
+  }
 
   public void addViewSample(ShardViewSample sample) {
     viewSamples.add(sample);

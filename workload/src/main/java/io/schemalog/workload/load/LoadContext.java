@@ -16,4 +16,5 @@ record LoadContext(
     Dataset dataset,
     LoadSettings settings,
     AtomicIntegerArray committedRevisions,
-    Violations violations, SellerNames sellerNames) {}
+    Violations violations,
+    SellerNames sellerNames) {}

@@ -37,7 +37,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<GeneratorThread> threads = new ArrayList<>();
   private final List<ViewPoller> pollers = new ArrayList<>();
   private final ShardTimeline timeline;
-private final SellerNames sellerNames;
+  private final SellerNames sellerNames;
   private @Nullable TableAudit audit;
   private Instant measurementStart = Instant.EPOCH;
   private double surgeFactor = 1;
@@ -55,13 +55,14 @@ private final SellerNames sellerNames;
     this.timeline =
         new ShardTimeline(routers, dataset.getShardCount(), measurements.getViolations());
     this.sellerNames = new SellerNames(settings.changingTableCount());
-LoadContext context =
+    LoadContext context =
         new LoadContext(
             routers,
             dataset,
             settings,
             new AtomicIntegerArray(dataset.getTotalRowCount()),
-            measurements.getViolations(), sellerNames);
+            measurements.getViolations(),
+            sellerNames);
     SplittableRandom random =
         new SplittableRandom(settings.seed() * 1_000_003 + settings.generatorIndex());
     for (int index = 0; index < settings.threadCount(); index++) {
@@ -132,10 +133,10 @@ LoadContext context =
   }
 
   public SellerNames getSellerNames() {
-return sellerNames;
-}
+    return sellerNames;
+  }
 
-/** Ends the arrivals early. Thread-safe. */
+  /** Ends the arrivals early. Thread-safe. */
   public void stopArrivals() {
     threads.forEach(GeneratorThread::stopArrivals);
   }

@@ -49,9 +49,8 @@ final class RequestTracker {
   private final ClientSettings clients;
   private final SellerNames sellerNames;
 
-/** For each table, without and then with the alias. */
-private final @Nullable TableStatements[] statements;
-
+  /** For each table, without and then with the alias. */
+  private final @Nullable TableStatements[] statements;
 
   /** In a capped pool, a stalled shard may hold only this many connections. */
   private final int maxAdmittedPerShard;
@@ -81,7 +80,7 @@ private final @Nullable TableStatements[] statements;
     this.applications = new Applications(loop, context, this);
     this.clients = settings.clients();
     this.statements = new TableStatements[2 * getTableCount()];
-this.sellerNames = context.sellerNames();
+    this.sellerNames = context.sellerNames();
     boolean singleShard = settings.workload() == Workload.HOT_SHARD || dataset.getShardCount() == 1;
     this.maxAdmittedPerShard =
         singleShard || settings.clients().poolSize() != ClientSettings.CAPPED_POOL
@@ -127,13 +126,15 @@ this.sellerNames = context.sellerNames();
 
   TableStatements getStatements(Table table) {
     boolean usesAlias = sellerNames.drawAlias(table);
-int index = 2 * table.index() + (usesAlias ? 1 : 0);
-TableStatements found = statements[index];
+    int index = 2 * table.index() + (usesAlias ? 1 : 0);
+    TableStatements found = statements[index];
     if (found == null) {
       found =
           TableStatements.create(
-              table, Math.min(OperationSource.MULTI_SHARD_KEY_COUNT, dataset.getShardCount()), usesAlias);
-statements[index] = found;
+              table,
+              Math.min(OperationSource.MULTI_SHARD_KEY_COUNT, dataset.getShardCount()),
+              usesAlias);
+      statements[index] = found;
     }
     return found;
   }

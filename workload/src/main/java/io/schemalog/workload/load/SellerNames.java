@@ -1,13 +1,14 @@
 package io.schemalog.workload.load;
 
 import io.schemalog.workload.dataset.DatasetColumn;
+import io.schemalog.workload.dataset.Table;
 import java.time.Duration;
 import java.util.List;
-import io.schemalog.workload.dataset.Table;
 import java.util.concurrent.ThreadLocalRandom;
+
 /**
- * The names by which the load refers to {@link DatasetColumn#SELLER_ID} in the changing tables. With
- * two, each statement draws one, like an application that is halfway through a deployment.
+ * The names by which the load refers to {@link DatasetColumn#SELLER_ID} in the changing tables.
+ * With two, each statement draws one, like an application that is halfway through a deployment.
  * Thread-safe.
  */
 public final class SellerNames {
@@ -25,10 +26,14 @@ public final class SellerNames {
     names = List.of(newNames);
   }
 
-  /** Returns whether the next statement on {@code table} uses the name that it did not start with. */
+  /**
+   * Returns whether the next statement on {@code table} uses the name that it did not start with.
+   */
   boolean drawAlias(Table table) {
     List<String> current = names;
     return table.index() < changingTableCount
-        && current.get(ThreadLocalRandom.current().nextInt(current.size())).equals(DatasetColumn.SELLER_ID_ALIAS);
+        && current
+            .get(ThreadLocalRandom.current().nextInt(current.size()))
+            .equals(DatasetColumn.SELLER_ID_ALIAS);
   }
 }

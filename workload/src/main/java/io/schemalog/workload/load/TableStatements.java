@@ -6,7 +6,8 @@ import io.schemalog.workload.dataset.Table;
 import java.util.List;
 
 /** The statements that the load runs on one table. */
-record TableStatements(boolean usesAlias, 
+record TableStatements(
+    boolean usesAlias,
     SqlTemplate readAllColumns,
     SqlTemplate readNamedColumns,
     SqlTemplate multiShardReadAllColumns,
@@ -22,7 +23,10 @@ record TableStatements(boolean usesAlias,
   static TableStatements create(Table table, int multiShardKeyCount, boolean usesAlias) {
     String selectAll = "SELECT * FROM " + table.name();
     String selectNamed =
-        "SELECT " + renameSeller(DatasetColumn.joinNames(NAMED_COLUMNS), usesAlias) + " FROM " + table.name();
+        "SELECT "
+            + renameSeller(DatasetColumn.joinNames(NAMED_COLUMNS), usesAlias)
+            + " FROM "
+            + table.name();
     String update = "UPDATE " + table.name() + " SET ";
     String oneKey = " WHERE id = ?";
     String manyKeys = " WHERE id IN (?" + ", ?".repeat(multiShardKeyCount - 1) + ")";
@@ -31,7 +35,8 @@ record TableStatements(boolean usesAlias,
         "revision = revision + 1, balance = balance + "
             + DatasetColumn.BALANCE_STEP
             + renameSeller(", seller_id = ?", usesAlias);
-    return new TableStatements(usesAlias, 
+    return new TableStatements(
+        usesAlias,
         new SqlTemplate(selectAll + oneKey),
         new SqlTemplate(selectNamed + oneKey),
         new SqlTemplate(selectAll + manyKeys),
@@ -47,6 +52,8 @@ record TableStatements(boolean usesAlias,
   }
 
   private static String renameSeller(String sql, boolean usesAlias) {
-    return usesAlias ? sql.replace(DatasetColumn.SELLER_ID.getName(), DatasetColumn.SELLER_ID_ALIAS) : sql;
+    return usesAlias
+        ? sql.replace(DatasetColumn.SELLER_ID.getName(), DatasetColumn.SELLER_ID_ALIAS)
+        : sql;
   }
 }
