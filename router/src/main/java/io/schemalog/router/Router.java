@@ -34,10 +34,12 @@ import io.schemalog.tracker.SchemaSubscriber;
 import io.schemalog.tracker.SchemaTimestamps;
 import io.schemalog.tracker.ShardView;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -52,6 +54,9 @@ final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
   private static final int TIMESTAMP_COUNT = 16_384;
+
+  /** Clients are refused, and so use other routers, until the views arrive or for this long. */
+  private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(3);
 
   private Router() {}
 
@@ -104,16 +109,24 @@ final class Router {
     }
     loadParser(plans);
     MysqlServer mysql = createMysqlServer(directory, resultWorker);
-    ClientAcceptor.listen(address, mysql, queryLoops);
+    ViewHealth health = new ViewHealth(tracker.view());
+    health.waitUntilServing(VIEW_TIMEOUT);
+    ClientAcceptor acceptor = ClientAcceptor.listen(address, mysql, queryLoops);
+    Runtime.getRuntime().addShutdownHook(new Thread(acceptor::drainConnections, "shutdown"));
 
     MetricRegistry registry = new MetricRegistry();
     ProcessMetrics.register(registry, traffic);
     metrics.register(registry);
     registry.addGauge("router_connections", "Open client connections.", mysql::getConnectionCount);
     registry.addGauge("router_cached_plans", "Plans in the cache.", plans::countPlans);
-    ViewHealth health = new ViewHealth(tracker.view());
     health.register(registry);
-    MonitoringServer monitoring = new MonitoringServer(registry, health::findProblem);
+    MonitoringServer monitoring =
+        new MonitoringServer(
+            registry,
+            () ->
+                acceptor.isListening()
+                    ? health.findProblem()
+                    : Optional.of("the router is stopping"));
     monitoring.addTextRoute(SchemaTimestamps.HTTP_PATH, timestamps::formatLines);
     new StatusPage(controlLoop, rollouts).register(monitoring);
     monitoring.listen(controlLoop, name);

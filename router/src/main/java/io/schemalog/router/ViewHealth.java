@@ -1,8 +1,11 @@
 package io.schemalog.router;
 
 import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.ShardView;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,14 @@ record ViewHealth(ClusterView view) {
                     shards.size(),
                     view.getShardCount(),
                     shards.subList(0, Math.min(shards.size(), MAX_NAMED_SHARDS))));
+  }
+
+  /** Blocks until the router can serve every shard, or {@code timeout} has passed. */
+  void waitUntilServing(Duration timeout) {
+    Deadline deadline = Deadline.after(timeout);
+    while (!listUnavailableShards().isEmpty() && !deadline.hasPassed()) {
+      Futures.sleep(Duration.ofMillis(5));
+    }
   }
 
   void register(MetricRegistry registry) {

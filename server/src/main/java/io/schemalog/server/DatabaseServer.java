@@ -4,11 +4,15 @@ import io.netty.channel.Channel;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
@@ -16,6 +20,8 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
+import io.schemalog.server.replica.PrimaryBalancer;
+import io.schemalog.server.replica.PrimaryRanking;
 import io.schemalog.server.replica.ReplicaHost;
 import io.schemalog.tracker.SchemaTimestamps;
 import io.schemalog.tracker.TrackerMessage;
@@ -32,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class DatabaseServer {
   /** Time for routers to learn of the new primary before this server's connections close. */
   private static final Duration REDIRECT_DELAY = Duration.ofMillis(200);
+
+  private static final Duration PEER_CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeName name;
   private final NettyEventLoop loop;
@@ -85,6 +93,7 @@ final class DatabaseServer {
     loop.execute(() -> {
       replica.start(machine);
       machine.publisher().start();
+      startBalancer();
     });
     ServiceRegistry services =
         new ServiceRegistry()
@@ -145,6 +154,21 @@ final class DatabaseServer {
     if (httpListener != null) {
       httpListener.close().awaitUninterruptibly();
     }
+  }
+
+  private void startBalancer() {
+    ClusterConfig config = loop.getDirectory().config();
+    RpcClient<ControlRequest, ControlResponse> peers =
+        new RpcClient<>(loop, ControlRequest.PROTOCOL);
+    new PrimaryBalancer(
+            loop,
+            context.log(),
+            name,
+            PrimaryRanking.rankMembers(config, name.shard()),
+            config.settings().get(Settings.REBALANCE_DELAY),
+            machine::mayRequestPrimaryRole,
+            (peer, request) -> peers.call(peer, request, PEER_CALL_TIMEOUT))
+        .start();
   }
 
   private Optional<String> findHealthProblem() {

@@ -53,6 +53,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
   private @Nullable PrimaryTerm primaryTerm;
   private Duration applyDelay = Duration.ZERO;
+  private boolean handedOver;
 
   ShardStateMachine(
       ServerContext context, int member, Connector connector, Consumer<Exception> failureHandler) {
@@ -158,6 +159,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
       setPrimaryTerm(null);
     }
     if (primaryTerm == null && role == Role.PRIMARY) {
+      handedOver = false;
       setPrimaryTerm(new PrimaryTerm(context, term));
     }
     publisher.onRoleChanged();
@@ -211,7 +213,18 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
 
   @Override
   public void handOver(int member, ReplicatedLog.Completion completion) {
-    new Handover(context, queries, member, completion).start();
+    ReplicatedLog.Completion recorder =
+        succeeded -> {
+          // Member 0 ranks first, so a transfer to it agrees with the balancing.
+          handedOver |= succeeded && member != 0;
+          completion.complete(succeeded);
+        };
+    new Handover(context, queries, member, recorder).start();
+  }
+
+  /** Returns false while this server is delayed, or has been asked to give its role up. */
+  boolean mayRequestPrimaryRole() {
+    return applyDelay.isZero() && !handedOver;
   }
 
   /** Keeps the floor's own entry, by which a reader that resumes there is verified. */

@@ -22,6 +22,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   boolean transferring;
   long prunedThroughIndex;
   private final List<Completion> confirmations = new ArrayList<>();
+  private Completion transferCompletion;
   private StateMachine machine;
   private BooleanSupplier runIteration;
   private Role role = Role.RECOVERING;
@@ -166,6 +167,12 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   @Override
   public void transferLeadership(int target, Completion completion) {
     transferring = true;
+    transferCompletion = completion;
+  }
+
+  void completeTransfer() {
+    becomeReplica();
+    transferCompletion.complete(true);
   }
 
   @Override

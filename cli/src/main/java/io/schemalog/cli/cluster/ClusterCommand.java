@@ -8,6 +8,7 @@ import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
 import io.schemalog.launcher.ReadinessProbe;
+import io.schemalog.launcher.RollingRestart;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -25,8 +26,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * {@code cluster init}, {@code up}, {@code wait}, {@code start}, {@code stop}, {@code down} and
- * {@code replace}.
+ * {@code cluster init}, {@code up}, {@code wait}, {@code start}, {@code stop}, {@code restart},
+ * {@code down} and {@code replace}.
  */
 @Command(
     name = "cluster",
@@ -139,6 +140,38 @@ public final class ClusterCommand {
     NodePorts.requireLocal(directory.config().getNode(node));
     new LocalCluster(directory).stop(node);
     System.out.println(node + " is stopped.");
+  }
+
+  @Command(
+      name = "restart",
+      description = "Restarts this machine's running nodes in turn, while the cluster serves.",
+      footer = "%nExample:%n  schemalog cluster restart --host db1")
+  void restartAll(
+      @Mixin ClusterOption cluster,
+      @Option(
+              names = "--host",
+              paramLabel = "HOST",
+              description = "This machine's name, in a cluster of several. Restart one at a time.")
+          @Nullable String host,
+      @Option(
+              names = "--timeout",
+              defaultValue = "5m",
+              paramLabel = "DURATION",
+              description = "How long to wait for a shard or router to serve (default: 5m).")
+          Duration timeout) {
+    try (NettyEventLoop loop = cluster.startAdminLoop()) {
+      LocalCluster local = new LocalCluster(loop.getDirectory());
+      List<NodeName> running =
+          selectNodes(loop.getDirectory().config(), host).stream()
+              .filter(node -> local.findProcess(node).isPresent())
+              .toList();
+      if (running.isEmpty()) {
+        throw new LaunchException("no such node runs on this machine; use 'cluster up'");
+      }
+      AotTraining.prepareCache(local);
+      new RollingRestart(loop, timeout, new ProgressReporter()::report).restartNodes(running);
+      System.out.println("Restarted " + running.size() + " nodes.");
+    }
   }
 
   @Command(

@@ -13,6 +13,7 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.Command;
 import io.schemalog.mysql.wire.PacketAssembler;
 import io.schemalog.mysql.wire.PacketReader;
+import io.schemalog.mysql.wire.StatusFlag;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -69,6 +70,21 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
 
   SessionHandler getSession() {
     return session;
+  }
+
+  /** Sends error 1053 as the reply to the next command, unless work is in progress. */
+  boolean trySendShutdownError(boolean abortsTransaction) {
+    boolean inTransaction = (session.getStatusFlags() & StatusFlag.IN_TRANSACTION) != 0;
+    if (connection.isReplyPending() || !input.isEmpty() || (inTransaction && !abortsTransaction)) {
+      return false;
+    }
+    session.rollBackTransaction();
+    connection.beginCommand(1, /* binary= */ false);
+    connection.sendError(
+        new SqlException(
+            SqlError.SERVER_SHUTDOWN,
+            "Server shutdown in progress; the statement was not executed. Connect again and repeat it, or its transaction"));
+    return true;
   }
 
   void onReplySent() {

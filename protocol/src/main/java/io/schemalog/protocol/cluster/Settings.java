@@ -81,6 +81,14 @@ public final class Settings {
               "1500ms",
               "Longest silence before replicas replace their primary; about a quarter of it while statements wait."));
 
+  public static final Setting<Duration> REBALANCE_DELAY =
+      declare(
+          new Setting<>(
+              "rebalance_delay",
+              "30s",
+              "Least time that a returning server is a current replica before it becomes the primary again; 0s never moves a primary.",
+              Durations::parse));
+
   /** 0ms costs more CPU per write and shortens its tail: journal/replication-cost.md. */
   public static final Setting<Duration> REPLICATION_HEDGE_DELAY =
       declare(

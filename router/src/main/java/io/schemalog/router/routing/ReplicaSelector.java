@@ -20,6 +20,7 @@ final class ReplicaSelector {
   private static final long CURRENT_LAG_MILLIS = 1_000;
 
   static final Duration SLOW_DURATION = Duration.ofSeconds(1);
+  static final Duration WARM_UP_DURATION = Duration.ofSeconds(30);
 
   /** Bounds the load that quorum reads add when all servers are slow. */
   private static final int MAX_QUORUM_READ_COUNT = 64;
@@ -31,6 +32,8 @@ final class ReplicaSelector {
   private int primaryMember;
   private @Nullable ServerLink slowLink;
   private long slowUntilNanos;
+  private @Nullable ServerLink coldLink;
+  private long warmUpStartNanos;
   private int quorumReadCount;
 
   ReplicaSelector(RoutingContext context, int shard, List<ServerLink> links) {
@@ -42,6 +45,12 @@ final class ReplicaSelector {
 
   void setPrimaryMember(int member) {
     primaryMember = member;
+  }
+
+  /** Gives the server of {@code link}, which has probably restarted, a growing share of reads. */
+  void startWarmUp(ServerLink link) {
+    coldLink = link;
+    warmUpStartNanos = context.loop().nanoTime();
   }
 
   /** Makes {@code link} the last choice for {@link #SLOW_DURATION}. */
@@ -98,7 +107,22 @@ final class ReplicaSelector {
     if (slowLink != null && context.loop().nanoTime() - slowUntilNanos >= 0) {
       slowLink = null;
     }
-    return slowLink == null ? primaryMember : slowLink.getNode().member();
+    if (slowLink != null) {
+      return slowLink.getNode().member();
+    }
+    return coldLink == null ? primaryMember : drawLastChoiceMember(coldLink.getNode().member());
+  }
+
+  private int drawLastChoiceMember(int coldMember) {
+    long elapsedNanos = context.loop().nanoTime() - warmUpStartNanos;
+    if (elapsedNanos >= WARM_UP_DURATION.toNanos() || coldMember == primaryMember) {
+      coldLink = null;
+      return primaryMember;
+    }
+    // It also warms a server that would get no reads as a replica, before it becomes the primary.
+    boolean chosen =
+        ThreadLocalRandom.current().nextLong(WARM_UP_DURATION.toNanos()) < elapsedNanos;
+    return chosen ? coldMember + links.size() - 1 : coldMember;
   }
 
   /**

@@ -199,6 +199,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     pingTick = 0;
     datagramsPrepared = false;
     backoff.reset();
+    if (connectionCount > 1) {
+      shard.getReplicas().startWarmUp(this);
+    }
     shard.getLimiters().restartWarmUp();
     opened.send(new QueryRequest.Identify(shard.getSessionId()));
     shard.onLinkRecovered(this);

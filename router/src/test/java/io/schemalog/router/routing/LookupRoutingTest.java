@@ -43,6 +43,28 @@ final class LookupRoutingTest {
   }
 
   @Test
+  void reconnectedReplicaGetsAGrowingShareOfLookups() {
+    firstReplica.closeQueryConnection();
+    fixture.loop.runFor(Duration.ofMillis(100));
+    assertThat(countLookupsOfFirstReplica()).isLessThan(10);
+    fixture.loop.runFor(ReplicaSelector.WARM_UP_DURATION.dividedBy(2));
+    assertThat(countLookupsOfFirstReplica()).isBetween(50, 150);
+    fixture.loop.runFor(ReplicaSelector.WARM_UP_DURATION.dividedBy(2));
+    assertThat(countLookupsOfFirstReplica()).isEqualTo(200);
+  }
+
+  private int countLookupsOfFirstReplica() {
+    int firstCount = 0;
+    for (int count = 0; count < 200; count++) {
+      fixture.execute(REPLICA, LOOKUP);
+      firstCount += firstReplica.requests.size();
+      ScriptedQueryServer chosen = firstReplica.requests.isEmpty() ? secondReplica : firstReplica;
+      chosen.respondWithNoRows(chosen.takeExecute());
+    }
+    return firstCount;
+  }
+
+  @Test
   void scansAndWritesUseTheConnection() {
     fixture.execute(PRIMARY, "SELECT a FROM item");
     assertThat(primary.takeExecute().readMode()).isEqualTo(ReadMode.READ_INDEX);

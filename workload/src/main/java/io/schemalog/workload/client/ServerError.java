@@ -17,6 +17,11 @@ public record ServerError(int number, String sqlState, String message) {
     return sqlState.equals("40001");
   }
 
+  /** Returns whether the router is stopping, and has neither run the statement nor will run any. */
+  public boolean isShutdown() {
+    return number == SqlError.SERVER_SHUTDOWN.number();
+  }
+
   public boolean isOutcomeUnknown() {
     return number == SqlError.OUTCOME_UNKNOWN.number();
   }

@@ -26,6 +26,6 @@ public final class StatementException extends RuntimeException {
 
   /** Returns whether an idempotent statement may succeed when it is repeated. */
   public boolean isTransient() {
-    return error == null || error.isRetryable() || error.isOutcomeUnknown();
+    return error == null || error.isRetryable() || error.isShutdown() || error.isOutcomeUnknown();
   }
 }

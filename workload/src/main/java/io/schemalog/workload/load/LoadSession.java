@@ -117,8 +117,8 @@ final class LoadSession implements ResponseHandler {
   @Override
   public void onError(ServerError error) {
     boolean committing = isCommitting();
-    if (!error.isRetryable() && step != Step.STATEMENT) {
-      // Only a retryable error promises that the transaction was rolled back.
+    if (error.isShutdown() || (!error.isRetryable() && step != Step.STATEMENT)) {
+      // Only a retryable error promises a usable connection whose transaction was rolled back.
       connection.close();
     }
     tracker.onError(releaseConnection(), error, committing);

@@ -152,6 +152,11 @@ final class RequestTracker {
   }
 
   void onError(Operation operation, ServerError error, boolean committing) {
+    if (error.isShutdown()) {
+      measurements.addToCounter(Metric.REPEATED_AFTER_SHUTDOWN, 1);
+      scheduleRetry(operation);
+      return;
+    }
     operation.lastErrorNumber = error.number();
     measurements.addToCounter(Metric.CLIENT_ERROR_PREFIX + error.number(), 1);
     if (reportedErrorNumbers.add(error.number())) {

@@ -22,6 +22,8 @@ public final class Metric {
   public static final String FAILURES = "failed requests";
   public static final String UNKNOWN_WRITES = "writes with unknown outcome";
 
+  public static final String REPEATED_AFTER_SHUTDOWN = "requests repeated after error 1053";
+
   /** Followed by the error number, or by "disconnect". */
   public static final String CLIENT_ERROR_PREFIX = "client errors: ";
 
