@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
-import io.schemalog.mysql.server.MemoryBudget;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
 import io.schemalog.protocol.cluster.Address;
@@ -76,11 +75,11 @@ final class Router {
     PlanCache plans = new PlanCache();
     RoutingSettings settings = RoutingSettings.of(config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
-    MemoryBudget resultBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
     // One thread, so that only one large result at a time has working copies.
     Executor resultWorker =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name(name + "-results").daemon().factory());
+    MysqlServer mysql = createMysqlServer(directory, resultWorker);
     MetadataService metadata =
         new MetadataService(
             name + "-metadata",
@@ -98,7 +97,7 @@ final class Router {
               plans,
               settings,
               metrics,
-              resultBudget,
+              mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
       router.start();
@@ -108,7 +107,6 @@ final class Router {
               loop.getThread(), new SessionContext(router, rollouts, metadata)));
     }
     loadParser(plans);
-    MysqlServer mysql = createMysqlServer(directory, resultWorker);
     ViewHealth health = new ViewHealth(tracker.view());
     health.waitUntilServing(VIEW_TIMEOUT);
     ClientAcceptor acceptor = ClientAcceptor.listen(address, mysql, queryLoops);

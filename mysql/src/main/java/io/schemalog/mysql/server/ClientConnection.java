@@ -132,7 +132,7 @@ public final class ClientConnection {
     lastAffectedRows = -1;
     int status = getStatusFlags();
     // The rows and their encoding.
-    long requiredBytes = 2L * rows.length;
+    long requiredBytes = 2 * MemoryBudget.estimateArrayBytes(rows.length);
     beginReply();
     if (rows.length <= MAX_INLINE_ROW_BYTES) {
       finishRows(encodeRows(layout, databaseName, tableName, rowCount, rows, status));

@@ -198,7 +198,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     if (length <= MemoryBudget.EXEMPT_LENGTH) {
       return true;
     }
-    long required = (long) length * expansion;
+    long required = estimateCommandBytes(length, expansion);
     if (!budget.tryReserve(required - reservedBytes)) {
       releaseReservation();
       return false;
@@ -207,9 +207,14 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     return true;
   }
 
+  /** The packet's buffer and a decoded string are each up to twice as long as the command. */
+  private static long estimateCommandBytes(int length, int expansion) {
+    return MemoryBudget.estimateArrayBytes(2L * length) * expansion / 2;
+  }
+
   void reserveCommandMemory(long byteCount) {
     if (!budget.tryReserve(byteCount)) {
-      throw budget.createOverloadError("the parsed statement");
+      throw budget.createRefusal("the parsed statement", reservedBytes + byteCount);
     }
     reservedBytes += byteCount;
   }
@@ -222,7 +227,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void shedCommand(int command, PacketReader packet) {
-    SqlException error = budget.createOverloadError("the statement");
+    int length = assembler.getLastPacketLength() - 1;
+    SqlException error =
+        budget.createRefusal("the statement", estimateCommandBytes(length, COMMAND_EXPANSION));
     if (command == Command.STMT_SEND_LONG_DATA) {
       connection.skipReply();
       statements.failNextExecution(packet.readInt4(), error);

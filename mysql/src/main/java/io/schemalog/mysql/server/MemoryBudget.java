@@ -12,11 +12,24 @@ public final class MemoryBudget {
   /** Packets and results up to this length are bounded by the connection limit instead. */
   static final int EXEMPT_LENGTH = 16 * 1024;
 
+  private static final long LARGE_PAGE_BYTES = 2 << 20;
+
+  /** ZGC gives each longer array whole pages of its own. */
+  private static final long MAX_SHARED_PAGE_ARRAY_BYTES =
+      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 256), 256 << 10, 4 << 20);
+
   private final long limit;
   private final AtomicLong reserved = new AtomicLong();
 
   public MemoryBudget(long limit) {
     this.limit = limit;
+  }
+
+  /** Returns the heap that an array of {@code length} bytes occupies. */
+  public static long estimateArrayBytes(long length) {
+    return length < MAX_SHARED_PAGE_ARRAY_BYTES
+        ? length
+        : (length / LARGE_PAGE_BYTES + 1) * LARGE_PAGE_BYTES;
   }
 
   /** Reserves {@code byteCount} bytes if they fit, and returns whether they did. */
@@ -30,6 +43,17 @@ public final class MemoryBudget {
 
   public void release(long byteCount) {
     reserved.addAndGet(-byteCount);
+  }
+
+  /** Returns error 9004, or 9008 if {@code requiredBytes} would not fit on an idle router either. */
+  public SqlException createRefusal(String subject, long requiredBytes) {
+    if (requiredBytes <= limit) {
+      return createOverloadError(subject);
+    }
+    return new SqlException(
+        SqlError.LIMIT_EXCEEDED,
+        "No memory for %s: it needs %d bytes, and the router has %d; split it, or raise router_heap"
+            .formatted(subject, requiredBytes, limit));
   }
 
   public SqlException createOverloadError(String subject) {

@@ -58,7 +58,8 @@ public final class MysqlServer {
     return limits;
   }
 
-  MemoryBudget getBufferBudget() {
+  /** Returns the budget of large commands and results, which sessions charge too. */
+  public MemoryBudget getBufferBudget() {
     return bufferBudget;
   }
 

@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param maxConnections open connections, authenticated or not
  * @param maxPacketLength bytes of one command, and of one connection's pending long data
  * @param maxPreparedStatements open prepared statements of one connection, at most 65,536
- * @param maxBufferedBytes memory for the large commands and unread results of all connections
+ * @param maxBufferedBytes memory for the large commands and results of all connections
  * @param maxPreparedBytes memory for the prepared statements of all connections
  * @param handshakeTimeout time from accepting a connection to authenticating it
  */
@@ -19,12 +19,18 @@ public record ServerLimits(
     long maxBufferedBytes,
     long maxPreparedBytes,
     Duration handshakeTimeout) {
+  /** What an idle router keeps, and the pages that its collector needs for relocation. */
+  private static final long PROCESS_BYTES = 24 << 20;
+
+  /** The limits leave a quarter of this to caches and to the worker thread's temporary copies. */
+  private static final long DIVISIBLE_BYTES = Runtime.getRuntime().maxMemory() - PROCESS_BYTES;
+
   public static final ServerLimits DEFAULT =
       new ServerLimits(
           10_000,
           16 * 1024 * 1024,
           HandleTable.MAX_SIZE,
-          Runtime.getRuntime().maxMemory() / 2,
-          Runtime.getRuntime().maxMemory() / 4,
+          DIVISIBLE_BYTES / 2,
+          DIVISIBLE_BYTES / 4,
           Duration.ofSeconds(10));
 }

@@ -23,6 +23,7 @@ public final class PacketAssembler {
   private int unreadFrameLength;
   private int sequence;
   private int skippedLength;
+  private int lastPacketLength;
   private boolean skipping;
 
   /**
@@ -55,6 +56,11 @@ public final class PacketAssembler {
   /** Returns how many bytes of an incomplete packet are held. */
   public int getBufferedLength() {
     return payloadLength;
+  }
+
+  /** Returns the length that the latest complete packet had before any truncation. */
+  public int getLastPacketLength() {
+    return lastPacketLength;
   }
 
   /** Reduces the incomplete packet to its first {@code length} bytes, and skips the rest of it. */
@@ -99,6 +105,7 @@ public final class PacketAssembler {
 
   private PacketReader takePayload() {
     PacketReader packet = new PacketReader(payload, payloadLength);
+    lastPacketLength = payloadLength + skippedLength;
     payloadLength = 0;
     skippedLength = 0;
     skipping = false;

@@ -21,12 +21,14 @@ final class ResultReservation {
   /** Throws a {@link SqlException} if the total would exceed the result limit or the budget. */
   void addBytes(int addedBytes) {
     long totalBytes = byteCount + addedBytes;
-    if (totalBytes > Math.max(EXEMPT_BYTES, reservedBytes)) {
+    if (addedBytes > 0 && totalBytes > EXEMPT_BYTES) {
       ResultRows.checkSize(totalBytes, StatementMemory.UNACCOUNTED);
-      if (!budget.tryReserve(totalBytes - reservedBytes)) {
+      long requiredBytes =
+          Math.max(byteCount, reservedBytes) + MemoryBudget.estimateArrayBytes(addedBytes);
+      if (!budget.tryReserve(requiredBytes - reservedBytes)) {
         throw budget.createOverloadError(totalBytes + " bytes of rows from shards");
       }
-      reservedBytes = totalBytes;
+      reservedBytes = requiredBytes;
     }
     byteCount = totalBytes;
   }
