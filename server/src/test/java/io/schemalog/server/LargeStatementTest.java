@@ -2,6 +2,9 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.protocol.query.ReadMode;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.query.QueryResponse;
@@ -145,6 +148,26 @@ class LargeStatementTest {
     releaseWorker();
     assertThat(server.await(commit)).isInstanceOf(QueryResponse.Written.class);
     assertThat(server.await(duplicate)).isInstanceOf(QueryResponse.Failed.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 9000, 9000, 9000", "9000, 9000, 1, 9000", "1, 5000, 5000, 9999"})
+  void aWriteWaitsForLocksWhetherEitherStatementIsLargeOrSmall(
+      int firstLockedId, int lastLockedId, int firstWrittenId, int lastWrittenId) {
+    String lock = "SELECT id FROM item WHERE id BETWEEN %d AND %d FOR UPDATE";
+    var locked = router.begin().plan(lock.formatted(firstLockedId, lastLockedId), ReadMode.READ_COMMITTED);
+    assertThat(server.await(router.submit(locked))).isInstanceOf(QueryResponse.Rows.class);
+    probe.write("UPDATE item SET body = 'free' WHERE id = " + ROW_COUNT);
+    var write =
+        probe.submit(
+            "DELETE FROM item WHERE id BETWEEN %d AND %d".formatted(firstWrittenId, lastWrittenId));
+    server.runUntilIdle();
+    assertThat(write).isNotDone();
+
+    router.rollBack();
+    assertThat(server.await(write)).isInstanceOf(QueryResponse.Written.class);
+    server.runUntilIdle();
+    assertThat(server.context.memory().getReservedBytes()).isZero();
   }
 
   private CompletableFuture<QueryResponse> submitExpensiveRead() {

@@ -1,5 +1,7 @@
 package io.schemalog.server.query;
 
+import java.util.Set;
+import java.util.ArrayList;
 import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.storage.TableLayout;
 import java.util.ArrayDeque;
@@ -24,13 +26,17 @@ final class LockTable {
   static final class RowLock {
     private final HashedKey key;
 
-    /** Null until there is a waiter, because one statement can lock 200,000 rows. */
+    /** Null until there is a waiter, because one transaction can lock 200,000 rows. */
     private @Nullable LinkedHashSet<Waiter> waiters;
 
     private @Nullable OpenTransaction owner;
 
     private RowLock(HashedKey key) {
       this.key = key;
+    }
+
+    private boolean conflictsWith(@Nullable OpenTransaction requester) {
+      return owner != null && !owner.equals(requester);
     }
 
     void addWaiter(Waiter waiter) {
@@ -47,6 +53,10 @@ final class LockTable {
     }
   }
 
+  /** The storage keys of a large statement, which are locked and released as a whole. */
+  private record KeySetLock(Set<HashedKey> keys, OpenTransaction owner) {}
+
+  private final List<KeySetLock> keySetLocks = new ArrayList<>();
   private final Map<HashedKey, RowLock> locks = new HashMap<>();
   private final ArrayDeque<RowLock> released = new ArrayDeque<>();
   private boolean waking;
@@ -54,16 +64,50 @@ final class LockTable {
   /** Returns a lock on one of the rows that a transaction other than {@code requester} holds. */
   @Nullable RowLock findConflict(
       TableLayout layout, List<byte[]> primaryKeys, @Nullable OpenTransaction requester) {
-    if (locks.isEmpty()) {
+    if (locks.isEmpty() && keySetLocks.isEmpty()) {
       return null;
     }
-    for (byte[] key : primaryKeys) {
-      RowLock lock = locks.get(new HashedKey(layout.getStorageKey(key)));
-      if (lock != null && lock.owner != null && !lock.owner.equals(requester)) {
+    for (byte[] primaryKey : primaryKeys) {
+      HashedKey key = new HashedKey(layout.getStorageKey(primaryKey));
+      RowLock lock = locks.get(key);
+      if (lock != null && lock.conflictsWith(requester)) {
         return lock;
+      }
+      for (int index = 0; index < keySetLocks.size(); index++) {
+        KeySetLock other = keySetLocks.get(index);
+        if (!other.owner().equals(requester) && other.keys().contains(key)) {
+          return other.owner().getEndLock();
+        }
       }
     }
     return null;
+  }
+
+  /** Does the same for a large statement, in time proportional to the smaller set of keys. */
+  @Nullable RowLock findConflict(Set<HashedKey> storageKeys, @Nullable OpenTransaction requester) {
+    for (HashedKey key : locks.size() < storageKeys.size() ? locks.keySet() : storageKeys) {
+      RowLock lock = locks.get(key);
+      if (lock != null && lock.conflictsWith(requester) && storageKeys.contains(key)) {
+        return lock;
+      }
+    }
+    for (KeySetLock other : keySetLocks) {
+      if (!other.owner().equals(requester) && intersects(other.keys(), storageKeys)) {
+        return other.owner().getEndLock();
+      }
+    }
+    return null;
+  }
+
+  private static boolean intersects(Set<HashedKey> first, Set<HashedKey> second) {
+    return first.size() > second.size()
+        ? intersects(second, first)
+        : first.stream().anyMatch(second::contains);
+  }
+
+  /** Locks keys that have no other owner, in constant time. Their waiters take the end lock. */
+  void acquireAll(Set<HashedKey> storageKeys, OpenTransaction owner) {
+    keySetLocks.add(new KeySetLock(storageKeys, owner));
   }
 
   /** Takes a lock that has no other owner, and returns it unless {@code owner} already had it. */
@@ -97,7 +141,10 @@ final class LockTable {
    * Releases locks and runs their waiters in order of arrival, before any new statement, until one
    * takes the lock. So a hot row serves its clients in turn, each at the cost of one extra run.
    */
-  void release(List<RowLock> ownedLocks) {
+  void release(OpenTransaction owner, List<RowLock> ownedLocks) {
+    if (!keySetLocks.isEmpty()) {
+      keySetLocks.removeIf(lock -> lock.owner().equals(owner));
+    }
     for (RowLock lock : ownedLocks) {
       lock.owner = null;
       released.add(lock);

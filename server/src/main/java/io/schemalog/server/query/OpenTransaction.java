@@ -1,5 +1,6 @@
 package io.schemalog.server.query;
 
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.row.RowConverter;
@@ -235,24 +236,34 @@ final class OpenTransaction {
   /**
    * Takes the locks and the writes of a statement, none of whose rows another has locked.
    *
+   * @param storageKeys the keys to lock, if the statement is large enough to have collected them
    * @param newWrites this transaction's writes followed by the statement's
    */
   void addStatement(
       String table,
       TableLayout layout,
       ExecutionResult result,
+      @Nullable Set<HashedKey> storageKeys,
       long byteCount,
       WriteSet newWrites) {
     sizeBytes += byteCount;
     registry.addBytes(byteCount);
-    for (byte[] key : result.lockedKeys()) {
-      byte[] storageKey = layout.getStorageKey(key);
-      LockTable.RowLock lock = registry.locks().acquire(storageKey, this);
-      if (lock != null) {
-        locks.add(lock);
+    boolean forgetsRows = result instanceof ExecutionResult.Rows;
+    if (storageKeys != null) {
+      registry.locks().acquireAll(storageKeys, this);
+      if (snapshot != null && forgetsRows) {
+        snapshot.forgetRows(storageKeys);
       }
-      if (snapshot != null && result instanceof ExecutionResult.Rows) {
-        snapshot.forgetRow(storageKey);
+    } else {
+      for (byte[] key : result.lockedKeys()) {
+        byte[] storageKey = layout.getStorageKey(key);
+        LockTable.RowLock lock = registry.locks().acquire(storageKey, this);
+        if (lock != null) {
+          locks.add(lock);
+        }
+        if (snapshot != null && forgetsRows) {
+          snapshot.forgetRow(storageKey);
+        }
       }
     }
     if (result instanceof ExecutionResult.Changes changes && !changes.changes().isEmpty()) {
@@ -281,7 +292,7 @@ final class OpenTransaction {
       lockWait.cancel();
     }
     registry.getPredicateLocks().release(usedTables, this);
-    registry.locks().release(locks);
+    registry.locks().release(this, locks);
     locks.clear();
   }
 

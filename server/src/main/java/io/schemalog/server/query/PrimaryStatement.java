@@ -2,6 +2,9 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
+import io.schemalog.server.storage.LargeWrites;
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanKind;
@@ -35,6 +38,9 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private boolean mayTakeSnapshot;
   private @Nullable LockWait lockWait;
   private @Nullable RowPredicate predicate;
+
+  /** The keys that the latest result locks, if it has many. */
+  private @Nullable Set<HashedKey> storageKeys;
 
   PrimaryStatement(
       QueryService service,
@@ -200,6 +206,22 @@ final class PrimaryStatement extends StatementRun implements Runnable {
 
   @Override
   void onResult(ExecutionResult result) {
+    if (holdsGate && LargeWrites.isLarge(result.lockedKeys().size())) {
+      LockKeyCollector.collectKeys(
+          path.context().slices(),
+          requireNonNull(table).layout(),
+          result,
+          getMemory(),
+          keys -> {
+            storageKeys = keys;
+            stageResult(result);
+          });
+    } else {
+      stageResult(result);
+    }
+  }
+
+  private void stageResult(ExecutionResult result) {
     if (holdsGate && result instanceof ExecutionResult.Changes changes) {
       WriteStaging staging = createStaging(changes);
       staging.runInSlices(path.context().slices(), getMemory(), () -> finish(result, staging));
@@ -214,13 +236,15 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   }
 
   private void finish(ExecutionResult result, @Nullable WriteStaging staged) {
+    Set<HashedKey> keys = storageKeys;
+    storageKeys = null;
     if (!finishExecution()) {
       return;
     }
     StoredTable table = requireNonNull(this.table);
     LockTable.RowLock conflict =
         path.transactions()
-            .findConflict(request.table(), table.layout(), result, predicate, transaction);
+            .findConflict(request.table(), table.layout(), result, keys, predicate, transaction);
     long byteCount =
         OpenTransaction.measureBytes(result) + (predicate == null ? 0 : predicate.getSizeBytes());
     int maxBytes = path.context().memory().getLimits().statementBytes();
@@ -229,13 +253,13 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     } else if (byteCount + (transaction == null ? 0 : transaction.sizeBytes()) > maxBytes) {
       onError(OpenTransaction.createTooLargeError(maxBytes));
     } else {
-      finishWithinBudget(table, result, staged, byteCount);
+      finishWithinBudget(table, result, keys, staged, byteCount);
     }
   }
 
   /** A statement that the memory budget refuses leaves its transaction's charge as it was. */
   private void finishWithinBudget(
-      StoredTable table, ExecutionResult result, @Nullable WriteStaging staged, long byteCount) {
+      StoredTable table, ExecutionResult result, @Nullable Set<HashedKey> keys, @Nullable WriteStaging staged, long byteCount) {
     Reservation memory = transaction != null ? transaction.getMemory() : getMemory();
     long earlierBytes = memory.getSizeBytes();
     WriteSet writes = transaction == null ? WriteSet.EMPTY : transaction.writes();
@@ -260,10 +284,12 @@ final class PrimaryStatement extends StatementRun implements Runnable {
           .getPredicateLocks()
           .acquire(request.table(), predicate, requireNonNull(transaction));
     }
+    if (transaction != null) {
+      transaction.addStatement(request.table(), table.layout(), result, keys, byteCount, writes);
+    }
     switch (result) {
-      case ExecutionResult.Rows rows -> finishRead(table, rows, byteCount);
-      case ExecutionResult.Changes changes ->
-          finishWrite(table, changes, byteCount, writes, memory);
+      case ExecutionResult.Rows rows -> finishRead(rows);
+      case ExecutionResult.Changes changes -> finishWrite(table, changes, writes, memory);
     }
   }
 
@@ -298,11 +324,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     return true;
   }
 
-  private void finishRead(StoredTable table, ExecutionResult.Rows rows, long byteCount) {
-    if (transaction != null) {
-      transaction.addStatement(
-          request.table(), table.layout(), rows, byteCount, transaction.writes());
-    }
+  private void finishRead(ExecutionResult.Rows rows) {
     QueryResponse response =
         new QueryResponse.Rows(
             request.correlationId(), path.term().number(), rows.rowCount(), rows.rows());
@@ -317,7 +339,6 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private void finishWrite(
       StoredTable table,
       ExecutionResult.Changes result,
-      long byteCount,
       WriteSet writes,
       Reservation memory) {
     List<RowChange> changes = result.changes();
@@ -326,9 +347,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     QueryResponse.Written written =
         new QueryResponse.Written(
             request.correlationId(), result.affectedRows(), result.lastInsertId());
-    if (transaction != null) {
-      transaction.addStatement(request.table(), table.layout(), result, byteCount, writes);
-    } else if (changes.isEmpty()) {
+    if (transaction == null && changes.isEmpty()) {
       memory.close();
     }
     if (changes.isEmpty()) {

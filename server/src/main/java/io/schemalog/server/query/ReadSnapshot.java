@@ -2,6 +2,7 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.server.execution.KeyRange;
@@ -82,6 +83,12 @@ final class ReadSnapshot {
   void forgetRow(byte[] storageKey) {
     if (readKeys.size() < MAX_TRACKED_ROWS) {
       readKeys.remove(ByteBuffer.wrap(storageKey));
+    }
+  }
+
+  void forgetRows(Set<HashedKey> storageKeys) {
+    if (readKeys.size() < MAX_TRACKED_ROWS) {
+      readKeys.removeIf(key -> storageKeys.contains(new HashedKey(key.array())));
     }
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -50,15 +51,17 @@ final class TransactionRegistry {
   /**
    * Returns the lock that a statement must wait for before {@code result} can stand, if any.
    *
+   * @param storageKeys the keys that {@code result} locks, if they have been collected
    * @param predicate the condition that {@code requester} is about to lock, if any
    */
   LockTable.@Nullable RowLock findConflict(
       String table,
       TableLayout layout,
       ExecutionResult result,
+      @Nullable Set<HashedKey> storageKeys,
       @Nullable RowPredicate predicate,
       @Nullable OpenTransaction requester) {
-    LockTable.RowLock rowLock = locks.findConflict(layout, result.lockedKeys(), requester);
+    LockTable.RowLock rowLock = storageKeys != null ? locks.findConflict(storageKeys, requester) : locks.findConflict(layout, result.lockedKeys(), requester);
     if (rowLock != null) {
       return rowLock;
     }
