@@ -17,6 +17,8 @@ public final class ByteWriter {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int MAX_VAR_LONG_LENGTH = 10;
+
   private byte[] array;
   private int size;
 
@@ -59,12 +61,19 @@ public final class ByteWriter {
 
   /** Writes {@code value} as unsigned LEB128, in 1 to 10 bytes. */
   public void writeVarLong(long value) {
-    ensureWritable(10);
+    if (array.length - size < MAX_VAR_LONG_LENGTH) {
+      ensureWritable(getVarLongLength(value));
+    }
     while ((value & ~0x7FL) != 0) {
       array[size++] = (byte) (value | 0x80);
       value >>>= 7;
     }
     array[size++] = (byte) value;
+  }
+
+  /** Returns the number of bytes that {@link #writeVarLong} writes for {@code value}. */
+  public static int getVarLongLength(long value) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
   }
 
   /** Writes {@code value} zigzag-encoded, so that small negative values are short too. */
@@ -144,6 +153,13 @@ public final class ByteWriter {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(array, size);
+  }
+
+  /**
+   * Like {@link #toByteArray}, without a copy of a full array. Nothing may be overwritten later.
+   */
+  public byte[] finish() {
+    return size == array.length ? array : toByteArray();
   }
 
   private void ensureWritable(int length) {

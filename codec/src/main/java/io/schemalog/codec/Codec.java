@@ -14,7 +14,7 @@ public interface Codec<T> {
   default byte[] toBytes(T value) {
     ByteWriter writer = new ByteWriter();
     encode(value, writer);
-    return writer.toByteArray();
+    return writer.finish();
   }
 
   /** Decodes a value that occupies all of {@code bytes}. */

@@ -73,7 +73,7 @@ public record Parameters(
     }
     encodeValues(values, writer);
     writer.writeList(rows, Parameters::encodeValues);
-    return writer.toByteArray();
+    return writer.finish();
   }
 
   public static Parameters fromBytes(byte[] bytes) {

@@ -93,7 +93,6 @@ public final class ResultRows {
   }
 
   public byte[] toByteArray() {
-    // A single row fills the array exactly, and a full array is replaced before the next write.
-    return rows.size() == rows.array().length ? rows.array() : rows.toByteArray();
+    return rows.finish();
   }
 }

@@ -2,12 +2,10 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemalog.protocol.query.ReadMode;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.replication.LogEntry;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +15,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A statement with expensive rows, or with many changes, leaves the event loop to other tables. */
 class LargeStatementTest {
@@ -155,7 +155,8 @@ class LargeStatementTest {
   void aWriteWaitsForLocksWhetherEitherStatementIsLargeOrSmall(
       int firstLockedId, int lastLockedId, int firstWrittenId, int lastWrittenId) {
     String lock = "SELECT id FROM item WHERE id BETWEEN %d AND %d FOR UPDATE";
-    var locked = router.begin().plan(lock.formatted(firstLockedId, lastLockedId), ReadMode.READ_COMMITTED);
+    var locked =
+        router.begin().plan(lock.formatted(firstLockedId, lastLockedId), ReadMode.READ_COMMITTED);
     assertThat(server.await(router.submit(locked))).isInstanceOf(QueryResponse.Rows.class);
     probe.write("UPDATE item SET body = 'free' WHERE id = " + ROW_COUNT);
     var write =

@@ -42,7 +42,7 @@ public final class RowCodec {
     for (int ordinal = 0; ordinal < values.length; ordinal++) {
       writeValue(values[ordinal], types.get(ordinal), writer);
     }
-    return writer.toByteArray();
+    return writer.finish();
   }
 
   public static @Nullable Object[] decode(List<ColumnType> types, byte[] row) {

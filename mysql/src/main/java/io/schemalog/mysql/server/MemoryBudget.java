@@ -45,7 +45,9 @@ public final class MemoryBudget {
     reserved.addAndGet(-byteCount);
   }
 
-  /** Returns error 9004, or 9008 if {@code requiredBytes} would not fit on an idle router either. */
+  /**
+   * Returns error 9004, or 9008 if {@code requiredBytes} would not fit on an idle router either.
+   */
   public SqlException createRefusal(String subject, long requiredBytes) {
     if (requiredBytes <= limit) {
       return createOverloadError(subject);

@@ -24,11 +24,15 @@ public record RowBatch(String table, long versionIndex, int rowCount, byte[] ima
   }
 
   public static RowBatch of(String table, long versionIndex, List<RowImages> rows) {
-    ByteWriter writer = new ByteWriter(512);
+    int length = 0;
+    for (RowImages row : rows) {
+      length += row.getEncodedLength();
+    }
+    ByteWriter writer = new ByteWriter(length);
     for (RowImages row : rows) {
       row.encode(writer);
     }
-    return new RowBatch(table, versionIndex, rows.size(), writer.toByteArray());
+    return new RowBatch(table, versionIndex, rows.size(), writer.finish());
   }
 
   public List<RowImages> decodeRows() {

@@ -26,6 +26,15 @@ public record RowImages(byte @Nullable [] before, byte @Nullable [] after) {
     this.after = after;
   }
 
+  /** Returns the length of what {@link #encode} writes. */
+  public int getEncodedLength() {
+    return 1 + getEncodedLength(before) + getEncodedLength(after);
+  }
+
+  private static int getEncodedLength(byte @Nullable [] image) {
+    return image == null ? 0 : ByteWriter.getVarLongLength(image.length) + image.length;
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeByte((before == null ? 0 : HAS_BEFORE) | (after == null ? 0 : HAS_AFTER));
     if (before != null) {

@@ -4,6 +4,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.LogCursor;
 import io.schemalog.replication.LogEntry;
+import java.util.zip.CRC32C;
 
 /**
  * The record format, and a sequential reader of one segment file. A record is a checksum of the
@@ -31,15 +32,21 @@ final class RecordScanner {
   }
 
   static void writeRecord(LogEntry entry, ByteWriter writer) {
+    writeHeader(entry, writer);
+    writer.writeRaw(entry.payload());
+  }
+
+  /** Writes the part of a record that precedes its payload. */
+  static void writeHeader(LogEntry entry, ByteWriter writer) {
     int start = writer.size();
     writer.writeInt(0);
     writer.writeInt(entry.payload().length);
     writer.writeLong(entry.index());
     writer.writeLong(entry.timestampMillis());
-    writer.writeRaw(entry.payload());
-    int contentStart = start + Integer.BYTES;
-    writer.setInt(
-        start, Checksums.compute(writer.array(), contentStart, writer.size() - contentStart));
+    CRC32C checksum = new CRC32C();
+    checksum.update(writer.array(), start + Integer.BYTES, HEADER_BYTES - Integer.BYTES);
+    checksum.update(entry.payload());
+    writer.setInt(start, (int) checksum.getValue());
   }
 
   /** Before the first {@link #advance}, skips to {@link SparseIndex#findPoint}. */

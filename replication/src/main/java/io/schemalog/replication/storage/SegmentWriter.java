@@ -18,7 +18,7 @@ final class SegmentWriter {
   private final SyncSequence syncs;
   private final int indexIntervalBytes;
   private SparseIndex index = SparseIndex.EMPTY;
-  private ByteWriter buffer = new ByteWriter();
+  private final ByteWriter buffer = new ByteWriter();
   private long writtenBytes;
   private long allocatedBytes;
   private long lastIndex;
@@ -82,20 +82,23 @@ final class SegmentWriter {
 
   void append(LogEntry entry) {
     recordEntry(entry.timestampMillis());
-    RecordScanner.writeRecord(entry, buffer);
-    if (buffer.size() >= ZEROS.length) {
-      write();
+    byte[] payload = entry.payload();
+    if (payload.length >= ZEROS.length) {
+      RecordScanner.writeHeader(entry, buffer);
+      writeBuffer();
+      file.write(writtenBytes, payload, 0, payload.length);
+      writtenBytes += payload.length;
+    } else {
+      RecordScanner.writeRecord(entry, buffer);
+      if (buffer.size() >= ZEROS.length) {
+        write();
+      }
     }
   }
 
   /** Passes the appended records to the operating system and shows them to readers. */
   void write() {
-    file.write(writtenBytes, buffer.array(), 0, buffer.size());
-    writtenBytes += buffer.size();
-    if (buffer.array().length > 4 * ZEROS.length) {
-      buffer = new ByteWriter();
-    }
-    buffer.clear();
+    writeBuffer();
     if (writtenBytes > allocatedBytes) {
       preallocate();
     }
@@ -111,6 +114,12 @@ final class SegmentWriter {
       indexFile.write(0, content.array(), 0, content.size());
     }
     segment.activeIndex = null;
+  }
+
+  private void writeBuffer() {
+    file.write(writtenBytes, buffer.array(), 0, buffer.size());
+    writtenBytes += buffer.size();
+    buffer.clear();
   }
 
   private void recordEntry(long timestampMillis) {

@@ -1,14 +1,14 @@
 package io.schemalog.server.query;
 
-import java.util.Set;
-import java.util.ArrayList;
 import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.storage.TableLayout;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

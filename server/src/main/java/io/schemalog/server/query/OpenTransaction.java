@@ -1,6 +1,5 @@
 package io.schemalog.server.query;
 
-import io.schemalog.server.execution.HashedKey;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.row.RowConverter;
@@ -8,6 +7,7 @@ import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.RowChange;
 import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.SortedView;

@@ -2,9 +2,6 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
-import io.schemalog.server.storage.LargeWrites;
-import io.schemalog.server.execution.HashedKey;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanKind;
@@ -14,14 +11,17 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.RowChange;
 import io.schemalog.server.execution.RowPredicate;
 import io.schemalog.server.memory.Reservation;
+import io.schemalog.server.storage.LargeWrites;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.WriteSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -259,7 +259,11 @@ final class PrimaryStatement extends StatementRun implements Runnable {
 
   /** A statement that the memory budget refuses leaves its transaction's charge as it was. */
   private void finishWithinBudget(
-      StoredTable table, ExecutionResult result, @Nullable Set<HashedKey> keys, @Nullable WriteStaging staged, long byteCount) {
+      StoredTable table,
+      ExecutionResult result,
+      @Nullable Set<HashedKey> keys,
+      @Nullable WriteStaging staged,
+      long byteCount) {
     Reservation memory = transaction != null ? transaction.getMemory() : getMemory();
     long earlierBytes = memory.getSizeBytes();
     WriteSet writes = transaction == null ? WriteSet.EMPTY : transaction.writes();
@@ -337,10 +341,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   }
 
   private void finishWrite(
-      StoredTable table,
-      ExecutionResult.Changes result,
-      WriteSet writes,
-      Reservation memory) {
+      StoredTable table, ExecutionResult.Changes result, WriteSet writes, Reservation memory) {
     List<RowChange> changes = result.changes();
 
     table.raiseAutoIncrement(result.highestAutoIncrement());

@@ -2,9 +2,9 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.server.execution.HashedKey;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.KeyRange;
 import io.schemalog.server.execution.StoredRow;
 import io.schemalog.server.execution.TableReader;

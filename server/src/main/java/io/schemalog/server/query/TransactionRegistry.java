@@ -2,7 +2,6 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.server.execution.HashedKey;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -10,6 +9,7 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.RowPredicate;
 import io.schemalog.server.memory.MemoryBudget;
 import io.schemalog.server.storage.RowStore;
@@ -61,7 +61,10 @@ final class TransactionRegistry {
       @Nullable Set<HashedKey> storageKeys,
       @Nullable RowPredicate predicate,
       @Nullable OpenTransaction requester) {
-    LockTable.RowLock rowLock = storageKeys != null ? locks.findConflict(storageKeys, requester) : locks.findConflict(layout, result.lockedKeys(), requester);
+    LockTable.RowLock rowLock =
+        storageKeys != null
+            ? locks.findConflict(storageKeys, requester)
+            : locks.findConflict(layout, result.lockedKeys(), requester);
     if (rowLock != null) {
       return rowLock;
     }
