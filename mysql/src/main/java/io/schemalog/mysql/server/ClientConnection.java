@@ -141,8 +141,15 @@ public final class ClientConnection {
       CompletableFuture.supplyAsync(
               () -> encodeRows(layout, databaseName, tableName, rowCount, rows, status),
               encodingExecutor)
-          .whenComplete((_, _) -> budget.release(requiredBytes))
-          .thenAcceptAsync(this::finishRows, channel.eventLoop())
+          .whenCompleteAsync(
+              (encodingError, failure) -> {
+                // Not sooner: the encoding stays in the heap until the loop has taken it.
+                budget.release(requiredBytes);
+                if (failure == null) {
+                  finishRows(encodingError);
+                }
+              },
+              channel.eventLoop())
           .exceptionally(failure -> {
             channel.pipeline().fireExceptionCaught(failure);
             return null;

@@ -17,7 +17,6 @@ import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.TableView;
 import io.schemalog.server.storage.WriteSet;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
@@ -31,13 +30,13 @@ final class ReadSnapshot {
   /** Beyond this many rows, every row counts as read. */
   private static final int MAX_TRACKED_ROWS = 4096;
 
-  /** A set entry, a buffer and an array header. */
+  /** A set entry, a key and an array header. */
   private static final int KEY_OVERHEAD_BYTES = 104;
 
   private final StoreSnapshot snapshot;
   private final long layoutEpoch;
   private final LayoutChanges layoutChanges;
-  private final Set<ByteBuffer> readKeys = new HashSet<>();
+  private final Set<HashedKey> readKeys = new HashSet<>();
   private long readKeyBytes;
   private @Nullable ConvertedSnapshot lastConverted;
 
@@ -82,13 +81,13 @@ final class ReadSnapshot {
   /** Records that a locking read has returned the row's latest value. */
   void forgetRow(byte[] storageKey) {
     if (readKeys.size() < MAX_TRACKED_ROWS) {
-      readKeys.remove(ByteBuffer.wrap(storageKey));
+      readKeys.remove(new HashedKey(storageKey));
     }
   }
 
   void forgetRows(Set<HashedKey> storageKeys) {
     if (readKeys.size() < MAX_TRACKED_ROWS) {
-      readKeys.removeIf(key -> storageKeys.contains(new HashedKey(key.array())));
+      readKeys.removeIf(storageKeys::contains);
     }
   }
 
@@ -97,7 +96,7 @@ final class ReadSnapshot {
    */
   boolean isStale(TableLayout layout, byte[] storageKey, SortedView latest) {
     boolean wasRead =
-        readKeys.size() >= MAX_TRACKED_ROWS || readKeys.contains(ByteBuffer.wrap(storageKey));
+        readKeys.size() >= MAX_TRACKED_ROWS || readKeys.contains(new HashedKey(storageKey));
     // An incompatible change of a table that the transaction has read would have aborted it.
     SortedView view = wasRead ? findView(layout) : null;
     return view != null && !layout.isSameRow(view.get(storageKey), latest.get(storageKey));
@@ -139,7 +138,7 @@ final class ReadSnapshot {
 
     private void recordKey(byte[] key) {
       if (readKeys.size() < MAX_TRACKED_ROWS
-          && readKeys.add(ByteBuffer.wrap(table.layout().getStorageKey(key)))) {
+          && readKeys.add(new HashedKey(table.layout().getStorageKey(key)))) {
         readKeyBytes += KEY_OVERHEAD_BYTES + key.length;
       }
     }
