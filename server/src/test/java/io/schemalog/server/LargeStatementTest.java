@@ -154,9 +154,10 @@ class LargeStatementTest {
   @CsvSource({"1, 9000, 9000, 9000", "9000, 9000, 1, 9000", "1, 5000, 5000, 9999"})
   void aWriteWaitsForLocksWhetherEitherStatementIsLargeOrSmall(
       int firstLockedId, int lastLockedId, int firstWrittenId, int lastWrittenId) {
-    String lock = "SELECT id FROM item WHERE id BETWEEN %d AND %d FOR UPDATE";
-    var locked =
-        router.begin().plan(lock.formatted(firstLockedId, lastLockedId), ReadMode.READ_COMMITTED);
+    String lock =
+        "SELECT id FROM item WHERE id BETWEEN %d AND %d FOR UPDATE"
+            .formatted(firstLockedId, lastLockedId);
+    var locked = router.begin().plan(lock, ReadMode.READ_COMMITTED);
     assertThat(server.await(router.submit(locked))).isInstanceOf(QueryResponse.Rows.class);
     probe.write("UPDATE item SET body = 'free' WHERE id = " + ROW_COUNT);
     var write =

@@ -25,14 +25,15 @@ import org.junit.jupiter.api.Test;
  * process may exit, no election may happen without a restart of the primary, every error must be
  * documented, and every acknowledged write must remain.
  *
- * <p>The properties {@code extreme.seed}, {@code extreme.seconds}, {@code extreme.heap} and {@code
- * extreme.ballastPercent} select the run. A seed fixes each client's random choices, but not how
- * the clients interleave.
+ * <p>The properties {@code extreme.seed}, {@code extreme.seconds}, {@code extreme.heap}, {@code
+ * extreme.routerHeap} and {@code extreme.ballastPercent} select the run. A seed fixes each client's
+ * random choices, but not how the clients interleave.
  */
 class ExtremeStatementTest {
   private static final long SEED = Long.getLong("extreme.seed", 1);
   private static final Duration DURATION = Duration.ofSeconds(Long.getLong("extreme.seconds", 60));
   private static final String HEAP = System.getProperty("extreme.heap", "128MB");
+  private static final String ROUTER_HEAP = System.getProperty("extreme.routerHeap", HEAP);
 
   /** The share of the heap that an unchanging table fills, so that the shard is often full. */
   private static final int BALLAST_PERCENT = Integer.getInteger("extreme.ballastPercent", 35);
@@ -52,7 +53,7 @@ class ExtremeStatementTest {
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     try (TestCluster cluster =
         TestCluster.start(
-            1, 1, "server_heap=" + HEAP, "router_heap=" + HEAP, "log_size_limit=512MB")) {
+            1, 1, "server_heap=" + HEAP, "router_heap=" + ROUTER_HEAP, "log_size_limit=512MB")) {
       ShardMonitor monitor = new ShardMonitor(cluster);
       long ballastRowCount = insertBallast(cluster);
       for (int index = 0; index < CLIENT_COUNT; index++) {

@@ -13,6 +13,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +73,52 @@ class LargeResultTest {
       }
     }
     assertThat(cluster.queryRows("orders", "SELECT * FROM entry")).hasSize(SHARD_COUNT);
+  }
+
+  /** The collector gives 2 MiB to each array of over 256 KiB, however little of it is used. */
+  @Test
+  void concurrentStatementsAndResultsOfOneLargePageSucceedOrAreRetryable() throws Exception {
+    String text = "x".repeat(270_000);
+    cluster.execute("orders", "CREATE TABLE page (id INT PRIMARY KEY, body LONGTEXT)");
+    cluster.execute("orders", "INSERT INTO page VALUES (1, '" + text + "')");
+    for (String sql :
+        List.of(
+            "SELECT body FROM page WHERE id = 1",
+            "SELECT id FROM page WHERE id = 1 AND body = '" + text + "€'")) {
+      try (ExecutorService executor = Executors.newCachedThreadPool()) {
+        Callable<Integer> client = () -> countSuccesses(sql);
+        int successCount = 0;
+        for (Future<Integer> result : executor.invokeAll(Collections.nCopies(64, client))) {
+          successCount += result.get();
+        }
+        assertThat(successCount).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void statementThatCanNeverFitIsNotRetryable() throws SQLException {
+    IntFunction<String> sql =
+        n -> "SELECT id FROM note WHERE id = 1 AND body = '" + "x".repeat(n) + "'";
+    cluster.execute("orders", sql.apply(2_000_000));
+    for (int length : List.of(2_100_000, 16_000_000)) {
+      assertFails(SqlError.LIMIT_EXCEEDED, () -> cluster.execute("orders", sql.apply(length)));
+    }
+  }
+
+  private static int countSuccesses(String sql) throws SQLException {
+    int successCount = 0;
+    try (Connection connection = cluster.connect("orders")) {
+      for (int attempt = 0; attempt < 10; attempt++) {
+        try {
+          execute(connection, sql);
+          successCount++;
+        } catch (SQLException error) {
+          assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("40001");
+        }
+      }
+    }
+    return successCount;
   }
 
   /** The results together exceed the heap, so a reservation that is not released fails the test. */

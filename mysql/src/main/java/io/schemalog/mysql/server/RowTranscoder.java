@@ -20,6 +20,8 @@ final class RowTranscoder {
   /** A binary row's NULL bitmap starts with two unused bits. */
   private static final int NULL_BITMAP_OFFSET = 2;
 
+  private static final byte[] NO_ROW = {};
+
   private final PacketWriter writer;
   private final RowCursor cursor = new RowCursor();
   private final ByteWriter text = new ByteWriter(32);
@@ -29,6 +31,20 @@ final class RowTranscoder {
   }
 
   void writeRows(
+      List<ColumnType> types,
+      CharacterSet characterSet,
+      boolean binary,
+      int rowCount,
+      byte[] rows) {
+    try {
+      transcodeRows(types, characterSet, binary, rowCount, rows);
+    } finally {
+      // An idle connection must not retain its last result.
+      cursor.reset(NO_ROW);
+    }
+  }
+
+  private void transcodeRows(
       List<ColumnType> types,
       CharacterSet characterSet,
       boolean binary,
