@@ -24,10 +24,10 @@ final class OrderedMap implements KeyValueSink {
   private final ValuePool pool = new ValuePool();
   private final StepReader stepReader = new StepReader();
   private final SnapshotLedger ledger = new SnapshotLedger();
-  private WeakReference<SnapshotGroup> snapshots = new WeakReference<>(new SnapshotGroup());
+  private WeakReference<TreeView.SnapshotGroup> snapshots = new WeakReference<>(new TreeView.SnapshotGroup());
   private long generation;
   private TreeNode root = TreeNode.createEmpty(generation, true);
-  private @Nullable View currentView;
+  private @Nullable TreeView currentView;
   private int lastKeyspaceId;
   private long sizeBytes;
   private long historyBytes;
@@ -128,8 +128,8 @@ final class OrderedMap implements KeyValueSink {
 
   /** Returns a snapshot of the current view. */
   StoreSnapshot takeSnapshot() {
-    View view = (View) getCurrentView();
-    return openSnapshot(view, () -> view.root = null);
+    TreeView view = (TreeView) getCurrentView();
+    return openSnapshot(view, view::abort);
   }
 
   /** Returns a snapshot that is never aborted. Writers must heed {@link #retainsTooMuch}. */
@@ -137,8 +137,8 @@ final class OrderedMap implements KeyValueSink {
     return openSnapshot(createView(), null);
   }
 
-  private View createView() {
-    return new View(discarded ? null : root);
+  private TreeView createView() {
+    return new TreeView(discarded ? null : root);
   }
 
   private long getMaxRetainedBytes() {
@@ -147,19 +147,19 @@ final class OrderedMap implements KeyValueSink {
 
   private void expireCurrentView() {
     if (currentView != null) {
-      currentView.expired = currentView.group == null;
+      currentView.expireUnlessSnapshot();
       currentView = null;
     }
   }
 
   /** An aborted snapshot stays open in its group, since another thread may be amid a read. */
-  private StoreSnapshot openSnapshot(View view, @Nullable Runnable abort) {
-    SnapshotGroup group = snapshots.get();
+  private StoreSnapshot openSnapshot(TreeView view, @Nullable Runnable abort) {
+    TreeView.SnapshotGroup group = snapshots.get();
     if (group == null) {
-      group = new SnapshotGroup();
+      group = new TreeView.SnapshotGroup();
       snapshots = new WeakReference<>(group);
     }
-    view.group = group;
+    view.setGroup(group);
     AtomicInteger openCount = group.openCount;
     openCount.incrementAndGet();
     long number = ++generation;
@@ -174,7 +174,7 @@ final class OrderedMap implements KeyValueSink {
 
   /** Returns whether no snapshot is open, and then makes the views of closed ones refuse reads. */
   private boolean expireSnapshotsIfClosed() {
-    SnapshotGroup group = snapshots.get();
+    TreeView.SnapshotGroup group = snapshots.get();
     if (group != null && group.openCount.get() == 0) {
       group.expired = true;
       snapshots.clear();
@@ -185,76 +185,5 @@ final class OrderedMap implements KeyValueSink {
   static long estimateSize(byte[] key, byte @Nullable [] value) {
     // Insertions in random order leave a third of a leaf's key array unused.
     return value == null ? 0 : ENTRY_OVERHEAD_BYTES + key.length * 3L / 2 + value.length;
-  }
-
-  /** Snapshots whose lifetimes overlap. Their views expire together. */
-  private static final class SnapshotGroup {
-    final AtomicInteger openCount = new AtomicInteger();
-    volatile boolean expired;
-  }
-
-  private static final class View implements SortedView {
-    /** Null once the snapshot is aborted. */
-    private volatile @Nullable TreeNode root;
-
-    private @Nullable SnapshotGroup group;
-    private boolean expired;
-
-    View(@Nullable TreeNode root) {
-      this.root = root;
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return requireRoot().get(key);
-    }
-
-    @Override
-    public Iterator<Entry> scan(byte[] from, byte[] to, boolean descending) {
-      return new LookaheadIterator<Entry>(
-          new Supplier<@Nullable Entry>() {
-            private @Nullable TreeNode leaf;
-            private int index;
-            private byte @Nullable [] lastKey;
-
-            @Override
-            public @Nullable Entry get() {
-              TreeNode tree = requireRoot();
-              if (leaf == null || index < 0 || index == leaf.size()) {
-                // Leaves have no sibling links, which copying one would invalidate.
-                byte[] bound =
-                    lastKey == null
-                        ? (descending ? to : from)
-                        : descending ? lastKey : Keyspace.computeSuccessor(lastKey);
-                leaf = tree.findLeaf(bound, descending);
-                if (leaf == null) {
-                  return null;
-                }
-                index = leaf.findLowerBound(bound) - (descending ? 1 : 0);
-              }
-              Entry entry = leaf.getEntry(index);
-              index += descending ? -1 : 1;
-              lastKey = entry.key();
-              boolean inRange =
-                  descending
-                      ? Arrays.compareUnsigned(lastKey, from) >= 0
-                      : Arrays.compareUnsigned(lastKey, to) < 0;
-              return inRange ? entry : null;
-            }
-          });
-    }
-
-    private TreeNode requireRoot() {
-      TreeNode tree = root;
-      if (tree == null) {
-        throw new SqlException(
-            SqlError.OVERLOADED,
-            "The snapshot was aborted because the server has no memory for the rows that changed since; retry, or raise server_heap");
-      }
-      if (expired || (group != null && group.expired)) {
-        throw new IllegalStateException("the map was written after this view was taken");
-      }
-      return tree;
-    }
   }
 }

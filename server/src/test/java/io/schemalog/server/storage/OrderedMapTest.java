@@ -3,6 +3,10 @@ package io.schemalog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import io.schemalog.catalog.SqlException;
+import java.util.Iterator;
+import java.lang.ref.WeakReference;
 import io.schemalog.server.memory.MemoryLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,6 +110,23 @@ class OrderedMapTest {
       }
     }
     checks.forEach(Runnable::run);
+  }
+
+  @Test
+  void anAbortedSnapshotFreesTheRowsUnderAStalledScan() {
+    OrderedMap small = new OrderedMap(new MemoryLimits(2000, 100, 0, 0));
+    small.write(new byte[] {1}, new byte[1]);
+    small.write(new byte[] {2}, new byte[1000]);
+    StoreSnapshot snapshot = small.takeSnapshot();
+    Iterator<SortedView.Entry> scan = snapshot.view().scan(new byte[0], new byte[] {9}, false);
+    scan.next();
+    WeakReference<byte[]> replaced = new WeakReference<>(snapshot.view().get(new byte[] {2}));
+
+    small.write(new byte[] {2}, new byte[1500]);
+    System.gc();
+
+    assertThat(replaced.get()).isNull();
+    assertThatExceptionOfType(SqlException.class).isThrownBy(scan::next);
   }
 
   @Test
