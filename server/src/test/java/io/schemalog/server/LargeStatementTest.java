@@ -129,6 +129,36 @@ class LargeStatementTest {
   }
 
   @Test
+  void aLargeWriteDuringAValidationIsStoredInSlicesAndChecked() {
+    var write = router.submit("UPDATE item SET body = CONCAT('row ', id)");
+    server.runWithoutCommitting();
+    var change = server.submitDdl("ALTER TABLE item MODIFY body VARCHAR(8)");
+    applyWithoutStoring(write);
+    assertThat(server.await(change))
+        .as("only the last row is too long")
+        .isInstanceOf(ChangeOutcome.Rejected.class);
+  }
+
+  @Test
+  void aReplicaFinishesRekeyingBeforeALargeWrite() {
+    ServerFixture replica = ServerFixture.startReplica();
+    replica.replicateFrom(server);
+    replica.runUntilIdle();
+    server.applyDdl("ALTER TABLE item DROP PRIMARY KEY, ADD PRIMARY KEY (code)");
+    assertThat(replica.machine.apply(server.log.entries.getLast())).isTrue();
+    router.write("UPDATE item SET body = 'new'");
+    LogEntry entry = server.log.entries.getLast();
+
+    assertThat(replica.machine.apply(entry)).isFalse();
+    while (!replica.machine.apply(entry)) {
+      replica.loop.runIteration();
+    }
+    replica.runUntilIdle();
+    assertThat(new RouterFixture(replica).queryRows("SELECT COUNT(*) FROM item WHERE body = 'new'"))
+        .containsExactly("" + ROW_COUNT);
+  }
+
+  @Test
   void aLargeCommitFindsAUniqueValueThatWasTakenMeanwhile() {
     router.begin().write(NEGATE);
     probe.write("INSERT INTO item VALUES (0, -" + ROW_COUNT + ", NULL)");

@@ -97,7 +97,9 @@ public final class LargeWrites {
         return true;
       }
     }
-    if (!canDefer(batches) || overlays.containsKey(new EntryId(term, index))) {
+    if (isLarge(batches) && waitIfRekeying(batches, retry)) {
+      return true;
+    } else if (!canDefer(batches) || overlays.containsKey(new EntryId(term, index))) {
       return false;
     } else if (!unfinished.isEmpty()) {
       // A replica has one overlay at a time, however fast it reads its log.
@@ -174,7 +176,19 @@ public final class LargeWrites {
     return finished;
   }
 
-  /** A validation must see each row when it is applied, and a rekeying has two keys for it. */
+  /** An overlay cannot hide a row's former key. Only a replica that lags has to wait here. */
+  private boolean waitIfRekeying(List<RowBatch> batches, Runnable retry) {
+    for (RowBatch batch : batches) {
+      StoredTable table = tables.apply(batch.table());
+      if (table != null && table.layout().isRekeying()) {
+        table.awaitBuild(retry);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A validation checks each row when it is stored, and its change waits for the table's gate. */
   private boolean canDefer(List<RowBatch> batches) {
     if (!isLarge(batches)) {
       return false;
@@ -182,9 +196,7 @@ public final class LargeWrites {
     for (RowBatch batch : batches) {
       StoredTable table = tables.apply(batch.table());
       if (table == null
-          || table.version().index() != batch.versionIndex()
-          || table.validation() != null
-          || table.layout().isRekeying()) {
+          || table.version().index() != batch.versionIndex()) {
         return false;
       }
     }
