@@ -37,7 +37,11 @@ class RolloutArchiveTest {
             restored.state.getRolloutArchive().listChangesSince(restored.state.getHistory(), "r1"))
         .isEqualTo(changes);
 
+    server.runUntilIdle();
+    long archivedBytes = server.state.rows().getBudget().getHistoryBytes();
     server.call(new ControlRequest.ReleaseRollouts(List.of("r1")));
+    server.runUntilIdle();
+    assertThat(server.state.rows().getBudget().getHistoryBytes()).isLessThan(archivedBytes - 900);
     assertThat(server.call(new ControlRequest.ListArchivedRollouts()))
         .isEqualTo(new ControlResponse.RolloutIds(List.of("r2")));
   }

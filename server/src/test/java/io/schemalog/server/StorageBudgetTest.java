@@ -2,6 +2,7 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.util.stream.Collectors.joining;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.query.QueryResponse;
@@ -129,6 +130,24 @@ class StorageBudgetTest {
     assertSaved("ALTER TABLE item DROP n");
     assertSaved("TRUNCATE item");
     assertSaved("DROP TABLE item");
+  }
+
+  @Test
+  void droppingColumnsAndCommentedTablesCannotGrowTheHistoryWithoutBound() {
+    String labels = "ENUM('" + "x".repeat(250) + "')";
+    assertSaved(
+        IntStream.range(0, 1000)
+            .mapToObj(ordinal -> "c" + ordinal + " " + labels)
+            .collect(joining(",", "CREATE TABLE wide (id INT PRIMARY KEY, ", ")")));
+    router.write("INSERT INTO wide (id) VALUES (1)");
+    ChangeOutcome outcome;
+    int ordinal = 0;
+    do {
+      outcome = server.applyDdl("ALTER TABLE wide DROP c" + ordinal++);
+    } while (outcome instanceof ChangeOutcome.Saved && ordinal < 100);
+    assertFull(outcome);
+    assertFull(server.applyDdl("DROP /* " + "x".repeat(1 << 20) + " */ TABLE wide"));
+    assertSaved("DROP TABLE wide");
   }
 
   @Test

@@ -60,6 +60,10 @@ public final class RolloutArchive {
                 .toList());
   }
 
+  public Collection<SavedChange> getChanges() {
+    return changes.values();
+  }
+
   public List<String> listRolloutIds() {
     return changes.values().stream()
         .map(SavedChange::rolloutId)

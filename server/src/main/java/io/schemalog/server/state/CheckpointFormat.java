@@ -106,8 +106,9 @@ final class CheckpointFormat {
     reader.requireEnd();
     rows.getBudget()
         .setHistoryBytes(
-            HistorySize.estimateBytes(metadata.history())
+            HistorySize.estimateBytes(metadata.history(), metadata.rolloutArchive())
                 + metadata.systemRecords().getSizeBytes());
+    rows.getBudget().setRequestResultBytes(metadata.requestResults().getSizeBytes());
     for (ByteReader block = readBlock(data, beforeBlock);
         block.remaining() > 0;
         block = readBlock(data, beforeBlock)) {

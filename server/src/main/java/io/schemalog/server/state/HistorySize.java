@@ -1,5 +1,6 @@
 package io.schemalog.server.state;
 
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SchemaChange;
@@ -14,7 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Estimates the heap that a schema history occupies. Equal definitions are stored once. */
+/** Estimates the heap that a schema history and its archive occupy. Equal definitions are stored once. */
 public final class HistorySize {
   private static final int CHANGE_BYTES = 300;
 
@@ -26,20 +27,34 @@ public final class HistorySize {
   private HistorySize() {}
 
   /** Takes time in proportion to the history, so it does not run on the event loop. */
-  static long estimateBytes(SchemaHistory history) {
+  static long estimateBytes(SchemaHistory history, RolloutArchive archive) {
     Set<Fingerprint> counted = new HashSet<>();
     long byteCount = 0;
     for (TableVersion version : history.getVersionsAt(history.oldestIndex()).values()) {
       byteCount += estimateVersion(version.definition(), counted.add(version.fingerprint()));
     }
     for (SavedChange change : history.getChangesAfter(history.oldestIndex())) {
-      byteCount += CHANGE_BYTES + change.ddl().length();
+      byteCount += estimateChange(change, counted);
+    }
+    for (SavedChange change : archive.getChanges()) {
+      byteCount += estimateChange(change, counted);
       for (TableTransition table : change.tables()) {
-        TableVersion after = table.after();
-        if (after != null) {
-          byteCount += estimateVersion(after.definition(), counted.add(after.fingerprint()));
-          byteCount += estimateFillValues(table.fillValues());
+        TableVersion before = table.before();
+        if (before != null && counted.add(before.fingerprint())) {
+          byteCount += estimateVersion(before.definition(), true);
         }
+      }
+    }
+    return byteCount;
+  }
+
+  private static long estimateChange(SavedChange change, Set<Fingerprint> counted) {
+    long byteCount = (long) CHANGE_BYTES + change.ddl().length();
+    for (TableTransition table : change.tables()) {
+      TableVersion after = table.after();
+      if (after != null) {
+        byteCount += estimateVersion(after.definition(), counted.add(after.fingerprint()));
+        byteCount += estimateFillValues(table.fillValues());
       }
     }
     return byteCount;

@@ -15,6 +15,11 @@ public final class RequestResults {
   /** Beyond this many sessions, the one whose last write is oldest is forgotten. */
   static final int MAX_SESSIONS = 4096;
 
+  /** A session with its map, and an entry of that map. */
+  private static final int SESSION_BYTES = 150;
+
+  private static final int RESULT_BYTES = 80;
+
   /** What is known of a request id. */
   public sealed interface Lookup {}
 
@@ -39,6 +44,12 @@ public final class RequestResults {
   /** No forgotten session wrote in a later term. */
   private long forgottenTerm;
 
+  private long resultCount;
+
+  long getSizeBytes() {
+    return (long) SESSION_BYTES * sessions.size() + RESULT_BYTES * resultCount;
+  }
+
   public Lookup find(RequestId id) {
     Session session = sessions.get(id.sessionId());
     if (session != null) {
@@ -61,6 +72,7 @@ public final class RequestResults {
       session = new Session();
     }
     sessions.putLast(transaction.sessionId(), session);
+    resultCount -= session.results.size();
     session.lastTerm = term;
     session.lowWatermark = Math.max(session.lowWatermark, transaction.lowWatermark());
     session.results.put(
@@ -69,8 +81,11 @@ public final class RequestResults {
     while (!session.results.isEmpty() && session.results.firstKey() < session.lowWatermark) {
       session.results.pollFirstEntry();
     }
+    resultCount += session.results.size();
     if (sessions.size() > MAX_SESSIONS) {
-      forgottenTerm = requireNonNull(sessions.pollFirstEntry()).getValue().lastTerm;
+      Session forgotten = requireNonNull(sessions.pollFirstEntry()).getValue();
+      forgottenTerm = forgotten.lastTerm;
+      resultCount -= forgotten.results.size();
     }
   }
 
@@ -102,6 +117,7 @@ public final class RequestResults {
         session.results.put(
             reader.readVarLong(), new Applied(reader.readVarLong(), reader.readVarLong()));
       }
+      decoded.resultCount += session.results.size();
     }
     return decoded;
   }

@@ -129,6 +129,7 @@ public final class ShardState {
           applyRows(batch, index);
         }
         requestResults.add(transaction, term);
+        rows.getBudget().setRequestResultBytes(requestResults.getSizeBytes());
       }
       case LogRecord.SchemaChanged(SchemaChange change) ->
           applySchemaChange(change, new LogPosition(shard, term, index));
@@ -138,8 +139,10 @@ public final class ShardState {
       case LogRecord.RecordWrites(var writes) ->
           setSystemRecords(systemRecords.apply(writes.guard(), writes.updates(), index));
       case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
-      case LogRecord.RolloutsReleased(List<String> ids) ->
-          rolloutArchive = rolloutArchive.release(ids);
+      case LogRecord.RolloutsReleased(List<String> ids) -> {
+        rolloutArchive = rolloutArchive.release(ids);
+        pruneAndMeasureHistory();
+      }
     }
     appliedTerm = term;
     appliedIndex = index;
@@ -233,21 +236,27 @@ public final class ShardState {
     rows.getBudget().setHistoryBytes(Math.max(0, rows.getBudget().getHistoryBytes() + byteCount));
   }
 
-  /** Pruning a history rebuilds it, which takes too long for the event loop. */
-  @SuppressWarnings("ReferenceEquality")
   private void raisePruneFloor(LogPosition floor) {
     if (floor.index() <= pruneFloor.index()) {
       return;
     }
     pruneFloor = floor;
     rolloutArchive = rolloutArchive.addThrough(history, floor.index());
+    pruneAndMeasureHistory();
+  }
+
+  /** Pruning a history rebuilds it, which takes too long for the event loop. */
+  @SuppressWarnings("ReferenceEquality")
+  private void pruneAndMeasureHistory() {
+    long floorIndex = pruneFloor.index();
+    RolloutArchive archive = rolloutArchive;
     SchemaHistory unpruned = history;
     RowStore store = rows;
     long unprunedBytes = store.getBudget().getHistoryBytes() - systemRecords.getSizeBytes();
     long sequence = ++pruneCount;
     background.execute(() -> {
-      SchemaHistory pruned = unpruned.pruneThrough(floor.index());
-      long prunedBytes = HistorySize.estimateBytes(pruned);
+      SchemaHistory pruned = unpruned.pruneThrough(floorIndex);
+      long prunedBytes = HistorySize.estimateBytes(pruned, archive);
       loop.execute(() -> {
         if (rows == store && sequence == pruneCount) {
           addHistoryBytes(prunedBytes - unprunedBytes);

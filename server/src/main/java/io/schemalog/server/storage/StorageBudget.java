@@ -35,6 +35,7 @@ public final class StorageBudget {
 
   private final List<Runnable> waiters = new ArrayList<>();
   private long deferredBytes;
+  private long requestResultBytes;
   private long reservedBytes;
   private long reservedRowCount;
   private long bytesAdmittedWhileUnmeasured;
@@ -54,7 +55,7 @@ public final class StorageBudget {
 
   /** Returns what the applied state counts against {@link #getLimitBytes}. */
   public long getUsedBytes() {
-    return map.sizeBytes() + deferredBytes + map.getHistoryBytes();
+    return map.sizeBytes() + deferredBytes + map.getHistoryBytes() + requestResultBytes;
   }
 
   /** Returns whether more is in use than any admission allows, as after a smaller server_heap. */
@@ -68,6 +69,10 @@ public final class StorageBudget {
 
   public void setHistoryBytes(long byteCount) {
     map.setHistoryBytes(byteCount);
+  }
+
+  public void setRequestResultBytes(long byteCount) {
+    requestResultBytes = byteCount;
   }
 
   public boolean hasRoomForWrite(long byteCount) {
@@ -93,6 +98,17 @@ public final class StorageBudget {
   public boolean hasRoomForHistory(long byteCount) {
     return getHistoryBytes() + byteCount <= limitBytes / 2
         && hasRoom(byteCount, limitBytes + marginBytes);
+  }
+
+  /**
+   * Returns whether a change that frees at least {@code freedBytes} may add {@code byteCount} to the
+   * history. It has a reserve beyond {@link #hasRoomForHistory}, which is bounded too: each dropped
+   * column of a wide table adds a whole definition.
+   */
+  public boolean hasRoomForCleanup(long byteCount, long freedBytes) {
+    return getHistoryBytes() + byteCount <= limitBytes / 2 + marginBytes
+        && (byteCount <= freedBytes
+            || map.sizeBytes() + getHistoryBytes() + byteCount <= limitBytes + 2 * marginBytes);
   }
 
   /** Counts a logged entry until {@link #release}, when it is applied or its term has ended. */
