@@ -66,6 +66,19 @@ class LargeStatementTest {
   }
 
   @Test
+  void theWorkerStartsNoStepBeforeTheLoopHasHandledTheLast() {
+    var first = submitExpensiveRead();
+    var second = probe.submit("SELECT COUNT(*) FROM item WHERE body LIKE '%c'");
+    server.runUntilIdle();
+    workerTasks.remove().run();
+    assertThat(workerTasks).isEmpty();
+
+    releaseWorker();
+    assertThat(router.decodeRows(server.await(first))).containsExactly("0");
+    assertThat(probe.decodeRows(server.await(second))).containsExactly("0");
+  }
+
+  @Test
   void aStatementEndsBeforeTheQueryTimeout() {
     var slow = submitExpensiveRead();
     server.loop.advanceClock(Duration.ofMillis(9500));

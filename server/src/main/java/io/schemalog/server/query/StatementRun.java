@@ -120,7 +120,7 @@ abstract class StatementRun implements SliceScheduler.Task {
               SqlError.OVERLOADED, "The statement did not finish within query_timeout"));
       return true;
     } else if (usesWorker && !connection.isClosed()) {
-      runStepOnWorker();
+      service.getWorker().submitStep(this::runStepOnWorker, service.context().loop());
       return true;
     }
     return runStepOnLoop();
@@ -153,23 +153,16 @@ abstract class StatementRun implements SliceScheduler.Task {
     return result != null;
   }
 
-  private void runStepOnWorker() {
-    StatementWorker worker = service.getWorker();
-    worker
-        .thread()
-        .execute(() -> {
-          Runnable continuation;
-          try {
-            // Many steps can be queued ahead of this one, so the deadline may have passed since.
-            boolean late = service.context().loop().nanoTime() - deadlineNanos >= 0;
-            ExecutionResult result =
-                late ? null : resumeExecution(worker.executor(), ROWS_PER_WORKER_STEP);
-            continuation = result == null ? this::scheduleStep : () -> succeed(result);
-          } catch (RuntimeException e) {
-            continuation = () -> fail(toInternalError(e));
-          }
-          service.context().loop().execute(continuation);
-        });
+  /** Returns what the event loop must do next. */
+  private Runnable runStepOnWorker(PlanExecutor executor) {
+    try {
+      // Many steps can be queued ahead of this one, so the deadline may have passed since.
+      boolean late = service.context().loop().nanoTime() - deadlineNanos >= 0;
+      ExecutionResult result = late ? null : resumeExecution(executor, ROWS_PER_WORKER_STEP);
+      return result == null ? this::scheduleStep : () -> succeed(result);
+    } catch (RuntimeException e) {
+      return () -> fail(toInternalError(e));
+    }
   }
 
   private @Nullable ExecutionResult resumeExecution(PlanExecutor executor, int rowBudget) {

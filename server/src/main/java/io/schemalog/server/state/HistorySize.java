@@ -1,12 +1,12 @@
 package io.schemalog.server.state;
 
-import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
@@ -15,7 +15,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Estimates the heap that a schema history and its archive occupy. Equal definitions are stored once. */
+/**
+ * Estimates the heap that a schema history and its archive occupy. Equal definitions are stored
+ * once.
+ */
 public final class HistorySize {
   private static final int CHANGE_BYTES = 300;
 

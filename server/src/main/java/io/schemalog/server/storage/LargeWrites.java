@@ -195,8 +195,7 @@ public final class LargeWrites {
     }
     for (RowBatch batch : batches) {
       StoredTable table = tables.apply(batch.table());
-      if (table == null
-          || table.version().index() != batch.versionIndex()) {
+      if (table == null || table.version().index() != batch.versionIndex()) {
         return false;
       }
     }

@@ -1,14 +1,9 @@
 package io.schemalog.server.storage;
 
-import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.server.memory.MemoryLimits;
 import java.lang.ref.WeakReference;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +19,8 @@ final class OrderedMap implements KeyValueSink {
   private final ValuePool pool = new ValuePool();
   private final StepReader stepReader = new StepReader();
   private final SnapshotLedger ledger = new SnapshotLedger();
-  private WeakReference<TreeView.SnapshotGroup> snapshots = new WeakReference<>(new TreeView.SnapshotGroup());
+  private WeakReference<TreeView.SnapshotGroup> snapshots =
+      new WeakReference<>(new TreeView.SnapshotGroup());
   private long generation;
   private TreeNode root = TreeNode.createEmpty(generation, true);
   private @Nullable TreeView currentView;

@@ -101,9 +101,9 @@ public final class StorageBudget {
   }
 
   /**
-   * Returns whether a change that frees at least {@code freedBytes} may add {@code byteCount} to the
-   * history. It has a reserve beyond {@link #hasRoomForHistory}, which is bounded too: each dropped
-   * column of a wide table adds a whole definition.
+   * Returns whether a change that frees at least {@code freedBytes} may add {@code byteCount} to
+   * the history. It has a reserve beyond {@link #hasRoomForHistory}, which is bounded too: each
+   * dropped column of a wide table adds a whole definition.
    */
   public boolean hasRoomForCleanup(long byteCount, long freedBytes) {
     return getHistoryBytes() + byteCount <= limitBytes / 2 + marginBytes

@@ -1,15 +1,15 @@
 package io.schemalog.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.schemalog.catalog.SqlException;
-import java.util.Iterator;
-import java.lang.ref.WeakReference;
 import io.schemalog.server.memory.MemoryLimits;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
