@@ -116,15 +116,17 @@ public final class LocalCluster {
     return findProcess(node).orElseGet(() -> launch(List.of(node)).toHandle());
   }
 
-  /** Runs {@code node} on this process's standard streams, and returns its exit status. */
-  public int runInForeground(NodeName node) throws IOException, InterruptedException {
-    if (findProcess(node).isPresent()) {
-      throw new LaunchException(node + " is already running");
+  /** Runs {@code nodes} in one process on this one's standard streams, and returns its status. */
+  public int runInForeground(List<NodeName> nodes) throws IOException, InterruptedException {
+    for (NodeName node : nodes) {
+      if (findProcess(node).isPresent()) {
+        throw new LaunchException(node + " is already running");
+      }
+      requirePortsFree(node);
+      runFiles.setStopped(node, false);
     }
-    requirePortsFree(node);
-    runFiles.setStopped(node, false);
     ProcessBuilder builder =
-        NodeCommand.createBuilder(directory, List.of(node), classPath, getAotOptions(node));
+        NodeCommand.createBuilder(directory, nodes, classPath, getAotOptions(nodes.getFirst()));
     if (Files.isExecutable(SETPRIV)) {
       // SIGKILL runs no shutdown hook, and would leave the node running with no supervisor.
       builder.command().addAll(0, List.of(SETPRIV.toString(), "--pdeathsig", "KILL"));
@@ -132,7 +134,9 @@ public final class LocalCluster {
     Process process = builder.inheritIO().start();
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> Processes.terminate(List.of(process.toHandle()))));
-    runFiles.writePidFile(node, process);
+    for (NodeName node : nodes) {
+      runFiles.writePidFile(node, process);
+    }
     return process.waitFor();
   }
 

@@ -1,9 +1,11 @@
 package io.schemalog.launcher;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -123,7 +125,11 @@ final class NodeCommand {
       options.addAll(PACKED_OPTIONS);
       options.add("-Xms" + initialBytes);
       options.add("-XX:SoftMaxHeapSize=" + initialBytes);
-      options.add("-Xmx" + (heapBytes + PACKED_PROCESS_HEAP_BYTES));
+      // The servers' budgets assume compressed references, which ZGC lacks.
+      long limitBytes = heapBytes * 3 / 2 + PACKED_PROCESS_HEAP_BYTES;
+      long machineBytes =
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+      options.add("-Xmx" + Math.max(initialBytes, Math.min(limitBytes, machineBytes)));
     } else {
       options.addAll(SERVER_OPTIONS);
       options.add("-Xmx" + (heapBytes + SERVER_PROCESS_HEAP_BYTES));

@@ -38,6 +38,8 @@ final class PackedProcess {
             .get(Settings.SERVER_THREADS)
             .orElse(Math.min(Math.ceilDiv(names.size(), SERVERS_PER_LOOP), halfOfCores));
     ServerExecutors.Limits limits = new ServerExecutors.Limits(Math.max(2, halfOfCores));
+    // A process without another server exits, so that its supervisor notices.
+    Consumer<Throwable> serverFailureListener = names.size() == 1 ? failureHandler : _ -> {};
     for (int index = 0; index < names.size(); index++) {
       if (index < loopCount) {
         NettyEventLoop loop =
@@ -49,7 +51,9 @@ final class PackedProcess {
         loop.setFailureHandler(failureHandler);
         loops.add(loop);
       }
-      servers.add(new PackedServer(names.get(index), loops.get(index % loopCount), limits));
+      servers.add(
+          new PackedServer(
+              names.get(index), loops.get(index % loopCount), limits, serverFailureListener));
     }
   }
 

@@ -33,6 +33,7 @@ final class PackedServer {
   private final NodeName name;
   private final NettyEventLoop processLoop;
   private final ServerExecutors.Limits limits;
+  private final Consumer<Throwable> failureListener;
   private final HostedNode node;
   private final Path stopMarker;
   private final Executor lifecycle =
@@ -41,7 +42,13 @@ final class PackedServer {
   /** Set until the threads of a stopped server have finished with its files. */
   private @Nullable Run run;
 
-  PackedServer(NodeName name, NettyEventLoop processLoop, ServerExecutors.Limits limits) {
+  /** {@code failureListener} is called before the server is stopped for a failure. */
+  PackedServer(
+      NodeName name,
+      NettyEventLoop processLoop,
+      ServerExecutors.Limits limits,
+      Consumer<Throwable> failureListener) {
+    this.failureListener = failureListener;
     this.name = name;
     this.processLoop = processLoop;
     this.limits = limits;
@@ -120,6 +127,7 @@ final class PackedServer {
       started.start();
       Files.deleteIfExists(stopMarker);
     } catch (RuntimeException | IOException e) {
+      failureListener.accept(e);
       stop(false, describeFailure(e));
       throw e;
     }
@@ -173,6 +181,7 @@ final class PackedServer {
     /** After an unexpected failure the state in memory cannot be trusted, whereas the log can. */
     private void onFailure(Throwable failure) {
       ending = true;
+      failureListener.accept(failure);
       if (loop.getThread().getNettyLoop().inEventLoop()) {
         loop.stop();
       } else {

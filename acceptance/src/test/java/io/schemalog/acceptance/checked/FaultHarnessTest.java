@@ -19,9 +19,33 @@ final class FaultHarnessTest {
         "--kinds", "PARTITION_PRIMARY,PARTITION_ROUTER,PARTITION_READERS,PARTITION_RANDOM_LINKS");
   }
 
+  @Test
+  void historyHoldsWhenServersArePacked() {
+    assertHistoryHolds(
+        4,
+        "--set",
+        "servers_per_process=4",
+        "--set",
+        "server_threads=2",
+        "--kinds",
+        "STOP_PRIMARY,KILL_PRIMARY,EMPTY_DISK,PARTITION_PRIMARY,KILL_PROCESS,PAUSE_PRIMARY");
+  }
+
   private static void assertHistoryHolds(String... options) {
+    assertHistoryHolds(2, options);
+  }
+
+  private static void assertHistoryHolds(int shardCount, String... options) {
     Stream<String> command =
-        Stream.of("bench", "faults", "--duration", "15s", "--shards", "2", "--rate", "300");
+        Stream.of(
+            "bench",
+            "faults",
+            "--duration",
+            "15s",
+            "--shards",
+            Integer.toString(shardCount),
+            "--rate",
+            "300");
     CommandResult result =
         CommandResult.runSchemalog(
             Stream.concat(command, Stream.of(options)).toArray(String[]::new));

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code server} and {@code router}, which run one node in the foreground. */
@@ -36,7 +39,12 @@ public final class NodeCommands {
         throw new IllegalArgumentException(
             name + " is not a " + (runsServer ? "server" : "router"));
       }
-      return new LocalCluster(cluster.open()).runInForeground(name);
+      ClusterDirectory directory = cluster.open();
+      return new LocalCluster(directory).runInForeground(selectNodes(directory, name));
+    }
+
+    List<NodeName> selectNodes(ClusterDirectory directory, NodeName name) {
+      return List.of(name);
     }
   }
 
@@ -46,8 +54,20 @@ public final class NodeCommands {
       description = "Runs one server in the foreground.",
       footer = "%nExample:%n  schemalog server shard0-a")
   public static final class Server extends Foreground {
+    @Option(
+        names = "--whole-process",
+        description = "Also runs the servers that are packed into one process with NODE.")
+    private boolean runsWholeProcess;
+
     Server() {
       super(true);
+    }
+
+    @Override
+    List<NodeName> selectNodes(ClusterDirectory directory, NodeName name) {
+      return runsWholeProcess
+          ? directory.config().getProcesses().getNodesOfProcess(name)
+          : List.of(name);
     }
   }
 

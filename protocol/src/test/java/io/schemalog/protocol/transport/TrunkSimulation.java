@@ -91,7 +91,8 @@ final class TrunkSimulation {
       Client client = clients.get(random.nextInt(SERVER_COUNT));
       injectFault(client, client.server);
       client.sendCheck(random.nextInt(12) == 0 ? random.nextInt(600_000) : random.nextInt(100));
-      network.clock.runFor(Duration.ofNanos(random.nextLong(random.nextBoolean() ? 10 : 3_000_000)));
+      network.clock.runFor(
+          Duration.ofNanos(random.nextLong(random.nextBoolean() ? 10 : 3_000_000)));
     }
     if (nodes.isEmpty()) {
       startProcess();
@@ -103,7 +104,9 @@ final class TrunkSimulation {
       clients.forEach(client -> client.sendCheck(200_000));
     }
     network.clock.runFor(Duration.ofSeconds(2));
-    assertThat(clients.getFirst().awaited).as("checks of the server that does not read").isNotEmpty();
+    assertThat(clients.getFirst().awaited)
+        .as("checks of the server that does not read")
+        .isNotEmpty();
     assertThat(clients.subList(1, SERVER_COUNT))
         .as("clients of the servers beside it")
         .allMatch(client -> client.awaited.isEmpty() && client.connection != null);

@@ -28,7 +28,11 @@ final class TrunkSimulationTest {
   @Test
   void detectsReorderedMessages() {
     assertFaultDetected(
-        () -> frames -> frames.stream().allMatch(TrunkSimulationTest::isMessage) ? frames.reversed() : frames,
+        () ->
+            frames ->
+                frames.stream().allMatch(TrunkSimulationTest::isMessage)
+                    ? frames.reversed()
+                    : frames,
         "the order of responses");
   }
 

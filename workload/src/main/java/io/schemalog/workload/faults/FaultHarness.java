@@ -23,6 +23,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -59,6 +62,9 @@ public final class FaultHarness {
    * The nodes that have a fault: a shard's member a stands for it, and router 0 for all routers.
    */
   private final Set<NodeName> busyTargets = ConcurrentHashMap.newKeySet();
+
+  /** A fault of a packed process excludes all others, since it strikes every shard. */
+  private final ReadWriteLock faultLock = new ReentrantReadWriteLock(true);
 
   /**
    * The parameters of a run.
@@ -191,25 +197,41 @@ public final class FaultHarness {
 
   private void injectFaults(CheckedRun run, SplittableRandom random, Deadline end) {
     FaultInjector injector = new FaultInjector(new LocalCluster(cluster), run);
+    boolean isPacked = cluster.config().settings().isPacked();
+    List<FaultKind> kinds =
+        options.faultKinds.stream()
+            .filter(kind ->
+                isPacked || kind != FaultKind.KILL_PROCESS || options.faultKinds.size() == 1)
+            .toList();
     while (!end.hasPassed()) {
-      FaultKind kind = options.faultKinds.get(random.nextInt(options.faultKinds.size()));
+      FaultKind kind = kinds.get(random.nextInt(kinds.size()));
       boolean onRouter = kind == FaultKind.KILL_ROUTER || kind == FaultKind.PAUSE_ROUTER;
       int number =
           random.nextInt(onRouter ? cluster.config().routerCount() : cluster.config().shardCount());
+      if (kind.isPartition()) {
+        number = requireNonNull(network).getNearestPartitionableShard(number);
+      }
       NodeName target = onRouter ? NodeName.router(0) : NodeName.server(number, 0);
       if (busyTargets.add(target)) {
         Duration duration = drawDuration(random, 0, kind.isPartition() ? MAX_PARTITION_SECONDS : 6);
-        progress.accept(
-            kind
-                + (onRouter ? " of router " : " on shard ")
-                + number
-                + " for "
-                + duration.toMillis()
-                + " ms");
-        if (kind.isPartition()) {
-          injector.injectPartition(requireNonNull(network), kind, number, duration, random);
-        } else {
-          injector.inject(kind, number, duration, random);
+        Lock lock =
+            isPacked && kind.signalsServerProcess() ? faultLock.writeLock() : faultLock.readLock();
+        lock.lock();
+        try {
+          progress.accept(
+              kind
+                  + (onRouter ? " of router " : " on shard ")
+                  + number
+                  + " for "
+                  + duration.toMillis()
+                  + " ms");
+          if (kind.isPartition()) {
+            injector.injectPartition(requireNonNull(network), kind, number, duration, random);
+          } else {
+            injector.inject(kind, number, duration, random);
+          }
+        } finally {
+          lock.unlock();
         }
         busyTargets.remove(target);
       }

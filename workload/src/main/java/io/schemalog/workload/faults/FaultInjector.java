@@ -17,9 +17,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Injects one fault at a time into a shard or router, repairs it, waits until the nodes serve again
@@ -49,12 +51,21 @@ public final class FaultInjector {
    */
   public void inject(FaultKind kind, int number, Duration duration, SplittableRandom random) {
     List<NodeName> nodes = chooseNodes(kind, number, random);
+    List<NodeName> affected =
+        kind.signalsServerProcess()
+            ? nodes.stream().flatMap(node -> cluster.findNodesOfProcess(node).stream()).toList()
+            : nodes;
+    Map<Integer, NodeName> firstNodeByShard = new LinkedHashMap<>();
+    Stream.concat(nodes.stream(), affected.stream())
+        .forEach(node -> firstNodeByShard.putIfAbsent(node.number(), node));
     runFault(
         kind,
-        nodes.getFirst(),
+        List.copyOf(firstNodeByShard.values()),
         duration,
         () -> nodes.forEach(node -> applyFault(kind, node, duration, random)),
-        () -> nodes.forEach(node -> repairFault(kind, node)));
+        () ->
+            (kind == FaultKind.KILL_PROCESS ? affected : nodes)
+                .forEach(node -> repairFault(kind, node)));
   }
 
   /** Does the same for a partition of {@code shard}. */
@@ -68,23 +79,32 @@ public final class FaultInjector {
     int routerCount = cluster.getDirectory().config().routerCount();
     runFault(
         kind,
-        servers.getFirst(),
+        List.of(servers.getFirst()),
         duration,
         () -> PartitionInjector.partition(network, kind, servers, routerCount, random),
         () -> network.heal(shard, random.nextBoolean()));
   }
 
+  /** {@code nodes} has one node of each affected shard, and first the fault's target. */
   private void runFault(
-      FaultKind kind, NodeName node, Duration duration, Runnable fault, Runnable repair) {
+      FaultKind kind, List<NodeName> nodes, Duration duration, Runnable fault, Runnable repair) {
     long startNanos = System.nanoTime();
     fault.run();
     Futures.sleep(duration);
     long repairNanos = System.nanoTime();
     try {
       repair.run();
-      waitUntilServing(node);
+      nodes.forEach(this::waitUntilServing);
     } finally {
-      run.getHistory().addFault(new Fault(kind, node, startNanos, repairNanos, System.nanoTime()));
+      long endNanos = System.nanoTime();
+      for (NodeName node : nodes) {
+        // The other servers of a paused process need not be primaries.
+        FaultKind effect =
+            kind == FaultKind.PAUSE_PRIMARY && !node.equals(nodes.getFirst())
+                ? FaultKind.PAUSE_REPLICA
+                : kind;
+        run.getHistory().addFault(new Fault(effect, node, startNanos, repairNanos, endNanos));
+      }
     }
   }
 
@@ -127,7 +147,8 @@ public final class FaultInjector {
       case KILL_PRIMARY, PAUSE_PRIMARY, STOP_PRIMARY, EMPTY_DISK_WITHOUT_PRIMARY ->
           pickServers(number, 0);
       case KILL_REPLICA, PAUSE_REPLICA, PROMOTE_REPLICA -> pickServers(number, replica);
-      case OLD_DISK, EMPTY_DISK, KILL_DURING_REBUILD, DAMAGED_FILE -> pickServers(number, any);
+      case OLD_DISK, EMPTY_DISK, KILL_DURING_REBUILD, DAMAGED_FILE, KILL_PROCESS ->
+          pickServers(number, any);
       case KILL_TWO_SERVERS, PAUSE_TWO_SERVERS ->
           pickServers(number, any, (any + 1) % NodeName.MEMBER_COUNT);
       case KILL_ALL_SERVERS -> pickServers(number, 0, 1, 2);
@@ -151,9 +172,10 @@ public final class FaultInjector {
     Path data = cluster.getDirectory().getDataDirectory(node);
     switch (kind) {
       case KILL_PRIMARY, KILL_REPLICA, KILL_TWO_SERVERS, KILL_ALL_SERVERS, KILL_ROUTER ->
-          cluster.kill(node);
+          cluster.abort(node);
       case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.pause(node);
       case STOP_PRIMARY -> cluster.stop(node);
+      case KILL_PROCESS -> cluster.kill(node);
       case PARTITION_PRIMARY,
           PARTITION_ROUTER,
           PARTITION_READERS,
@@ -161,13 +183,13 @@ public final class FaultInjector {
           DATAGRAM_FAULTS -> {}
       case DELAY_REPLICAS -> setApplyDelay(node, REPLICA_DELAY);
       case EMPTY_DISK -> {
-        cluster.kill(node);
+        cluster.abort(node);
         FileTrees.delete(data);
       }
       case PROMOTE_REPLICA -> promote(node);
       case EMPTY_DISK_WITHOUT_PRIMARY -> leaveLatestWritesOnKilledPrimary(node, random);
       case DAMAGED_FILE -> {
-        cluster.kill(node);
+        cluster.abort(node);
         DiskDamage.damageOneFile(data, random);
       }
       case KILL_DURING_REBUILD -> {
@@ -175,19 +197,19 @@ public final class FaultInjector {
         cluster.startNodes(List.of(node), _ -> {});
         Futures.sleep(Duration.ofMillis(random.nextInt(MAX_REBUILD_MILLIS)));
         NodeName target = NodeName.server(node.shard(), random.nextInt(NodeName.MEMBER_COUNT));
-        cluster.kill(target);
+        cluster.abort(target);
         cluster.start(target);
       }
       case OLD_DISK -> {
         Path copy = cluster.getDirectory().path().resolve(node + "-old-disk");
         if (!Files.exists(copy)) {
-          cluster.kill(node);
+          cluster.abort(node);
           FileTrees.copy(data, copy);
           cluster.start(node);
           waitUntilServing(node);
           Futures.sleep(duration);
         }
-        cluster.kill(node);
+        cluster.abort(node);
         FileTrees.delete(data);
         FileTrees.copy(copy, data);
       }
@@ -205,7 +227,7 @@ public final class FaultInjector {
     FaultKind lagKind = random.nextBoolean() ? FaultKind.PAUSE_REPLICA : FaultKind.KILL_REPLICA;
     applyFault(lagKind, lagging, Duration.ZERO, random);
     Futures.sleep(SHORT_DELAY);
-    cluster.kill(primary);
+    cluster.abort(primary);
     applyFault(FaultKind.EMPTY_DISK, emptied, Duration.ZERO, random);
     if (lagKind == FaultKind.PAUSE_REPLICA) {
       cluster.resume(lagging);
@@ -243,6 +265,7 @@ public final class FaultInjector {
           KILL_TWO_SERVERS,
           KILL_ALL_SERVERS,
           KILL_ROUTER,
+          KILL_PROCESS,
           OLD_DISK,
           EMPTY_DISK,
           EMPTY_DISK_WITHOUT_PRIMARY,

@@ -25,6 +25,8 @@ public enum FaultKind {
   KILL_DURING_REBUILD,
   /** A server restarts with one byte of one of its files changed. */
   DAMAGED_FILE,
+  /** SIGKILL of a packed process, with all its servers. The other kills end one server alone. */
+  KILL_PROCESS,
   DELAY_REPLICAS,
   KILL_ROUTER,
   PAUSE_ROUTER,
@@ -38,6 +40,19 @@ public enum FaultKind {
   PARTITION_RANDOM_LINKS,
   /** The links to a shard's servers each lose, duplicate and delay datagrams, or block them. */
   DATAGRAM_FAULTS;
+
+  /** Returns whether the fault sends a signal, which reaches every server of a packed process. */
+  public boolean signalsServerProcess() {
+    return switch (this) {
+      case KILL_PROCESS,
+          PAUSE_PRIMARY,
+          PAUSE_REPLICA,
+          PAUSE_TWO_SERVERS,
+          EMPTY_DISK_WITHOUT_PRIMARY ->
+          true;
+      default -> false;
+    };
+  }
 
   /** Returns whether the fault needs a relay on every link. */
   public boolean isPartition() {
