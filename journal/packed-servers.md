@@ -41,11 +41,26 @@ tables, 4 routers, TLS, 10,000 queries/s, 15 s after 25 s of warm-up; one run ea
 |---|---|---|---|
 | 0.2.0, packed | 1.71 | 6,252 | 550 to 620 |
 | Trunks, 1 loop | 1.80 | 84 | 1,660 to 1,790 |
-| Trunks, 2 loops (the default for 64 servers) | 2.07 | 96 | 1,700 |
+| Trunks, 2 loops | 2.07 | 96 | 1,700 |
 | Trunks, 4 loops | 2.89 | 120 | 1,720 to 1,780 |
 | 2 loops, G1 | 2.02 | 96 | 1,850 |
 | 2 loops, `batch_window: 0ms` | 1.88 | 96 | 1,750 to 1,840 |
 
 The guess that fewer sockets would halve the CPU was wrong at this rate. Each trunk carries under two messages a millisecond, so nearly every
-message still wakes a loop, and each further loop adds wake-ups. Hence the default of one loop for 32 servers rather than one a core. The
-sync threads take about a quarter of the CPU. G1 costs the same as ZGC and pauses, so ZGC stays.
+message still wakes a loop, and each further loop adds wake-ups. The sync threads take about a quarter of the CPU. G1 costs the same as ZGC
+and pauses, so ZGC stays. In a CPU profile at 8,000 queries/s, socket writes and reads took 21% of the samples, syncs 10%, TLS 8%, waking
+other loops 6% and polls 5%; no method of the server's own took 2%.
+
+Polling the servers' loops at most every 500 µs, as routers do, was tried once, at a load average of 133. The loops waited for a core twice as
+long as they ran in a later run at that load, and latencies rose to seconds with and without it, so it decided nothing and is not in use.
+
+## On separate machines
+
+The first run had 64 shards on three machines of 8 cores, at 75,000 queries/s. Reads had a p50 of 8.4 ms and a p99 of 49 ms, against 5.3 and
+19 ms with separate processes; servers and routers used 5.9 cores each. It showed three mistakes. The changes below were not measured alone.
+
+- Random first elections do not spread primaries: nearly all went to the machine that started last. The balancing of primaries corrects that.
+- That machine's two loops saturated. The default became one loop for 16 servers, which costs CPU at low load, as the table shows.
+- A router's machine still had 10,000 packets a second, twice the echo's. Its six consumers get a batch from each shard every 50 ms, each on
+  that server's own timer, and so nearly each in its own packet. Aligning the timers would make every loop encode all its batches at once and
+  stall its queries. Instead, the server's end of a stream trunk collects for 15 ms.

@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * stopped.
  */
 final class IncomingTrunk extends Trunk {
+  /**
+   * Each server sends its events on a timer of its own, so a reader's batches are too far apart to
+   * meet within one batch window.
+   */
+  private static final int STREAM_WINDOW_FACTOR = 15;
+
   private final Service service;
   private final List<HostedNode> nodes;
   private final List<Branch> branchesByNode = new ArrayList<>();
@@ -28,7 +34,10 @@ final class IncomingTrunk extends Trunk {
 
   /** The client has authenticated for {@code service}. */
   IncomingTrunk(EventLoop loop, Duration batchWindow, Service service, List<HostedNode> nodes) {
-    super(loop, batchWindow);
+    super(
+        loop,
+        service == Service.STREAM ? batchWindow.multipliedBy(STREAM_WINDOW_FACTOR) : batchWindow,
+        service != Service.STREAM);
     this.service = service;
     this.nodes = nodes;
     Map<EventLoop, Branch> branchesByLoop = new LinkedHashMap<>();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.transport.TrunkMessage.Batch;
 import io.schemalog.protocol.transport.TrunkMessage.Frame;
+import io.schemalog.protocol.transport.TrunkMessage.FrameType;
 import io.schemalog.protocol.transport.TrunkMessage.Greeting;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ abstract class Trunk implements ConnectionHandler<TrunkMessage> {
   final EventLoop loop;
 
   private final long windowNanos;
+  private final boolean isAwaited;
   private final Runnable flushTask = this::flushUnlessBusy;
   private @Nullable Connection<TrunkMessage> socket;
   private List<Frame> pendingFrames = new ArrayList<>();
@@ -44,7 +46,14 @@ abstract class Trunk implements ConnectionHandler<TrunkMessage> {
   /** The time from which the rate limit admits the next write. */
   private long nextWriteNanos;
 
-  Trunk(EventLoop loop, Duration batchWindow) {
+  /**
+   * Creates an end that is not yet open.
+   *
+   * @param isAwaited whether the peer may be waiting for each message. If not, small messages wait
+   *     for the window even when the peer has answered.
+   */
+  Trunk(EventLoop loop, Duration batchWindow, boolean isAwaited) {
+    this.isAwaited = isAwaited;
     this.loop = loop;
     this.windowNanos = batchWindow.toNanos();
     this.nextWriteNanos = loop.nanoTime() - BURST_WRITE_COUNT * windowNanos;
@@ -79,10 +88,10 @@ abstract class Trunk implements ConnectionHandler<TrunkMessage> {
   final void sendFrame(Frame frame) {
     pendingFrames.add(frame);
     pendingBytes += Frame.computeCost(frame.payload().length);
-    urgent |= frame.type() == TrunkMessage.FrameType.CLOSE;
+    urgent |= isAwaited ? frame.type() == FrameType.CLOSE : frame.type() != FrameType.MESSAGE;
     if (pendingBytes >= FULL_BATCH_BYTES) {
       writeBatch();
-    } else if (urgent || !timerScheduled || acknowledgedBatchCount == sentBatchCount) {
+    } else if (urgent || !timerScheduled || isPeerWaiting()) {
       requestFlush();
     }
   }
@@ -93,6 +102,10 @@ abstract class Trunk implements ConnectionHandler<TrunkMessage> {
 
   final void closeSocket() {
     requireNonNull(socket).close();
+  }
+
+  private boolean isPeerWaiting() {
+    return isAwaited && acknowledgedBatchCount == sentBatchCount;
   }
 
   private void requestFlush() {
@@ -108,7 +121,7 @@ abstract class Trunk implements ConnectionHandler<TrunkMessage> {
       return;
     }
     long delayNanos = nextWriteNanos - loop.nanoTime();
-    if (urgent || delayNanos <= 0 || acknowledgedBatchCount == sentBatchCount) {
+    if (urgent || delayNanos <= 0 || isPeerWaiting()) {
       writeBatch();
     } else if (!timerScheduled) {
       timerScheduled = true;

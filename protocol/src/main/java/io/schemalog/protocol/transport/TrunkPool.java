@@ -106,7 +106,7 @@ final class TrunkPool {
     private long lastConnectionId;
 
     OutgoingTrunk(ProcessKey key, Request firstRequest) {
-      super(TrunkPool.this.loop, batchWindow);
+      super(TrunkPool.this.loop, batchWindow, true);
       this.key = key;
       this.dialedRequest = firstRequest;
     }

@@ -31,29 +31,27 @@ final class TrunkSimulation {
   /** A check's padding has bytes that depend on its sequence number; a response echoes it. */
   record TermCheck(long sequence, int shard, long term, int connectionNumber, byte[] padding) {}
 
-  static final Protocol<TermCheck> PROTOCOL =
-      new Protocol<>(
-          Service.QUERY,
-          new Codec<>() {
-            @Override
-            public void encode(TermCheck check, ByteWriter writer) {
-              writer.writeLong(check.sequence());
-              writer.writeInt(check.shard());
-              writer.writeLong(check.term());
-              writer.writeInt(check.connectionNumber());
-              writer.writeBytes(check.padding());
-            }
+  static final Codec<TermCheck> CODEC =
+      new Codec<>() {
+        @Override
+        public void encode(TermCheck check, ByteWriter writer) {
+          writer.writeLong(check.sequence());
+          writer.writeInt(check.shard());
+          writer.writeLong(check.term());
+          writer.writeInt(check.connectionNumber());
+          writer.writeBytes(check.padding());
+        }
 
-            @Override
-            public TermCheck decode(ByteReader reader) {
-              return new TermCheck(
-                  reader.readLong(),
-                  reader.readInt(),
-                  reader.readLong(),
-                  reader.readInt(),
-                  reader.readBytes());
-            }
-          });
+        @Override
+        public TermCheck decode(ByteReader reader) {
+          return new TermCheck(
+              reader.readLong(),
+              reader.readInt(),
+              reader.readLong(),
+              reader.readInt(),
+              reader.readBytes());
+        }
+      };
 
   /** Servers refuse messages over this length. */
   private static final int MAX_ADMITTED_BYTES = 500_000;
@@ -62,6 +60,7 @@ final class TrunkSimulation {
   final List<Server> servers = IntStream.range(0, SERVER_COUNT).mapToObj(Server::new).toList();
   final List<Client> clients = new ArrayList<>();
 
+  private final Service service;
   private final SplittableRandom random;
   private final TrunkNetwork.Loop clientLoop;
   private final ConnectionScope clientScope;
@@ -70,7 +69,8 @@ final class TrunkSimulation {
   private List<HostedNode> nodes = List.of();
   private long lastSequence;
 
-  TrunkSimulation(long seed, int maxDelayMicros, Duration batchWindow) {
+  TrunkSimulation(long seed, int maxDelayMicros, Duration batchWindow, Service service) {
+    this.service = service;
     random = new SplittableRandom(seed);
     network = new TrunkNetwork(random, maxDelayMicros);
     clientLoop = network.new Loop();
@@ -171,7 +171,7 @@ final class TrunkSimulation {
     } else {
       TrunkNetwork.Loop loop = serverLoops.get(request.target().name().shard() % 2);
       network.openSocket(
-          clientLoop, handler, loop, new IncomingTrunk(loop, batchWindow, Service.QUERY, nodes));
+          clientLoop, handler, loop, new IncomingTrunk(loop, batchWindow, service, nodes));
     }
   }
 
@@ -213,7 +213,9 @@ final class TrunkSimulation {
         scope = createScope(node.loop);
         connections = new HashSet<>();
         node.setInstance(
-            new HostedNode.Instance(scope, new ServiceRegistry().add(PROTOCOL, Handler::new)));
+            new HostedNode.Instance(
+                scope,
+                new ServiceRegistry().add(new Protocol<>(service, CODEC), ServerHandler::new)));
       }
     }
 
@@ -232,7 +234,7 @@ final class TrunkSimulation {
       }
     }
 
-    private final class Handler implements ConnectionHandler<TermCheck> {
+    private final class ServerHandler implements ConnectionHandler<TermCheck> {
       private final int number = ++handlerCount;
       private final ConnectionScope owner = requireNonNull(scope);
       private final Set<Connection<TermCheck>> openConnections = connections;
@@ -280,14 +282,16 @@ final class TrunkSimulation {
       TermCheck check =
           new TermCheck(sequence, server.shard, server.term, 0, createPadding(sequence, length));
       if (connection == null) {
-        connection = new LogicalConnection<>(clientScope, PROTOCOL, new Handler(), "server");
+        connection =
+            new LogicalConnection<>(
+                clientScope, new Protocol<>(service, CODEC), new ClientHandler(), "server");
         NodeConfig target = server.config;
         pool.connect(
             new TrunkPool.Request(
                 connection, "client", target, target.address(), NodeName.server(0, 0)));
       }
       connection.send(check);
-      if (PROTOCOL.codec().toBytes(check).length <= MAX_ADMITTED_BYTES) {
+      if (CODEC.toBytes(check).length <= MAX_ADMITTED_BYTES) {
         awaited.add(check);
       }
     }
@@ -300,7 +304,7 @@ final class TrunkSimulation {
       }
     }
 
-    private final class Handler implements ConnectionHandler<TermCheck> {
+    private final class ClientHandler implements ConnectionHandler<TermCheck> {
       private boolean answered;
       private boolean closed;
 

@@ -59,7 +59,7 @@ final class TrunkSimulationTest {
 
   @Test
   void neverDelaysClientThatAwaitsEachResponse() {
-    TrunkSimulation simulation = startSimulation(0);
+    TrunkSimulation simulation = startSimulation(0, Service.QUERY);
     for (int index = 0; index < 100; index++) {
       TrunkSimulation.Client client = simulation.clients.get(index % simulation.clients.size());
       client.sendCheck(10);
@@ -70,7 +70,7 @@ final class TrunkSimulationTest {
 
   @Test
   void writesAboutOnceInEachWindowWhenBusy() {
-    TrunkSimulation simulation = startSimulation(10_000);
+    TrunkSimulation simulation = startSimulation(10_000, Service.QUERY);
     long startCount = simulation.network.batchCount;
     for (int index = 0; index < 10_000; index++) {
       simulation.clients.get(index % simulation.clients.size()).sendCheck(10);
@@ -82,8 +82,22 @@ final class TrunkSimulationTest {
     assertThat(simulation.network.batchCount - startCount).isLessThan(2100);
   }
 
-  private static TrunkSimulation startSimulation(int maxDelayMicros) {
-    TrunkSimulation simulation = new TrunkSimulation(1, maxDelayMicros, WINDOW);
+  @Test
+  void collectsStreamEventsAlthoughTheReaderAnswers() {
+    TrunkSimulation simulation = startSimulation(0, Service.STREAM);
+    long startCount = simulation.network.batchCount;
+    for (int index = 0; index < 500; index++) {
+      simulation.clients.get(index % simulation.clients.size()).sendCheck(10);
+      simulation.network.clock.runFor(WINDOW.multipliedBy(2));
+    }
+    simulation.network.clock.runFor(Duration.ofMillis(50));
+    assertThat(simulation.clients).allMatch(client -> client.awaited.isEmpty());
+    // The client's 500 writes, and the server's in one second.
+    assertThat(simulation.network.batchCount - startCount).isLessThan(500 + 80);
+  }
+
+  private static TrunkSimulation startSimulation(int maxDelayMicros, Service service) {
+    TrunkSimulation simulation = new TrunkSimulation(1, maxDelayMicros, WINDOW, service);
     simulation.clients.forEach(client -> client.sendCheck(0));
     simulation.network.clock.runFor(Duration.ofSeconds(1));
     return simulation;
@@ -97,7 +111,11 @@ final class TrunkSimulationTest {
   private static void runSeeds(Supplier<UnaryOperator<List<Frame>>> rewriters) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       TrunkSimulation simulation =
-          new TrunkSimulation(seed, seed % 2 == 0 ? 200 : 5000, WINDOW.multipliedBy(seed % 3));
+          new TrunkSimulation(
+              seed,
+              seed % 2 == 0 ? 200 : 5000,
+              WINDOW.multipliedBy(seed % 3),
+              seed % 5 == 4 ? Service.STREAM : Service.QUERY);
       simulation.network.rewriter = rewriters.get();
       assertThatCode(simulation::runWithFaults).as("seed %d", seed).doesNotThrowAnyException();
     }
@@ -115,7 +133,7 @@ final class TrunkSimulationTest {
     if (!isMessage(frame)) {
       return frame;
     }
-    TermCheck check = TrunkSimulation.PROTOCOL.codec().fromBytes(frame.payload());
+    TermCheck check = TrunkSimulation.CODEC.fromBytes(frame.payload());
     long term = terms.computeIfAbsent(check.shard(), _ -> check.term());
     TermCheck stale =
         new TermCheck(
@@ -125,6 +143,6 @@ final class TrunkSimulationTest {
         frame.connectionId(),
         frame.type(),
         frame.argument(),
-        TrunkSimulation.PROTOCOL.codec().toBytes(stale));
+        TrunkSimulation.CODEC.toBytes(stale));
   }
 }

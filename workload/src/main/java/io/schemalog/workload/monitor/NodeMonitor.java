@@ -136,9 +136,20 @@ public final class NodeMonitor {
 
   private Map<NodeName, Map<String, Double>> scrapeCounters() {
     Map<NodeName, Map<String, Double>> counters = new TreeMap<>();
-    for (NodeName node : findProcesses().keySet()) {
+    Set<ProcessHandle> scrapedProcesses = new HashSet<>();
+    for (NodeConfig config : cluster.getDirectory().config().nodes()) {
+      NodeName node = config.name();
+      ProcessHandle process = cluster.findProcess(node).orElse(null);
+      if (process == null) {
+        continue;
+      }
       try {
-        counters.put(node, scraper.readCounters(node));
+        Map<String, Double> values = new HashMap<>(scraper.readCounters(node));
+        if (!scrapedProcesses.add(process)) {
+          // Every server of a packed process reports that process's counters.
+          values.keySet().removeIf(name -> name.startsWith("process_") && name.endsWith("_total"));
+        }
+        counters.put(node, values);
       } catch (UncheckedIOException exception) {
         measurements.addWarning("the metrics of " + node + " are missing: " + exception.getCause());
       }
@@ -151,7 +162,9 @@ public final class NodeMonitor {
     boolean restarted =
         !Objects.equals(before.get(MetricScraper.PROCESS_ID), after.get(MetricScraper.PROCESS_ID));
     after.forEach((name, value) -> {
-      long increase = Math.round(value - (restarted ? 0 : before.getOrDefault(name, 0.0)));
+      double initialValue = before.getOrDefault(name, 0.0);
+      // A packed server restarts without its process.
+      long increase = Math.round(restarted || value < initialValue ? value : value - initialValue);
       if (increase != 0 && !name.equals(MetricScraper.PROCESS_ID)) {
         measurements.addToCounter(getRole(node) + ": " + name, increase);
       }
