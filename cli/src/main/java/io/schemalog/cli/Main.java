@@ -1,5 +1,6 @@
 package io.schemalog.cli;
 
+import io.schemalog.cli.cluster.ReaderCommand;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.cli.bench.BenchCommand;
@@ -51,7 +52,7 @@ public final class Main {
           HistoryCommand.class,
           SchemaCommand.class,
           PruneCommand.class,
-          StreamCommand.class,
+          StreamCommand.class, ReaderCommand.class,
           BenchCommand.class);
 
   private Main() {}

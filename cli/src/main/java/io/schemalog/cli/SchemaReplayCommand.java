@@ -45,7 +45,8 @@ public final class SchemaReplayCommand implements Runnable {
     System.out.flush();
   }
 
-  private static MigrationScript replayFile(SchemaReplay replay, Path file) {
+  /** Applies {@code file} to {@code replay}, and returns its statements. */
+public static MigrationScript replayFile(SchemaReplay replay, Path file) {
     try {
       MigrationScript script = MigrationScript.readFile(file);
       replay.applyScript(script);

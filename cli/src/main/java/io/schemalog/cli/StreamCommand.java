@@ -1,5 +1,6 @@
 package io.schemalog.cli;
 
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;
@@ -82,8 +83,8 @@ final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--name",
       paramLabel = "NAME",
-      description = "The reader's name in metrics and status (default: stream).")
-  private String name = "stream";
+      description = "The name under which status and metrics show the reader, also after it exits (default: stream, which is not remembered).")
+  private String name = ReaderRecord.DEFAULT_NAME;
 
   @Override
   public Integer call() throws InterruptedException {
@@ -219,15 +220,6 @@ final class StreamCommand implements Callable<Integer> {
   }
 
   private static Instant parseTime(String text) {
-    try {
-      return OffsetDateTime.parse(text).toInstant();
-    } catch (DateTimeParseException e) {
-      throw new IllegalArgumentException(
-          "invalid --from '"
-              + text
-              + "': expected earliest, now, snapshot, a time with a zone such as"
-              + " 2027-01-07T12:00:00Z, or positions such as 0:3:902,1:2:77",
-          e);
-    }
+    return Times.parse(text, "invalid --from '" + text + "': expected earliest, now, snapshot, a time with a zone such as" + " 2027-01-07T12:00:00Z, or positions such as 0:3:902,1:2:77");
   }
 }

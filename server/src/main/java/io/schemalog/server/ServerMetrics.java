@@ -74,6 +74,6 @@ final class ServerMetrics {
         "Query responses by outcome.",
         "outcome",
         () -> queries.counters().getResponseCounts());
-    machine.streams().registerMetrics(registry);
+    machine.streams().registerMetrics(registry, machine.readers()::getExitedLagSeconds);
   }
 }

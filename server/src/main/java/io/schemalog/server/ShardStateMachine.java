@@ -1,5 +1,8 @@
 package io.schemalog.server;
 
+import java.util.Collection;
+import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.server.control.ReaderRecorder;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.RowBatch;
@@ -47,6 +50,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   private final ControlService control;
   private final SchemaPublisher publisher;
   private final StreamService streams;
+private final ReaderRecorder readers;
   private final SchemaTimestamps timestamps =
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
   private final SchemaTimestamps acknowledgements =
@@ -74,6 +78,8 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
             log,
             published,
             context.options().streamBatchDelay());
+this.readers = new ReaderRecorder(context, streams::listObservedReaders, control);
+streams.setReaderListener(readers::onObserved);
   }
 
   QueryService queries() {
@@ -102,7 +108,11 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
     return streams;
   }
 
-  @Override
+  ReaderRecorder readers() {
+return readers;
+}
+
+@Override
   public boolean apply(LogEntry entry) {
     if (state.rows().getBudget().waitIfExhausted(log::resumeApply)) {
       return false;
@@ -129,7 +139,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
                 List.of());
       }
     }
-    state.apply(entry.term(), entry.index(), record);
+    state.apply(entry.term(), entry.index(), entry.timestampMillis(), record);
     streams.onApplied(entry);
     if (record instanceof LogRecord.SchemaChanged(SchemaChange change)) {
       recordIfPrimary(timestamps, state.schemaIndex());
@@ -206,6 +216,11 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   }
 
   @Override
+public Collection<ReaderRecord> listObservedReaders() {
+return readers.listObserved();
+}
+
+@Override
   public void setApplyDelay(Duration delay) {
     applyDelay = delay;
     log.setApplyDelay(delay);

@@ -8,7 +8,7 @@ import java.util.Queue;
 
 /**
  * Bounds the bytes of one shard that wait for the consumer, across connections. Owned by the event
- * loop, except for {@link #release}.
+ * loop, except for {@link #release} and {@link #setPolledIndex}.
  */
 final class ReceiveWindow {
   private record Mark(long queuedTotal, long timestampMillis) {}
@@ -22,7 +22,8 @@ final class ReceiveWindow {
 
   // Written by the consumer's thread.
   private volatile long releasedTotal;
-  private long announcedTotal;
+  private volatile long polledIndex = Credit.NONE_POLLED;
+private long announcedTotal;
 
   /** {@code creditSender} runs on the consumer's thread when half the window has been released. */
   ReceiveWindow(int shard, int sizeBytes, Runnable creditSender) {
@@ -58,7 +59,16 @@ final class ReceiveWindow {
     }
   }
 
-  long getCreditLimit() {
+  /** Sets {@link Credit#polledIndex}. */
+void setPolledIndex(long index) {
+polledIndex = index;
+}
+
+long getPolledIndex() {
+return polledIndex;
+}
+
+long getCreditLimit() {
     return sizeBytes + releasedTotal - queuedBeforeConnection;
   }
 

@@ -81,7 +81,12 @@ final class ShardCursor {
         && after.position().index() >= requireNonNull(end).position().index();
   }
 
-  boolean hasAdvancedOnConnection() {
+  /** Returns the index at which a reader with an end finishes. */
+long getEndIndex() {
+return requireNonNull(end).position().index();
+}
+
+boolean hasAdvancedOnConnection() {
     return advanced;
   }
 

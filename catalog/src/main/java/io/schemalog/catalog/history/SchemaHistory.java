@@ -180,7 +180,12 @@ public final class SchemaHistory {
     return index >= baselinePosition.index();
   }
 
-  public ChangeCheck check(SchemaChange change) {
+  /** Returns the position of the last pruned change, or null if none is pruned. */
+public @Nullable LogPosition findLastPrunedPosition() {
+return baselinePosition.index() == 0 ? null : baselinePosition;
+}
+
+public ChangeCheck check(SchemaChange change) {
     LogPosition savedPosition = findChangePosition(change.changeId());
     if (savedPosition != null) {
       return new ChangeCheck.AlreadySaved(savedPosition);

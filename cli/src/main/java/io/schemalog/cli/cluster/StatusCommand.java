@@ -1,5 +1,7 @@
 package io.schemalog.cli.cluster;
 
+import io.schemalog.protocol.admin.ReaderSurvey;
+import io.schemalog.cli.ReaderOutput;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemalog.cli.ClusterOption;
@@ -30,7 +32,7 @@ import picocli.CommandLine.Mixin;
 /** {@code status}: nodes, roles, lag, and the tables that differ between shards. */
 @Command(
     name = "status",
-    description = "Shows nodes, roles, lag, and which tables differ between shards.",
+    description = "Shows nodes, roles, lag, readers, and which tables differ between shards.",
     footer = "%nExample:%n  schemalog status --json")
 public final class StatusCommand implements Runnable {
   private static final int MAX_TABLES_SHOWN = 20;
@@ -48,12 +50,17 @@ public final class StatusCommand implements Runnable {
                   new RolloutClient(loop, config)
                       .getRouterStatuses(config.routers().stream().map(NodeConfig::name).toList()),
               Thread::startVirtualThread);
-      ClusterSurvey survey = ClusterSurvey.collect(new ControlClient(loop), config);
+      ControlClient control = new ControlClient(loop);
+Future<ReaderSurvey> readerSurvey = CompletableFuture.supplyAsync(() -> ReaderSurvey.collect(control, config), Thread::startVirtualThread);
+ClusterSurvey survey = ClusterSurvey.collect(control, config);
+ReaderSurvey readers = Futures.await(readerSurvey);
       ObjectNode status = describeCluster(loop.getDirectory(), Futures.await(routers), survey);
       if (json.isEnabled()) {
-        System.out.println(status);
+        status.set("readers", ReaderOutput.toJson(readers));
+System.out.println(status);
       } else {
         printNodes(status);
+printReaders(readers);
         printDifferences(survey);
       }
     }
@@ -142,7 +149,13 @@ public final class StatusCommand implements Runnable {
     table.print();
   }
 
-  private static void printDifferences(ClusterSurvey survey) {
+  private static void printReaders(ReaderSurvey survey) {
+if (!survey.readers().isEmpty()) {
+System.out.println("\nStream readers:\n  " + String.join("\n  ", ReaderOutput.formatSurvey(survey)));
+}
+}
+
+private static void printDifferences(ClusterSurvey survey) {
     List<String> tables = survey.listDifferingTables();
     if (!tables.isEmpty()) {
       System.out.println(

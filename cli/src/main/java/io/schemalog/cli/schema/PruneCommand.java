@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 /** {@code prune}. */
 @Command(
     name = "prune",
-    description = "Drops one shard's log and history before a position, on all its servers.",
+    description = "Drops one shard's log before a position, on all its servers.",
     footer = "%nExample:%n  schemalog prune --through 17:3:902")
 public final class PruneCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();

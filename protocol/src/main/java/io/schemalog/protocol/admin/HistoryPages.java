@@ -1,5 +1,6 @@
 package io.schemalog.protocol.admin;
 
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -16,8 +17,9 @@ public final class HistoryPages {
    *
    * @param server the server to read; null reads the primary, after all that it has acknowledged
    * @param table null for all tables
+ * @return the latest change that the shard no longer keeps, or null if it keeps all
    */
-  public static void forEachItem(
+  public static @Nullable LogPosition forEachItem(
       ControlClient control,
       int shard,
       @Nullable NodeName server,
@@ -31,7 +33,7 @@ public final class HistoryPages {
               control.call(source, new ControlRequest.GetHistory(table, afterIndex));
       page.items().forEach(action);
       if (!page.hasMore()) {
-        return;
+        return page.lastEvicted();
       }
       afterIndex = page.items().getLast().position().index();
     }

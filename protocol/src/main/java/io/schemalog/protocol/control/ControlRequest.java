@@ -61,7 +61,9 @@ public sealed interface ControlRequest {
               ReleaseRollouts.class,
               (request, writer) -> writer.writeStrings(request.rolloutIds()),
               reader -> new ReleaseRollouts(reader.readStrings()))
-          .build();
+          .add(30, ListReaders.class, (_, _) -> {}, _ -> new ListReaders())
+.add(31, GetDefinitionAtTime.class, GetDefinitionAtTime::encode, GetDefinitionAtTime::decode)
+.build();
 
   RpcProtocol<ControlRequest, ControlResponse> PROTOCOL =
       new RpcProtocol<>(Service.CONTROL, CODEC, ControlResponse.CODEC);
@@ -239,11 +241,29 @@ public sealed interface ControlRequest {
     }
   }
 
-  /** Any server. Sets its apply delay until it restarts. Gets {@link ControlResponse.Done}. */
+  /**
+ * Primary. Gets {@link ControlResponse.Tables} with the version in effect at {@code timeMillis}, or
+ * with none if the table did not exist; or {@link ControlResponse.PositionPruned}.
+ */
+record GetDefinitionAtTime(String table, long timeMillis) implements ControlRequest {
+private void encode(ByteWriter writer) {
+writer.writeString(table);
+writer.writeLong(timeMillis);
+}
+
+private static GetDefinitionAtTime decode(ByteReader reader) {
+return new GetDefinitionAtTime(reader.readString(), reader.readLong());
+}
+}
+
+/** Any server. Gets {@link ControlResponse.Readers}. */
+record ListReaders() implements ControlRequest {}
+
+/** Any server. Sets its apply delay until it restarts. Gets {@link ControlResponse.Done}. */
   record SetApplyDelay(long delayMillis) implements ControlRequest {}
 
   /**
-   * Primary. Drops the log and history before {@code through}. Gets {@link ControlResponse.Done} or
+   * Primary. Drops the log before {@code through}. Gets {@link ControlResponse.Done} or
    * {@link ControlResponse.ForeignPosition}.
    */
   record Prune(LogPosition through) implements ControlRequest {}

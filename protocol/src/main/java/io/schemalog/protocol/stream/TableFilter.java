@@ -61,11 +61,11 @@ public final class TableFilter {
     return globs.contains(table);
   }
 
-  void encode(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer.writeStrings(globs);
   }
 
-  static TableFilter decode(ByteReader reader) {
+  public static TableFilter decode(ByteReader reader) {
     TableFilter filter = new TableFilter(reader.readStrings());
     return filter.equals(ALL) ? ALL : filter;
   }

@@ -61,7 +61,7 @@ class StreamMessageTest {
             new StreamMessage.CompressedBatch(2, MARK, 7, new byte[3]),
             new StreamMessage.ReadClock(),
             new StreamMessage.Clock(10),
-            new Credit(8, 9),
+            new Credit(8, 9, 10),
             new FetchDefinitions(List.of(FINGERPRINT)),
             new Pruned(POSITION),
             new Foreign("term"),

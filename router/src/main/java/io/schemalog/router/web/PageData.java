@@ -1,5 +1,9 @@
 package io.schemalog.router.web;
 
+import java.util.concurrent.Future;
+import io.schemalog.protocol.rpc.Futures;
+import java.util.concurrent.CompletableFuture;
+import io.schemalog.protocol.admin.ReaderSurvey;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -45,7 +49,8 @@ final class PageData {
   private final ControlClient control;
   private final ClusterConfig config;
   private @Nullable ClusterSurvey survey;
-  private long surveyTime;
+  private ReaderSurvey readers = new ReaderSurvey(List.of(), List.of());
+private long surveyTime;
 
   PageData(ControlClient control, ClusterConfig config) {
     this.control = control;
@@ -77,7 +82,7 @@ final class PageData {
     differing.forEach(root.putArray("differing_tables")::add);
     root.set("variants", describeVariants(table == null ? List.of() : current.listVariants(table)));
     addServers(root, current.statuses());
-    root.set("readers", describeReaders(current.statuses().values()));
+    root.set("readers", describeReaders());
     return root;
   }
 
@@ -127,7 +132,9 @@ final class PageData {
   /** However many browsers poll, the servers are asked once in {@link #SURVEY_MAX_AGE}. */
   private synchronized ClusterSurvey getSurvey() {
     if (survey == null || System.nanoTime() - surveyTime > SURVEY_MAX_AGE.toNanos()) {
-      survey = ClusterSurvey.collect(control, config);
+      Future<ReaderSurvey> readerSurvey = CompletableFuture.supplyAsync(() -> ReaderSurvey.collect(control, config), Thread::startVirtualThread);
+survey = ClusterSurvey.collect(control, config);
+readers = Futures.await(readerSurvey);
       surveyTime = System.nanoTime();
     }
     return survey;
@@ -186,19 +193,11 @@ final class PageData {
     withoutPrimary.forEach(root.putArray("shards_without_primary")::add);
   }
 
-  private static ArrayNode describeReaders(Collection<ControlResponse.Status> statuses) {
-    ArrayNode array = JSON.arrayNode();
-    statuses.stream()
-        .flatMap(status -> status.readers().stream())
-        .collect(
-            Collectors.groupingBy(
-                ReaderLag::name, TreeMap::new, Collectors.summarizingLong(ReaderLag::lagMillis)))
-        .forEach((name, lags) ->
-            array
-                .addObject()
-                .put("name", name)
-                .put("shard_count", lags.getCount())
-                .put("lag_millis", lags.getMax()));
-    return array;
+  private synchronized ArrayNode describeReaders() {
+ArrayNode array = JSON.arrayNode();
+for (ReaderSurvey.Reader reader : readers.readers()) {
+array.addObject().put("name", reader.name()).put("connected", reader.isConnected()).put("shard_count", reader.shards().size()).put("lag_millis", reader.getMaxLagMillis());
+}
+return array;
   }
 }

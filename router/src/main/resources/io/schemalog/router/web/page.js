@@ -54,7 +54,7 @@ function renderOverview(overview) {
   tableInput.placeholder = overview.table ?? "table name";
   renderGrid(overview);
   renderTable("servers", ["Server", "Role", "Lag"], sortByLag(overview.servers).map((server) => [server.name, server.role, formatLag(server.lag_millis)]));
-  renderTable("readers", ["Reader", "Shards", "Largest lag"], sortByLag(overview.readers).map((reader) => [reader.name, reader.shard_count, formatLag(reader.lag_millis)]));
+  renderTable("readers", ["Reader", "State", "Shards", "Largest lag"], sortByLag(overview.readers).map((reader) => [reader.name, reader.connected ? "connected" : "exited", reader.shard_count, formatLag(reader.lag_millis)]));
 }
 
 function renderRollouts(rollouts) {

@@ -1,5 +1,7 @@
 package io.schemalog.server.control;
 
+import java.util.Collection;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -32,7 +34,10 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   public interface Host {
     ControlResponse.Status getStatus();
 
-    void setApplyDelay(Duration delay);
+    /** Returns the connected readers, and those whose exit is not logged yet. */
+Collection<ReaderRecord> listObservedReaders();
+
+void setApplyDelay(Duration delay);
 
     /** Lets open transactions finish, then transfers leadership as the log does. */
     void handOver(int member, ReplicatedLog.Completion completion);
@@ -95,7 +100,12 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
       }
       case ControlRequest.ListTables _ -> queryInBackground(HistoryQueries::listTables, responder);
       case ControlRequest.GetHistory page ->
-          queryInBackground(queries -> queries.getHistoryPage(page), responder);
+          queryInBackground(queries -> queries.getHistoryPage(page, context.log().reader()), responder);
+case ControlRequest.GetDefinitionAtTime lookup -> read(responder, _ -> queryInBackground(queries -> queries.getDefinitionAtTime(lookup, context.log().reader()), responder));
+case ControlRequest.ListReaders _ -> {
+ReaderQuery query = ReaderQuery.capture(context, host.listObservedReaders());
+queryInBackground(_ -> query.listReaders(), responder);
+}
       case ControlRequest.DescribeTables(List<String> tables) ->
           read(
               responder,

@@ -47,17 +47,19 @@ final class RetentionPolicy {
             () -> {
               if (term.isActive()) {
                 long floorIndex = context.state().pruneFloor().index();
+long lastEventIndex = context.state().getLastEventIndex();
                 context
                     .background()
                     .execute(() -> {
-                      long newFloorIndex = findFloorIndex(floorIndex);
+                      long newFloorIndex = findFloorIndex(floorIndex, lastEventIndex);
                       context.loop().execute(() -> raiseFloor(newFloorIndex));
                     });
               }
             });
   }
 
-  private long findFloorIndex(long floorIndex) {
+  /** Age does not prune past the last event, so a reader that has missed none can still resume. */
+private long findFloorIndex(long floorIndex, long lastEventIndex) {
     LogReader reader = context.log().reader();
     long lastExcessIndex = reader.findPruneIndexForSize(context.options().logSizeLimit());
     // The log keeps the floor's own entry, so only the entries before it free their segments.
@@ -65,7 +67,7 @@ final class RetentionPolicy {
     long cutoffMillis = clock.millis() - context.options().logRetention().toMillis();
     try {
       return reader.findLastIndexBefore(cutoffMillis - slack.toMillis()) > floorIndex
-          ? Math.max(bySize, reader.findLastIndexBefore(cutoffMillis))
+          ? Math.max(bySize, Math.min(lastEventIndex, reader.findLastIndexBefore(cutoffMillis)))
           : bySize;
     } catch (LogReadException e) {
       LOG.warn("cannot find the entries to prune by age", e);

@@ -33,7 +33,7 @@ import java.util.function.IntConsumer;
 final class CheckpointFormat {
   private static final int FORMAT_VERSION = 2;
 
-  /** Has no rollout archive. */
+  /** Has no rollout archive and no timeline. */
   private static final int FIRST_FORMAT_VERSION = 1;
 
   private static final int ROW_BLOCK_BYTES = 32 << 10;
@@ -45,7 +45,18 @@ final class CheckpointFormat {
       RolloutFences fences,
       SystemRecords systemRecords,
       RolloutArchive rolloutArchive,
-      SchemaHistory history) {}
+      SchemaHistory history, Timeline timeline) {
+private static Metadata decode(ByteReader reader, int version) {
+LogPosition pruneFloor = LogPosition.decode(reader);
+RequestResults requestResults = RequestResults.decode(reader);
+RolloutFences fences = RolloutFences.decode(reader);
+SystemRecords systemRecords = SystemRecords.decode(reader);
+boolean isFirstFormat = version == FIRST_FORMAT_VERSION;
+RolloutArchive archive = isFirstFormat ? RolloutArchive.EMPTY : RolloutArchive.decode(reader);
+SchemaHistory history = SchemaHistory.decode(reader);
+return new Metadata(pruneFloor, requestResults, fences, systemRecords, archive, history, isFirstFormat ? Timeline.createWithoutTimes(history) : Timeline.decode(reader));
+}
+}
 
   private CheckpointFormat() {}
 
@@ -58,6 +69,7 @@ final class CheckpointFormat {
     SystemRecords systemRecords = state.systemRecords();
     RolloutArchive rolloutArchive = state.getRolloutArchive();
     SchemaHistory history = state.getHistory();
+Timeline timeline = state.getTimeline();
     StoreSnapshot snapshot = state.rows().takeCheckpointSnapshot();
     List<Map.Entry<String, TableView>> tables = state.rows().captureTables(snapshot);
     return output -> {
@@ -70,6 +82,7 @@ final class CheckpointFormat {
             systemRecords.encode(writer, drain);
             rolloutArchive.encode(writer);
             pruned.encode(writer, drain);
+timeline.encode(writer, drain);
           },
           data);
       ByteWriter block = new ByteWriter(2 * ROW_BLOCK_BYTES);
@@ -95,19 +108,12 @@ final class CheckpointFormat {
       throw new MalformedDataException("unsupported checkpoint format " + version);
     }
     ByteReader reader = readBlock(data, beforeBlock);
-    Metadata metadata =
-        new Metadata(
-            LogPosition.decode(reader),
-            RequestResults.decode(reader),
-            RolloutFences.decode(reader),
-            SystemRecords.decode(reader),
-            version == FIRST_FORMAT_VERSION ? RolloutArchive.EMPTY : RolloutArchive.decode(reader),
-            SchemaHistory.decode(reader));
+    Metadata metadata = Metadata.decode(reader, version);
     reader.requireEnd();
     rows.getBudget()
         .setHistoryBytes(
             HistorySize.estimateBytes(metadata.history(), metadata.rolloutArchive())
-                + metadata.systemRecords().getSizeBytes());
+                + metadata.systemRecords().getSizeBytes() + metadata.timeline().getSizeBytes());
     rows.getBudget().setRequestResultBytes(metadata.requestResults().getSizeBytes());
     for (ByteReader block = readBlock(data, beforeBlock);
         block.remaining() > 0;

@@ -89,13 +89,14 @@ public final class HistorySize {
   }
 
   private static long estimateVersion(TableDefinition definition, boolean newDefinition) {
-    if (!newDefinition) {
-      return VERSION_BYTES;
-    }
+    return VERSION_BYTES + (newDefinition ? estimateDefinition(definition) : 0);
+}
+
+static long estimateDefinition(TableDefinition definition) {
     ByteWriter encoded = new ByteWriter();
     definition.encode(encoded);
     long partCount = (long) definition.columns().size() + definition.indexes().size();
-    return VERSION_BYTES + partCount * COLUMN_OR_INDEX_BYTES + 2L * encoded.size();
+    return partCount * COLUMN_OR_INDEX_BYTES + 2L * encoded.size();
   }
 
   /** A converter holds a second, encoded copy of each value. */

@@ -38,7 +38,10 @@ public final class ShardState {
   private static final Logger LOG = LoggerFactory.getLogger(ShardState.class);
   private static final long DISCARD_TIMEOUT_SECONDS = 60;
 
-  private final int shard;
+  /** Pruned schema changes may take this fraction of the storage. */
+private static final int TIMELINE_DIVISOR = 8;
+
+private final int shard;
   private final EventLoop loop;
   private final Executor background;
   private final SliceScheduler slices;
@@ -47,7 +50,8 @@ public final class ShardState {
 
   private long appliedTerm;
   private long appliedIndex;
-  private long pruneCount;
+  private long lastEventIndex;
+private long pruneCount;
   private LogPosition pruneFloor;
   private SchemaHistory history;
   private RowStore rows;
@@ -55,6 +59,7 @@ public final class ShardState {
   private SystemRecords systemRecords = SystemRecords.EMPTY;
   private RolloutFences fences = new RolloutFences();
   private RolloutArchive rolloutArchive = RolloutArchive.EMPTY;
+private Timeline timeline = Timeline.EMPTY;
 
   public ShardState(
       int shard, EventLoop loop, Executor background, SliceScheduler slices, MemoryLimits limits) {
@@ -115,13 +120,23 @@ public final class ShardState {
     return rolloutArchive;
   }
 
-  /** Returns where the change was saved. Pruning does not hide one of an existing rollout. */
+  public Timeline getTimeline() {
+return timeline;
+}
+
+/** Returns an index after which no applied entry has rows or a schema change. */
+public long getLastEventIndex() {
+return lastEventIndex;
+}
+
+/** Returns where the change was saved. Pruning does not hide one of an existing rollout. */
   public @Nullable LogPosition findChangePosition(String changeId) {
     return rolloutArchive.findChangePosition(history, changeId);
   }
 
   /** Applies the committed entry that follows the applied position. */
-  public void apply(long term, long index, LogRecord record) {
+  public void apply(long term, long index, long timeMillis, LogRecord record) {
+timeline = timeline.boundUnknownTimes(timeMillis);
     switch (record) {
       case LogRecord.NoOp _ -> {}
       case LogRecord.Transaction transaction -> {
@@ -130,9 +145,14 @@ public final class ShardState {
         }
         requestResults.add(transaction, term);
         rows.getBudget().setRequestResultBytes(requestResults.getSizeBytes());
+lastEventIndex = index;
       }
       case LogRecord.SchemaChanged(SchemaChange change) ->
-          applySchemaChange(change, new LogPosition(shard, term, index));
+          {
+applySchemaChange(change, new LogPosition(shard, term, index));
+timeline = timeline.addChange(index, timeMillis);
+lastEventIndex = index;
+}
       case LogRecord.PruneFloor(LogPosition floor) -> raisePruneFloor(floor);
       case LogRecord.RecordWrite recordWrite ->
           setSystemRecords(systemRecords.apply(recordWrite.write(), List.of(), index));
@@ -169,6 +189,8 @@ public final class ShardState {
       systemRecords = metadata.systemRecords();
       fences = metadata.fences();
       rolloutArchive = metadata.rolloutArchive();
+timeline = metadata.timeline();
+lastEventIndex = index;
     };
   }
 
@@ -242,6 +264,9 @@ public final class ShardState {
     }
     pruneFloor = floor;
     rolloutArchive = rolloutArchive.addThrough(history, floor.index());
+    long oldTimelineBytes = timeline.getSizeBytes();
+timeline = timeline.pruneThrough(history, floor.index(), limits.storageBytes() / TIMELINE_DIVISOR);
+addHistoryBytes(timeline.getSizeBytes() - oldTimelineBytes);
     pruneAndMeasureHistory();
   }
 
@@ -252,7 +277,7 @@ public final class ShardState {
     RolloutArchive archive = rolloutArchive;
     SchemaHistory unpruned = history;
     RowStore store = rows;
-    long unprunedBytes = store.getBudget().getHistoryBytes() - systemRecords.getSizeBytes();
+    long unprunedBytes = store.getBudget().getHistoryBytes() - systemRecords.getSizeBytes() - timeline.getSizeBytes();
     long sequence = ++pruneCount;
     background.execute(() -> {
       SchemaHistory pruned = unpruned.pruneThrough(floorIndex);

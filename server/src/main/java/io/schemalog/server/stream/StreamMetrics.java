@@ -1,5 +1,7 @@
 package io.schemalog.server.stream;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.control.ReaderLag;
 import java.util.List;
@@ -11,7 +13,7 @@ final class StreamMetrics {
   private StreamMetrics() {}
 
   static void register(
-      MetricRegistry registry, StreamContext context, Supplier<List<ReaderLag>> readers) {
+      MetricRegistry registry, StreamContext context, Supplier<List<ReaderLag>> readers, Supplier<Map<String, Double>> exitedLagSeconds) {
     registry.addGauge("stream_readers", "Subscribed readers.", () -> readers.get().size());
     registry.addGauge(
         "stream_oldest_index",
@@ -20,11 +22,11 @@ final class StreamMetrics {
     registry.addGauge(
         "stream_reader_lag_seconds",
         "Age of the oldest entry that the reader's consumer has not taken.",
-        "reader",
-        () ->
-            readers.get().stream()
-                .collect(
-                    Collectors.toMap(
-                        ReaderLag::name, reader -> reader.lagMillis() / 1e3, Math::max)));
+        "reader", () -> {
+Map<String, Double> lags = new TreeMap<>();
+readers.get().forEach(reader -> lags.merge(reader.name(), reader.lagMillis() / 1e3, Math::max));
+exitedLagSeconds.get().forEach(lags::putIfAbsent);
+return lags;
+});
   }
 }

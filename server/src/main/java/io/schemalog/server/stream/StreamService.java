@@ -1,5 +1,9 @@
 package io.schemalog.server.stream;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.Map;
+import io.schemalog.protocol.control.ReaderRecord;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.monitoring.MetricRegistry;
@@ -30,6 +34,7 @@ public final class StreamService {
   private final StreamContext context;
   private final Set<StreamSession> sessions = new LinkedHashSet<>();
   private EventLoop.@Nullable Timer tickTimer;
+private Consumer<ReaderRecord> readerListener = _ -> {};
 
   /**
    * Creates the service.
@@ -65,7 +70,7 @@ public final class StreamService {
 
       @Override
       public void onOpen(Connection<StreamMessage> connection) {
-        session = new StreamSession(context, connection);
+        session = new StreamSession(context, connection, readerListener);
         addSession(session);
       }
 
@@ -106,8 +111,19 @@ public final class StreamService {
     return sessions.stream().flatMap(session -> session.findStatus().stream()).toList();
   }
 
-  public void registerMetrics(MetricRegistry registry) {
-    StreamMetrics.register(registry, context, this::getStatus);
+  /** Returns the positions of the readers that have a connection. */
+public List<ReaderRecord> listObservedReaders() {
+return sessions.stream().flatMap(session -> session.findRecord().stream()).filter(ReaderRecord::isConnected).toList();
+}
+
+/** Sets the listener that is called when a reader is accepted, and when it disconnects. */
+public void setReaderListener(Consumer<ReaderRecord> listener) {
+readerListener = listener;
+}
+
+/** {@code exitedLagSeconds} gives the lag of the readers that are no longer connected. */
+public void registerMetrics(MetricRegistry registry, Supplier<Map<String, Double>> exitedLagSeconds) {
+StreamMetrics.register(registry, context, this::getStatus, exitedLagSeconds);
   }
 
   public void close() {

@@ -1,5 +1,7 @@
 package io.schemalog.server.stream;
 
+import java.util.function.Consumer;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
@@ -55,11 +57,13 @@ final class StreamSession {
   private final StreamSource source;
   private final ReaderChannel channel;
   private @Nullable Subscription subscription;
-  private boolean requested;
+  private final Consumer<ReaderRecord> readerListener;
+private boolean requested;
   private int silentTicks;
 
-  StreamSession(StreamContext context, Connection<StreamMessage> connection) {
-    this.context = context;
+  StreamSession(StreamContext context, Connection<StreamMessage> connection, Consumer<ReaderRecord> readerListener) {
+this.context = context;
+this.readerListener = readerListener;
     this.source = context.source();
     this.channel = new ReaderChannel(connection, context.sendBuffers());
   }
@@ -116,6 +120,7 @@ final class StreamSession {
     channel.close();
     if (subscription != null) {
       subscription.closeSnapshot();
+subscription.findRecord().ifPresent(readerListener);
     }
   }
 
@@ -129,7 +134,11 @@ final class StreamSession {
         : Optional.of(subscription.getStatus());
   }
 
-  private void sendClock() {
+  Optional<ReaderRecord> findRecord() {
+return subscription == null ? Optional.empty() : subscription.findRecord();
+}
+
+private void sendClock() {
     if (context.isPrimary()) {
       channel.reply(new Clock(ChronoUnit.MICROS.between(Instant.EPOCH, source.getTime())));
     } else {
@@ -221,7 +230,7 @@ final class StreamSession {
       channel.finish(new Foreign("the entry at that index is " + stored));
     } else {
       subscription = new Subscription(context, channel, request, position);
-      subscription.start();
+      subscription.start(readerListener);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.schemalog.server.stream;
 
+import java.util.Optional;
+import io.schemalog.protocol.control.ReaderRecord;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
@@ -54,6 +56,7 @@ final class Subscription {
   private final ConsumerLag consumerLag = new ConsumerLag();
   private LogPosition position;
   private long positionTimestampMillis;
+private long polledIndex;
   private @Nullable SnapshotScan snapshot;
   private @Nullable LogScan logScan;
 
@@ -62,6 +65,7 @@ final class Subscription {
 
   private boolean reading;
   private boolean live;
+private boolean accepted;
   private boolean waitsForMemory;
   private int ticksSinceProgress;
   private int ticksOnFallback;
@@ -73,10 +77,12 @@ final class Subscription {
     this.channel = channel;
     this.request = request;
     this.position = position;
+this.polledIndex = position.index();
     this.positionTimestampMillis = context.getTimeMillis();
   }
 
-  void start() {
+  /** {@code acceptanceListener} is called unless the position turns out to be foreign. */
+void start(Consumer<ReaderRecord> acceptanceListener) {
     SchemaHistory history = source.getHistory();
     if (request.origin() == Origin.SNAPSHOT) {
       snapshot =
@@ -94,16 +100,18 @@ final class Subscription {
             new Subscribed(
                 context.readMark(start, floor),
                 request.listsPassedChanges() ? listPassedChanges(history, start) : List.of()),
-        this::acceptOrRefuse);
+        response -> acceptOrRefuse(response, acceptanceListener));
   }
 
-  private void acceptOrRefuse(Subscribed response) {
+  private void acceptOrRefuse(Subscribed response, Consumer<ReaderRecord> acceptanceListener) {
     long expectedChecksum = request.mark().checksum();
     long storedChecksum = response.mark().checksum();
     if (expectedChecksum == LogMark.NO_CHECKSUM
         || storedChecksum == LogMark.NO_CHECKSUM
         || expectedChecksum == storedChecksum) {
       channel.send(response);
+accepted = true;
+acceptanceListener.accept(createRecord());
     } else {
       channel.finish(
           new Foreign("the log has another entry there, as after a restore from a copy"));
@@ -183,6 +191,9 @@ final class Subscription {
   }
 
   void onCredit(Credit credit) {
+if (credit.polledIndex() >= 0) {
+polledIndex = Math.min(credit.polledIndex(), position.index());
+}
     consumerLag.onReport(credit.oldestUnpolledMillis(), context.getTimeMillis());
     resume();
   }
@@ -220,7 +231,15 @@ final class Subscription {
         Math.max(consumerLag.getMillis(nowMillis), unsentLagMillis));
   }
 
-  private long getFallbackServiceTicks() {
+  Optional<ReaderRecord> findRecord() {
+return accepted ? Optional.of(createRecord()) : Optional.empty();
+}
+
+private ReaderRecord createRecord() {
+return new ReaderRecord(request.readerName(), request.filter(), polledIndex, context.getTimeMillis(), Math.max(0, getStatus().lagMillis()), !channel.isClosed());
+}
+
+private long getFallbackServiceTicks() {
     return request.acceptsFallback() && !context.isPrimary()
         ? RETRIED_REPLICA_SERVICE_TICKS
         : FALLBACK_SERVICE_TICKS;

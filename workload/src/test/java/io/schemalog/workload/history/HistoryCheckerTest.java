@@ -54,13 +54,13 @@ final class HistoryCheckerTest {
   private final long[] revisions = new long[DATASET.getTotalRowCount()];
   private final List<HistoryItem> items =
       List.of(
-          new HistoryItem(at(1), ALTERED, OLD, "CREATE TABLE", null),
-          new HistoryItem(at(2), Table.ofIndex(1).name(), OLD, "CREATE TABLE", null),
-          new HistoryItem(at(3), SWAPPED, OLD, "CREATE TABLE", null),
-          new HistoryItem(at(10), ALTERED, NEW, "ALTER TABLE", "r1"),
-          new HistoryItem(at(20), SHADOW, OLD, "CREATE TABLE", "r2"),
-          new HistoryItem(at(30), SWAPPED, OLD, "RENAME TABLE", "r3"),
-          new HistoryItem(at(30), SHADOW, OLD, "RENAME TABLE", "r3"));
+          new HistoryItem(at(1), 0, ALTERED, OLD, "CREATE TABLE", null),
+          new HistoryItem(at(2), 0, Table.ofIndex(1).name(), OLD, "CREATE TABLE", null),
+          new HistoryItem(at(3), 0, SWAPPED, OLD, "CREATE TABLE", null),
+          new HistoryItem(at(10), 0, ALTERED, NEW, "ALTER TABLE", "r1"),
+          new HistoryItem(at(20), 0, SHADOW, OLD, "CREATE TABLE", "r2"),
+          new HistoryItem(at(30), 0, SWAPPED, OLD, "RENAME TABLE", "r3"),
+          new HistoryItem(at(30), 0, SHADOW, OLD, "RENAME TABLE", "r3"));
   private final List<SeenEvent> fullStream = new ArrayList<>();
 
   @BeforeEach

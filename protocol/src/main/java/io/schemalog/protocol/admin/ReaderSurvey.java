@@ -1,0 +1,86 @@
+package io.schemalog.protocol.admin;
+
+import io.schemalog.protocol.control.ReaderRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Comparator;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.control.ReaderProgress;
+import io.schemalog.protocol.cluster.NodeName;
+import java.util.LinkedHashMap;
+import io.schemalog.protocol.control.ControlResponse;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import java.util.Collections;
+/**
+ * The stream readers that are connected or remembered, at one moment.
+ *
+ * @param unknownShards the shards of which no server answered
+ */
+public record ReaderSurvey(List<Reader> readers, List<Integer> unknownShards) {
+  /** One reader's progress on each shard that it has read. */
+  public record Reader(String name, NavigableMap<Integer, ReaderProgress> shards) {
+    public boolean isConnected() {
+      return shards.values().stream().anyMatch(progress -> progress.record().isConnected());
+    }
+
+    public boolean readsTable(String table) {
+      return shards.values().stream().anyMatch(progress -> progress.record().filter().matches(table));
+    }
+
+    public long getMaxLagMillis() {
+      return shards.values().stream().mapToLong(ReaderProgress::lagMillis).max().orElseThrow();
+    }
+
+    public long getLastSeenMillis() {
+      return shards.values().stream().mapToLong(progress -> progress.record().seenMillis()).max().orElseThrow();
+    }
+
+    public List<Integer> listShards(ReaderProgress.Retention retention) {
+      return shards.entrySet().stream().filter(entry -> entry.getValue().retention() == retention).map(Map.Entry::getKey).toList();
+    }
+
+    /** Groups the shards by the first change that the reader has not passed there. */
+    public Map<String, List<Integer>> getUnpassedChanges() {
+      Map<String, List<Integer>> changes = new LinkedHashMap<>();
+      shards.forEach((shard, progress) -> {
+        if (progress.unpassedChange() != null) {
+          changes.computeIfAbsent(progress.unpassedChange(), _ -> new ArrayList<>()).add(shard);
+        }
+      });
+      return changes;
+    }
+  }
+
+  /** Asks every server, since only the one that a reader is connected to has its latest position. */
+  public static ReaderSurvey collect(ControlClient control, ClusterConfig config) {
+    Map<NodeName, ControlResponse.Readers> responses = control.getReaders(config.servers().stream().map(NodeConfig::name).toList());
+    Map<String, NavigableMap<Integer, ReaderProgress>> shardsByName = new TreeMap<>();
+    List<Integer> unknownShards = new ArrayList<>();
+    for (int shard = 0; shard < config.shardCount(); shard++) {
+      List<ControlResponse.Readers> answers = NodeName.serversOf(shard).stream().filter(responses::containsKey).map(responses::get).toList();
+      if (answers.isEmpty()) {
+        unknownShards.add(shard);
+        continue;
+      }
+      List<ReaderProgress> candidates = new ArrayList<>(Collections.max(answers, Comparator.comparingLong(ControlResponse.Readers::appliedIndex)).stored());
+      answers.forEach(answer -> candidates.addAll(answer.observed()));
+      for (ReaderProgress progress : candidates) {
+        shardsByName.computeIfAbsent(progress.record().name(), _ -> new TreeMap<>()).merge(shard, progress, ReaderSurvey::selectCurrent);
+      }
+    }
+    return new ReaderSurvey(shardsByName.entrySet().stream().map(entry -> new Reader(entry.getKey(), entry.getValue())).toList(), unknownShards);
+  }
+
+  /** Prefers a connection to an exit, the slower of two connections, and the later of two exits. */
+  private static ReaderProgress selectCurrent(ReaderProgress first, ReaderProgress second) {
+    ReaderRecord one = first.record();
+    ReaderRecord other = second.record();
+    if (one.isConnected() != other.isConnected()) {
+      return one.isConnected() ? first : second;
+    }
+    return (one.isConnected() ? one.index() <= other.index() : one.seenMillis() >= other.seenMillis()) ? first : second;
+  }
+}
