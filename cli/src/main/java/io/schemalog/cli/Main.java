@@ -1,12 +1,12 @@
 package io.schemalog.cli;
 
-import io.schemalog.cli.cluster.ReaderCommand;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.cli.bench.BenchCommand;
 import io.schemalog.cli.bench.DemoCommand;
 import io.schemalog.cli.cluster.ClusterCommand;
 import io.schemalog.cli.cluster.NodeCommands;
+import io.schemalog.cli.cluster.ReaderCommand;
 import io.schemalog.cli.cluster.ReplicaCommand;
 import io.schemalog.cli.cluster.StatusCommand;
 import io.schemalog.cli.schema.HistoryCommand;
@@ -52,7 +52,8 @@ public final class Main {
           HistoryCommand.class,
           SchemaCommand.class,
           PruneCommand.class,
-          StreamCommand.class, ReaderCommand.class,
+          StreamCommand.class,
+          ReaderCommand.class,
           BenchCommand.class);
 
   private Main() {}

@@ -46,7 +46,7 @@ public final class SchemaReplayCommand implements Runnable {
   }
 
   /** Applies {@code file} to {@code replay}, and returns its statements. */
-public static MigrationScript replayFile(SchemaReplay replay, Path file) {
+  public static MigrationScript replayFile(SchemaReplay replay, Path file) {
     try {
       MigrationScript script = MigrationScript.readFile(file);
       replay.applyScript(script);

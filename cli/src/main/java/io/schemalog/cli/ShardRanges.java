@@ -26,7 +26,7 @@ public final class ShardRanges {
   }
 
   /** Parses the value of {@code --shards}. */
-  static List<Integer> parse(String text) {
+  public static List<Integer> parse(String text) {
     List<Integer> shards = new ArrayList<>();
     for (String item : text.split(",", -1)) {
       Matcher range = SHARD_RANGE.matcher(item);

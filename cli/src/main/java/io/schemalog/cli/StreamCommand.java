@@ -1,7 +1,7 @@
 package io.schemalog.cli;
 
-import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -18,8 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -83,7 +81,8 @@ final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--name",
       paramLabel = "NAME",
-      description = "The name under which status and metrics show the reader, also after it exits (default: stream, which is not remembered).")
+      description =
+          "The name under which status and metrics show the reader, also after it exits (default: stream, which is not remembered).")
   private String name = ReaderRecord.DEFAULT_NAME;
 
   @Override
@@ -220,6 +219,11 @@ final class StreamCommand implements Callable<Integer> {
   }
 
   private static Instant parseTime(String text) {
-    return Times.parse(text, "invalid --from '" + text + "': expected earliest, now, snapshot, a time with a zone such as" + " 2027-01-07T12:00:00Z, or positions such as 0:3:902,1:2:77");
+    return Times.parse(
+        text,
+        "invalid --from '"
+            + text
+            + "': expected earliest, now, snapshot, a time with a zone such as"
+            + " 2027-01-07T12:00:00Z, or positions such as 0:3:902,1:2:77");
   }
 }

@@ -25,6 +25,7 @@ import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.session.SessionContext;
+import io.schemalog.router.usage.RouterUsage;
 import io.schemalog.router.web.StatusPage;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.QueryParser;
@@ -70,7 +71,9 @@ final class Router {
     SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.shardCount());
     SchemaTimestamps timestamps = recordTimestamps(tracker.view());
     tracker.start();
-    RolloutService rollouts = new RolloutService(controlLoop, name, tracker.view());
+    RouterUsage usage =
+        new RouterUsage(Runtime.getRuntime().maxMemory(), getQueryThreadCount(config));
+    RolloutService rollouts = new RolloutService(controlLoop, name, tracker.view(), usage);
 
     PlanCache plans = new PlanCache();
     RoutingSettings settings = RoutingSettings.of(config.shardCount(), config.settings());
@@ -104,7 +107,8 @@ final class Router {
       traffic.add(loop.getTraffic());
       queryLoops.add(
           new ClientAcceptor.QueryLoop(
-              loop.getThread(), new SessionContext(router, rollouts, metadata)));
+              loop.getThread(),
+              new SessionContext(router, rollouts, metadata, usage.createRecorder(loop))));
     }
     loadParser(plans);
     ViewHealth health = new ViewHealth(tracker.view());

@@ -1,19 +1,18 @@
 package io.schemalog.server;
 
-import java.util.Collection;
-import io.schemalog.protocol.control.ReaderRecord;
-import io.schemalog.server.control.ReaderRecorder;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.server.control.ControlService;
+import io.schemalog.server.control.ReaderRecorder;
 import io.schemalog.server.log.LogRecord;
 import io.schemalog.server.primary.PrimaryTerm;
 import io.schemalog.server.primary.ServerContext;
@@ -27,6 +26,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ final class ShardStateMachine implements StateMachine, ControlService.Host {
   private final ControlService control;
   private final SchemaPublisher publisher;
   private final StreamService streams;
-private final ReaderRecorder readers;
+  private final ReaderRecorder readers;
   private final SchemaTimestamps timestamps =
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
   private final SchemaTimestamps acknowledgements =
@@ -78,8 +78,8 @@ private final ReaderRecorder readers;
             log,
             published,
             context.options().streamBatchDelay());
-this.readers = new ReaderRecorder(context, streams::listObservedReaders, control);
-streams.setReaderListener(readers::onObserved);
+    this.readers = new ReaderRecorder(context, streams::listObservedReaders, control);
+    streams.setReaderListener(readers::onObserved);
   }
 
   QueryService queries() {
@@ -109,10 +109,10 @@ streams.setReaderListener(readers::onObserved);
   }
 
   ReaderRecorder readers() {
-return readers;
-}
+    return readers;
+  }
 
-@Override
+  @Override
   public boolean apply(LogEntry entry) {
     if (state.rows().getBudget().waitIfExhausted(log::resumeApply)) {
       return false;
@@ -216,11 +216,11 @@ return readers;
   }
 
   @Override
-public Collection<ReaderRecord> listObservedReaders() {
-return readers.listObserved();
-}
+  public Collection<ReaderRecord> listObservedReaders() {
+    return readers.listObserved();
+  }
 
-@Override
+  @Override
   public void setApplyDelay(Duration delay) {
     applyDelay = delay;
     log.setApplyDelay(delay);

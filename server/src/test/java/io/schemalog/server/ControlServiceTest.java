@@ -86,7 +86,10 @@ class ControlServiceTest {
         .isInstanceOf(ForeignPosition.class);
     assertThat(((History) server.call(new GetHistory("item", 0))).items())
         .extracting(HistoryItem::ddl)
-        .containsExactly("ALTER TABLE item ADD b INT");
+        .containsExactly(
+            "CREATE TABLE item (id INT PRIMARY KEY)",
+            "ALTER TABLE item ADD a INT",
+            "ALTER TABLE item ADD b INT");
   }
 
   @Test

@@ -37,7 +37,7 @@ final class ConsumedState {
       }
     }
     if (delivery.next() instanceof StartPoint.After after) {
-delivery.window().setPolledIndex(after.position().index());
+      delivery.window().setPolledIndex(after.position().index());
       for (String changeId : delivery.passedChangeIds()) {
         markPassed(changeId, null, after.position(), output);
       }

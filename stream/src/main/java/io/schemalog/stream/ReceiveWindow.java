@@ -23,7 +23,7 @@ final class ReceiveWindow {
   // Written by the consumer's thread.
   private volatile long releasedTotal;
   private volatile long polledIndex = Credit.NONE_POLLED;
-private long announcedTotal;
+  private long announcedTotal;
 
   /** {@code creditSender} runs on the consumer's thread when half the window has been released. */
   ReceiveWindow(int shard, int sizeBytes, Runnable creditSender) {
@@ -60,15 +60,15 @@ private long announcedTotal;
   }
 
   /** Sets {@link Credit#polledIndex}. */
-void setPolledIndex(long index) {
-polledIndex = index;
-}
+  void setPolledIndex(long index) {
+    polledIndex = index;
+  }
 
-long getPolledIndex() {
-return polledIndex;
-}
+  long getPolledIndex() {
+    return polledIndex;
+  }
 
-long getCreditLimit() {
+  long getCreditLimit() {
     return sizeBytes + releasedTotal - queuedBeforeConnection;
   }
 

@@ -82,11 +82,11 @@ final class ShardCursor {
   }
 
   /** Returns the index at which a reader with an end finishes. */
-long getEndIndex() {
-return requireNonNull(end).position().index();
-}
+  long getEndIndex() {
+    return requireNonNull(end).position().index();
+  }
 
-boolean hasAdvancedOnConnection() {
+  boolean hasAdvancedOnConnection() {
     return advanced;
   }
 

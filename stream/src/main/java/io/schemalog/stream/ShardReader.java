@@ -81,10 +81,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   void stop() {
     stopped = true;
-if (subscribed) {
-// A finished shard has no connection by the time its last events are polled.
-sendCredit(cursor.isAtEnd() ? cursor.getEndIndex() : window.getPolledIndex());
-}
+    if (subscribed) {
+      // A finished shard has no connection by the time its last events are polled.
+      sendCredit(cursor.isAtEnd() ? cursor.getEndIndex() : window.getPolledIndex());
+    }
     disconnect();
   }
 
@@ -200,13 +200,14 @@ sendCredit(cursor.isAtEnd() ? cursor.getEndIndex() : window.getPolledIndex());
   }
 
   void sendCredit() {
-sendCredit(window.getPolledIndex());
-}
+    sendCredit(window.getPolledIndex());
+  }
 
-private void sendCredit(long polledIndex) {
+  private void sendCredit(long polledIndex) {
     ticksSinceCredit = 0;
     if (connection != null && !cursor.needsPrimary()) {
-      connection.send(new Credit(group.getCreditLimit(window), window.getOldestUnpolledMillis(), polledIndex));
+      connection.send(
+          new Credit(group.getCreditLimit(window), window.getOldestUnpolledMillis(), polledIndex));
     }
   }
 

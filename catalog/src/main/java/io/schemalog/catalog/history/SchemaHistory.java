@@ -181,11 +181,11 @@ public final class SchemaHistory {
   }
 
   /** Returns the position of the last pruned change, or null if none is pruned. */
-public @Nullable LogPosition findLastPrunedPosition() {
-return baselinePosition.index() == 0 ? null : baselinePosition;
-}
+  public @Nullable LogPosition findLastPrunedPosition() {
+    return baselinePosition.index() == 0 ? null : baselinePosition;
+  }
 
-public ChangeCheck check(SchemaChange change) {
+  public ChangeCheck check(SchemaChange change) {
     LogPosition savedPosition = findChangePosition(change.changeId());
     if (savedPosition != null) {
       return new ChangeCheck.AlreadySaved(savedPosition);

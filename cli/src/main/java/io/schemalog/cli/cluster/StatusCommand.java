@@ -1,15 +1,15 @@
 package io.schemalog.cli.cluster;
 
-import io.schemalog.protocol.admin.ReaderSurvey;
-import io.schemalog.cli.ReaderOutput;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.JsonOutput;
+import io.schemalog.cli.ReaderOutput;
 import io.schemalog.cli.TextTable;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -51,16 +51,18 @@ public final class StatusCommand implements Runnable {
                       .getRouterStatuses(config.routers().stream().map(NodeConfig::name).toList()),
               Thread::startVirtualThread);
       ControlClient control = new ControlClient(loop);
-Future<ReaderSurvey> readerSurvey = CompletableFuture.supplyAsync(() -> ReaderSurvey.collect(control, config), Thread::startVirtualThread);
-ClusterSurvey survey = ClusterSurvey.collect(control, config);
-ReaderSurvey readers = Futures.await(readerSurvey);
+      Future<ReaderSurvey> readerSurvey =
+          CompletableFuture.supplyAsync(
+              () -> ReaderSurvey.collect(control, config), Thread::startVirtualThread);
+      ClusterSurvey survey = ClusterSurvey.collect(control, config);
+      ReaderSurvey readers = Futures.await(readerSurvey);
       ObjectNode status = describeCluster(loop.getDirectory(), Futures.await(routers), survey);
       if (json.isEnabled()) {
         status.set("readers", ReaderOutput.toJson(readers));
-System.out.println(status);
+        System.out.println(status);
       } else {
         printNodes(status);
-printReaders(readers);
+        printReaders(readers);
         printDifferences(survey);
       }
     }
@@ -150,12 +152,13 @@ printReaders(readers);
   }
 
   private static void printReaders(ReaderSurvey survey) {
-if (!survey.readers().isEmpty()) {
-System.out.println("\nStream readers:\n  " + String.join("\n  ", ReaderOutput.formatSurvey(survey)));
-}
-}
+    if (!survey.readers().isEmpty()) {
+      System.out.println(
+          "\nStream readers:\n  " + String.join("\n  ", ReaderOutput.formatSurvey(survey)));
+    }
+  }
 
-private static void printDifferences(ClusterSurvey survey) {
+  private static void printDifferences(ClusterSurvey survey) {
     List<String> tables = survey.listDifferingTables();
     if (!tables.isEmpty()) {
       System.out.println(

@@ -1,11 +1,11 @@
 package io.schemalog.cli.schema;
 
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.cli.ExitStatus;
-import io.schemalog.cli.Times;
-import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ClusterOption;
+import io.schemalog.cli.CommandException;
+import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.JsonOutput;
+import io.schemalog.cli.Times;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.HistoryPages;
 import io.schemalog.protocol.cluster.NodeName;
@@ -44,34 +44,36 @@ public final class HistoryCommand implements Runnable {
     }
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       StringBuilder lines = new StringBuilder();
-      LogPosition lastEvicted = HistoryPages.forEachItem(
-          new ControlClient(loop),
-          loop.getDirectory().config().checkShard(shard),
-          server,
-          table,
-          item -> lines.append(formatItem(item)).append('\n'));
+      LogPosition lastEvicted =
+          HistoryPages.forEachItem(
+              new ControlClient(loop),
+              loop.getDirectory().config().checkShard(shard),
+              server,
+              table,
+              item -> lines.append(formatItem(item)).append('\n'));
       System.out.print(lines);
-String subject = table == null ? "any table" : "table '" + table + "'";
-if (lastEvicted != null) {
-String notice = "shard " + shard + " no longer keeps its changes through " + lastEvicted;
-if (lines.isEmpty()) {
-throw new CommandException(ExitStatus.POSITION_PRUNED, notice + ", and has no later change of " + subject);
-}
-System.err.println(notice);
-} else if (lines.isEmpty()) {
-System.err.println("shard " + shard + " has saved no change of " + subject);
-}
+      String subject = table == null ? "any table" : "table '" + table + "'";
+      if (lastEvicted != null) {
+        String notice = "shard " + shard + " no longer keeps its changes through " + lastEvicted;
+        if (lines.isEmpty()) {
+          throw new CommandException(
+              ExitStatus.POSITION_PRUNED, notice + ", and has no later change of " + subject);
+        }
+        System.err.println(notice);
+      } else if (lines.isEmpty()) {
+        System.err.println("shard " + shard + " has saved no change of " + subject);
+      }
     }
   }
 
   private String formatItem(HistoryItem item) {
     String fingerprint = item.fingerprint() == null ? null : item.fingerprint().toString();
     String time = item.timeMillis() == 0 ? null : Times.format(item.timeMillis());
-if (json.isEnabled()) {
+    if (json.isEnabled()) {
       return JsonOutput.createObject()
           .put("position", item.position().toString())
           .put("time", time)
-.put("table", item.table())
+          .put("table", item.table())
           .put("fingerprint", fingerprint)
           .put("ddl", item.ddl())
           .put("rollout", item.rolloutId())
@@ -79,7 +81,8 @@ if (json.isEnabled()) {
     }
     return "%-14s %-24s %-24s %-8.8s %s"
         .formatted(
-            item.position(), time == null ? "unknown" : time,
+            item.position(),
+            time == null ? "unknown" : time,
             item.table(),
             fingerprint == null ? "removed" : fingerprint,
             item.ddl().replaceAll("\\s+", " "));

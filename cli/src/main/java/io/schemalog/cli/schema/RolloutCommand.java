@@ -9,8 +9,10 @@ import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.JsonOutput;
 import io.schemalog.cli.ProgressReporter;
+import io.schemalog.cli.ShardRanges;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
@@ -45,6 +47,8 @@ public final class RolloutCommand {
 
   private static final String DURATION_HELP =
       "The time over which the shards are spread; 0s changes all at once (default: 20m for 256 shards, in proportion).";
+  private static final String LAG_HELP =
+      "Holds a shard's step while none of its replicas is within this lag.";
   private static final long MAX_FILE_BYTES = 32 << 20;
 
   /** The cluster and the rollout that a command names. */
@@ -90,7 +94,18 @@ public final class RolloutCommand {
               names = "--keep-old-names",
               description = "Both names of each renamed column work until 'rollout complete'.")
           boolean keepOldNames,
-      @Option(names = "--dry-run", description = "Only runs the check.") boolean dryRun,
+      @Option(names = "--max-replica-lag", paramLabel = "DURATION", description = LAG_HELP)
+          @Nullable Duration maxReplicaLag,
+      @Option(
+              names = "--shards",
+              paramLabel = "LIST",
+              description = "Shards to change, such as 0,4-7 (default: all).")
+          @Nullable String shardList,
+      @Option(
+              names = "--dry-run",
+              description =
+                  "Only runs the check, and shows who uses what the change drops, renames or narrows.")
+          boolean dryRun,
       @Mixin WaitOption wait) {
     if ((sql == null) == (file == null)) {
       throw new IllegalArgumentException("pass either --sql or --file");
@@ -99,17 +114,21 @@ public final class RolloutCommand {
       throw new IllegalArgumentException("--pause-after must not be negative: " + pauseAfter);
     }
     String script = sql != null ? sql : readScript(requireNonNull(file));
+    List<Integer> shards =
+        shardList == null ? List.of() : ShardRanges.parse(shardList).stream().distinct().toList();
     return launch(
         cluster,
         wait,
         config ->
             new RouterRequest.StartRollout(
                 script,
-                getDuration(duration, config),
+                getDuration(duration, shards.isEmpty() ? config.shardCount() : shards.size()),
                 pauseAfter,
                 allowBreaking,
                 dryRun,
-                keepOldNames));
+                keepOldNames,
+                maxReplicaLag,
+                shards));
   }
 
   @Command(
@@ -152,10 +171,23 @@ public final class RolloutCommand {
 
   @Command(
       name = "resume",
-      description = "Continues a paused or failed rollout.",
+      description = "Continues a paused or failed rollout, or changes the pace of a running one.",
       footer = "%nExample:%n  schemalog rollout resume r42 --wait")
-  int resume(@Mixin Target target, @Mixin WaitOption wait) {
-    return launch(target.cluster, wait, _ -> new RouterRequest.ResumeRollout(target.id));
+  int resume(
+      @Mixin Target target,
+      @Option(
+              names = "--duration",
+              paramLabel = "DURATION",
+              description =
+                  "The time over which all of its shards would be spread; the remaining ones keep that rate.")
+          @Nullable Duration duration,
+      @Option(names = "--max-replica-lag", paramLabel = "DURATION", description = LAG_HELP)
+          @Nullable Duration maxReplicaLag,
+      @Mixin WaitOption wait) {
+    return launch(
+        target.cluster,
+        wait,
+        _ -> new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag));
   }
 
   @Command(
@@ -175,10 +207,20 @@ public final class RolloutCommand {
       footer = "%nExample:%n  schemalog rollout complete r42")
   int complete(
       @Mixin Target target,
-      @Option(names = "--dry-run", description = "Only shows the names that would be removed.")
+      @Option(
+              names = "--dry-run",
+              description = "Only shows the names that would be removed, and who uses them.")
           boolean dryRun,
       @Mixin WaitOption wait) {
     wait.enabled = true;
+    if (!dryRun) {
+      try (NettyEventLoop loop = target.cluster.startAdminLoop()) {
+        RouterResponse.Rollouts preview =
+            new RolloutClient(loop, loop.getDirectory().config())
+                .sendCommand(new RouterRequest.CompleteRollout(target.id, /* dryRun= */ true));
+        UsageReport.collectLines(loop, preview.affected()).forEach(System.err::println);
+      }
+    }
     return launch(target.cluster, wait, _ -> new RouterRequest.CompleteRollout(target.id, dryRun));
   }
 
@@ -212,8 +254,8 @@ public final class RolloutCommand {
                 : new RouterRequest.RevertRollout(target.id, duration, allowBreaking));
   }
 
-  private static Duration getDuration(@Nullable Duration given, ClusterConfig config) {
-    return given != null ? given : DEFAULT_DURATION_PER_SHARD.multipliedBy(config.shardCount());
+  private static Duration getDuration(@Nullable Duration given, int shardCount) {
+    return given != null ? given : DEFAULT_DURATION_PER_SHARD.multipliedBy(shardCount);
   }
 
   private static String readScript(Path file) {
@@ -246,7 +288,14 @@ public final class RolloutCommand {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ClusterConfig config = loop.getDirectory().config();
       RolloutClient client = new RolloutClient(loop, config);
-      RouterResponse.Rollouts response = client.sendCommand(request.apply(config));
+      RouterResponse.Rollouts response;
+      try {
+        response = client.sendCommand(request.apply(config));
+      } catch (RolloutException e) {
+        UsageReport.collectLines(loop, e.getAffected()).forEach(System.out::println);
+        throw e;
+      }
+      UsageReport.collectLines(loop, response.affected()).forEach(System.out::println);
       if (response.rollouts().isEmpty()) {
         response.notes().forEach(System.out::println);
         return ExitStatus.SUCCESS;

@@ -22,6 +22,7 @@ final class RolloutOutput {
         + " of "
         + rollout.shards().size()
         + " shards"
+        + (rollout.describeHold() == null ? "" : "; " + rollout.describeHold())
         + (rollout.error() == null ? "" : "; " + rollout.error().getMessage());
   }
 
@@ -58,6 +59,7 @@ final class RolloutOutput {
             .put("status", rollout.status().getLabel())
             .put("summary", rollout.summary())
             .put("driver", rollout.driver())
+            .put("hold", rollout.describeHold())
             .put("error", rollout.error() == null ? null : rollout.error().getMessage());
     ArrayNode shards = json.putArray("shards");
     for (ShardProgress progress : rollout.shards()) {

@@ -9,6 +9,8 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
+import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,18 @@ public final class ClientConnection {
 
   public int getId() {
     return id;
+  }
+
+  /** Returns the client's IP address. */
+  public String getHostAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getAddress().getHostAddress()
+        : String.valueOf(channel.remoteAddress());
+  }
+
+  /** Returns the connection attributes of the handshake. */
+  public Map<String, String> getAttributes() {
+    return handshake.attributes();
   }
 
   public String getUser() {

@@ -23,7 +23,8 @@ record HandshakeResponse(
     String database,
     String pluginName,
     String clientName,
-    boolean cachesColumnNames) {
+    boolean cachesColumnNames,
+    Map<String, String> attributes) {
   /** The length of the fixed part, which a client sends alone to request TLS. */
   static final int SSL_REQUEST_LENGTH = 32;
 
@@ -55,7 +56,8 @@ record HandshakeResponse(
         pluginName,
         clientName,
         !NAME_READING_CLIENTS.contains(clientName)
-            && !"1".equals(attributes.get(ConnectionAttribute.READS_RESULT_METADATA)));
+            && !"1".equals(attributes.get(ConnectionAttribute.READS_RESULT_METADATA)),
+        attributes);
   }
 
   /** Returns whether the client is Connector/J; see {@link DeclaredSigns}. */

@@ -101,21 +101,23 @@ public final class ControlClient {
   }
 
   /** Like {@link #getStatuses}, for the stream readers that each server knows of. */
-Map<NodeName, ControlResponse.Readers> getReaders(Collection<NodeName> servers) {
-return callAll(servers, new ControlRequest.ListReaders(), ControlResponse.Readers.class);
-}
+  Map<NodeName, ControlResponse.Readers> getReaders(Collection<NodeName> servers) {
+    return callAll(servers, new ControlRequest.ListReaders(), ControlResponse.Readers.class);
+  }
 
-private <R extends ControlResponse> Map<NodeName, R> callAll(Collection<NodeName> servers, ControlRequest request, Class<R> responseType) {
-Map<NodeName, R> responses = new TreeMap<>();
-rpc.callAll(servers, request, STATUS_TIMEOUT).forEach((server, response) -> {
-if (responseType.isInstance(response)) {
-responses.put(server, responseType.cast(response));
-}
-});
-return responses;
-}
+  private <R extends ControlResponse> Map<NodeName, R> callAll(
+      Collection<NodeName> servers, ControlRequest request, Class<R> responseType) {
+    Map<NodeName, R> responses = new TreeMap<>();
+    rpc.callAll(servers, request, STATUS_TIMEOUT)
+        .forEach((server, response) -> {
+          if (responseType.isInstance(response)) {
+            responses.put(server, responseType.cast(response));
+          }
+        });
+    return responses;
+  }
 
-private ControlResponse call(NodeName server, ControlRequest request, Duration timeout) {
+  private ControlResponse call(NodeName server, ControlRequest request, Duration timeout) {
     ControlResponse response = Futures.await(rpc.call(server, request, timeout));
     if (response instanceof ControlResponse.Failed failed) {
       throw failed.error();

@@ -17,7 +17,7 @@ public final class HistoryPages {
    *
    * @param server the server to read; null reads the primary, after all that it has acknowledged
    * @param table null for all tables
- * @return the latest change that the shard no longer keeps, or null if it keeps all
+   * @return the latest change that the shard no longer keeps, or null if it keeps all
    */
   public static @Nullable LogPosition forEachItem(
       ControlClient control,

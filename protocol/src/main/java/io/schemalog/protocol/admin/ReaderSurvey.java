@@ -1,19 +1,20 @@
 package io.schemalog.protocol.admin;
 
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ReaderProgress;
 import io.schemalog.protocol.control.ReaderRecord;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Collections;
 import java.util.Comparator;
-import io.schemalog.protocol.cluster.NodeConfig;
-import io.schemalog.protocol.control.ReaderProgress;
-import io.schemalog.protocol.cluster.NodeName;
 import java.util.LinkedHashMap;
-import io.schemalog.protocol.control.ControlResponse;
-import java.util.TreeMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.schemalog.protocol.cluster.ClusterConfig;
-import java.util.Collections;
+import java.util.TreeMap;
+
 /**
  * The stream readers that are connected or remembered, at one moment.
  *
@@ -27,7 +28,8 @@ public record ReaderSurvey(List<Reader> readers, List<Integer> unknownShards) {
     }
 
     public boolean readsTable(String table) {
-      return shards.values().stream().anyMatch(progress -> progress.record().filter().matches(table));
+      return shards.values().stream()
+          .anyMatch(progress -> progress.record().filter().matches(table));
     }
 
     public long getMaxLagMillis() {
@@ -35,11 +37,17 @@ public record ReaderSurvey(List<Reader> readers, List<Integer> unknownShards) {
     }
 
     public long getLastSeenMillis() {
-      return shards.values().stream().mapToLong(progress -> progress.record().seenMillis()).max().orElseThrow();
+      return shards.values().stream()
+          .mapToLong(progress -> progress.record().seenMillis())
+          .max()
+          .orElseThrow();
     }
 
     public List<Integer> listShards(ReaderProgress.Retention retention) {
-      return shards.entrySet().stream().filter(entry -> entry.getValue().retention() == retention).map(Map.Entry::getKey).toList();
+      return shards.entrySet().stream()
+          .filter(entry -> entry.getValue().retention() == retention)
+          .map(Map.Entry::getKey)
+          .toList();
     }
 
     /** Groups the shards by the first change that the reader has not passed there. */
@@ -54,24 +62,41 @@ public record ReaderSurvey(List<Reader> readers, List<Integer> unknownShards) {
     }
   }
 
-  /** Asks every server, since only the one that a reader is connected to has its latest position. */
+  /**
+   * Asks every server, since only the one that a reader is connected to has its latest position.
+   */
   public static ReaderSurvey collect(ControlClient control, ClusterConfig config) {
-    Map<NodeName, ControlResponse.Readers> responses = control.getReaders(config.servers().stream().map(NodeConfig::name).toList());
+    Map<NodeName, ControlResponse.Readers> responses =
+        control.getReaders(config.servers().stream().map(NodeConfig::name).toList());
     Map<String, NavigableMap<Integer, ReaderProgress>> shardsByName = new TreeMap<>();
     List<Integer> unknownShards = new ArrayList<>();
     for (int shard = 0; shard < config.shardCount(); shard++) {
-      List<ControlResponse.Readers> answers = NodeName.serversOf(shard).stream().filter(responses::containsKey).map(responses::get).toList();
+      List<ControlResponse.Readers> answers =
+          NodeName.serversOf(shard).stream()
+              .filter(responses::containsKey)
+              .map(responses::get)
+              .toList();
       if (answers.isEmpty()) {
         unknownShards.add(shard);
         continue;
       }
-      List<ReaderProgress> candidates = new ArrayList<>(Collections.max(answers, Comparator.comparingLong(ControlResponse.Readers::appliedIndex)).stored());
+      List<ReaderProgress> candidates =
+          new ArrayList<>(
+              Collections.max(
+                      answers, Comparator.comparingLong(ControlResponse.Readers::appliedIndex))
+                  .stored());
       answers.forEach(answer -> candidates.addAll(answer.observed()));
       for (ReaderProgress progress : candidates) {
-        shardsByName.computeIfAbsent(progress.record().name(), _ -> new TreeMap<>()).merge(shard, progress, ReaderSurvey::selectCurrent);
+        shardsByName
+            .computeIfAbsent(progress.record().name(), _ -> new TreeMap<>())
+            .merge(shard, progress, ReaderSurvey::selectCurrent);
       }
     }
-    return new ReaderSurvey(shardsByName.entrySet().stream().map(entry -> new Reader(entry.getKey(), entry.getValue())).toList(), unknownShards);
+    return new ReaderSurvey(
+        shardsByName.entrySet().stream()
+            .map(entry -> new Reader(entry.getKey(), entry.getValue()))
+            .toList(),
+        unknownShards);
   }
 
   /** Prefers a connection to an exit, the slower of two connections, and the later of two exits. */
@@ -81,6 +106,10 @@ public record ReaderSurvey(List<Reader> readers, List<Integer> unknownShards) {
     if (one.isConnected() != other.isConnected()) {
       return one.isConnected() ? first : second;
     }
-    return (one.isConnected() ? one.index() <= other.index() : one.seenMillis() >= other.seenMillis()) ? first : second;
+    return (one.isConnected()
+            ? one.index() <= other.index()
+            : one.seenMillis() >= other.seenMillis())
+        ? first
+        : second;
   }
 }

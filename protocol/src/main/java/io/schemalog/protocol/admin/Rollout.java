@@ -28,6 +28,19 @@ public record Rollout(
     return shards.stream().filter(progress -> progress.state() == state).count();
   }
 
+  /** Says which shards' steps are held and why, or returns null if none is. */
+  public @Nullable String describeHold() {
+    List<ShardProgress> held = shards.stream().filter(ShardProgress::isHeld).toList();
+    return held.isEmpty()
+        ? null
+        : "held on shard "
+            + held.getFirst().shard()
+            + (held.size() > 1 ? " and " + (held.size() - 1) + " more" : "")
+            + ": "
+            + held.getFirst().reason();
+  }
+
+  /** Returns this rollout in {@code newStatus}, in which no step is held yet. */
   public Rollout withStatus(RolloutStatus newStatus, @Nullable SqlException newError) {
     return new Rollout(
         id,
@@ -36,7 +49,9 @@ public record Rollout(
         started || newStatus == RolloutStatus.RUNNING,
         driver,
         epoch,
-        shards,
+        shards.stream()
+            .map(progress -> progress.isHeld() ? progress.withState(progress.state()) : progress)
+            .toList(),
         newError);
   }
 

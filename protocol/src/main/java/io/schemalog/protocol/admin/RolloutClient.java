@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 /** Blocking rollout commands, through a router that reaches the shards. Thread-safe. */
 public final class RolloutClient {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration USAGE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -46,6 +47,19 @@ public final class RolloutClient {
     rpc.callAll(routers, new RouterRequest.GetStatus(), STATUS_TIMEOUT)
         .forEach((router, response) -> statuses.put(router, (RouterResponse.Status) response));
     return statuses;
+  }
+
+  /** Like {@link #getRouterStatuses}, for the recorded uses of {@code subjects}. */
+  public Map<NodeName, RouterResponse.Usage> getUsage(
+      Collection<NodeName> routers, List<UsageSubject> subjects) {
+    Map<NodeName, RouterResponse.Usage> usages = new TreeMap<>();
+    rpc.callAll(routers, new RouterRequest.GetUsage(subjects), USAGE_TIMEOUT)
+        .forEach((router, response) -> {
+          if (response instanceof RouterResponse.Usage usage) {
+            usages.put(router, usage);
+          }
+        });
+    return usages;
   }
 
   /**
@@ -168,7 +182,7 @@ public final class RolloutClient {
   private static RouterResponse.Rollouts awaitRollouts(Future<RouterResponse> call) {
     RouterResponse response = Futures.await(call);
     if (response instanceof RouterResponse.Failed failed) {
-      throw new RolloutException(failed.message());
+      throw new RolloutException(failed.message(), failed.affected());
     }
     return (RouterResponse.Rollouts) response;
   }

@@ -7,6 +7,8 @@ import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.Service;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request to a router. Any can get {@link RouterResponse.Failed}. */
 public sealed interface RouterRequest {
@@ -25,11 +27,7 @@ public sealed interface RouterRequest {
               PauseRollout.class,
               (request, writer) -> writer.writeString(request.id()),
               reader -> new PauseRollout(reader.readString()))
-          .add(
-              6,
-              ResumeRollout.class,
-              (request, writer) -> writer.writeString(request.id()),
-              reader -> new ResumeRollout(reader.readString()))
+          .add(6, ResumeRollout.class, ResumeRollout::encode, ResumeRollout::decode)
           .add(
               7,
               CancelRollout.class,
@@ -39,13 +37,24 @@ public sealed interface RouterRequest {
           .add(9, RepeatableStart.class, RepeatableStart::encode, RepeatableStart::decode)
           .add(10, PreviewRevert.class, PreviewRevert::encode, PreviewRevert::decode)
           .add(11, CompleteRollout.class, CompleteRollout::encode, CompleteRollout::decode)
+          .add(
+              12,
+              GetUsage.class,
+              (request, writer) -> writer.writeList(request.subjects(), UsageSubject::encode),
+              reader -> new GetUsage(reader.readList(UsageSubject::decode)))
           .build();
 
   RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
       new RpcProtocol<>(Service.ROLLOUT, CODEC, RouterResponse.CODEC);
 
-  /** Gets {@link RouterResponse.Status}; all other requests get {@link RouterResponse.Rollouts}. */
+  /**
+   * Gets {@link RouterResponse.Status}; requests about rollouts get {@link
+   * RouterResponse.Rollouts}.
+   */
   record GetStatus() implements RouterRequest {}
+
+  /** Gets the {@link RouterResponse.Usage} that this router has recorded. */
+  record GetUsage(List<UsageSubject> subjects) implements RouterRequest {}
 
   /**
    * Checks a script of DDL statements and, unless {@code dryRun}, starts or queues it.
@@ -53,6 +62,8 @@ public sealed interface RouterRequest {
    * @param duration the time over which the shards are spread; zero changes all at once
    * @param pauseAfter the number of canary shards, or 0
    * @param keepOldNames whether renamed columns keep their old names until {@link CompleteRollout}
+   * @param maxReplicaLag as in {@link RolloutPace}
+   * @param shards the shards to change, or none for all
    */
   record StartRollout(
       String script,
@@ -60,11 +71,23 @@ public sealed interface RouterRequest {
       int pauseAfter,
       boolean allowBreaking,
       boolean dryRun,
-      boolean keepOldNames)
+      boolean keepOldNames,
+      @Nullable Duration maxReplicaLag,
+      List<Integer> shards)
       implements RouterRequest {
     public StartRollout(
         String script, Duration duration, int pauseAfter, boolean allowBreaking, boolean dryRun) {
       this(script, duration, pauseAfter, allowBreaking, dryRun, false);
+    }
+
+    public StartRollout(
+        String script,
+        Duration duration,
+        int pauseAfter,
+        boolean allowBreaking,
+        boolean dryRun,
+        boolean keepOldNames) {
+      this(script, duration, pauseAfter, allowBreaking, dryRun, keepOldNames, null, List.of());
     }
 
     private void encode(ByteWriter writer) {
@@ -74,6 +97,8 @@ public sealed interface RouterRequest {
       writer.writeBoolean(allowBreaking);
       writer.writeBoolean(dryRun);
       writer.writeBoolean(keepOldNames);
+      RolloutPace.encodeOptional(maxReplicaLag, writer);
+      writer.writeList(shards, (shard, _) -> writer.writeVarInt(shard));
     }
 
     private static StartRollout decode(ByteReader reader) {
@@ -83,7 +108,9 @@ public sealed interface RouterRequest {
           reader.readVarInt(),
           reader.readBoolean(),
           reader.readBoolean(),
-          reader.readBoolean());
+          reader.readBoolean(),
+          RolloutPace.decodeOptional(reader),
+          reader.readList(ByteReader::readVarInt));
     }
   }
 
@@ -107,7 +134,26 @@ public sealed interface RouterRequest {
   /** Answered once no further shard can save the change. */
   record PauseRollout(String id) implements RouterRequest {}
 
-  record ResumeRollout(String id) implements RouterRequest {}
+  /** Also replaces those parts of the {@link RolloutPace} that are not null. */
+  record ResumeRollout(String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag)
+      implements RouterRequest {
+    public ResumeRollout(String id) {
+      this(id, null, null);
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeString(id);
+      RolloutPace.encodeOptional(duration, writer);
+      RolloutPace.encodeOptional(maxReplicaLag, writer);
+    }
+
+    private static ResumeRollout decode(ByteReader reader) {
+      return new ResumeRollout(
+          reader.readString(),
+          RolloutPace.decodeOptional(reader),
+          RolloutPace.decodeOptional(reader));
+    }
+  }
 
   /** Answered once no further shard can save the change. */
   record CancelRollout(String id) implements RouterRequest {}

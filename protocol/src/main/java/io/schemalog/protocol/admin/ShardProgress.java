@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param completedStatements how many leading statements are known to be finished
  * @param position where the last of its statements was saved, once the state is SAVED
- * @param reason why it failed, once the state is FAILED
+ * @param reason why it failed if the state is FAILED, and otherwise why its step is held
  */
 public record ShardProgress(
     int shard,
@@ -33,6 +33,16 @@ public record ShardProgress(
 
   public ShardProgress withState(State newState) {
     return new ShardProgress(shard, newState, completedStatements, null, null);
+  }
+
+  /** Returns this progress with its step held for {@code holdReason}. */
+  public ShardProgress withHold(String holdReason) {
+    return new ShardProgress(
+        shard, state == State.FAILED ? State.QUEUED : state, completedStatements, null, holdReason);
+  }
+
+  public boolean isHeld() {
+    return reason != null && state != State.FAILED;
   }
 
   void encode(ByteWriter writer) {

@@ -53,9 +53,7 @@ public final class Settings {
   private static final Map<String, Setting<?>> DECLARED = new LinkedHashMap<>();
 
   public static final Setting<Duration> LOG_RETENTION =
-      declare(
-          Setting.ofDuration(
-              "log_retention", "24h", "Age after which log and history are pruned."));
+      declare(Setting.ofDuration("log_retention", "24h", "Age after which the log is pruned."));
   public static final Setting<Long> LOG_SIZE_LIMIT =
       declare(
           Setting.ofSize(

@@ -62,8 +62,12 @@ public sealed interface ControlRequest {
               (request, writer) -> writer.writeStrings(request.rolloutIds()),
               reader -> new ReleaseRollouts(reader.readStrings()))
           .add(30, ListReaders.class, (_, _) -> {}, _ -> new ListReaders())
-.add(31, GetDefinitionAtTime.class, GetDefinitionAtTime::encode, GetDefinitionAtTime::decode)
-.build();
+          .add(
+              31,
+              GetDefinitionAtTime.class,
+              GetDefinitionAtTime::encode,
+              GetDefinitionAtTime::decode)
+          .build();
 
   RpcProtocol<ControlRequest, ControlResponse> PROTOCOL =
       new RpcProtocol<>(Service.CONTROL, CODEC, ControlResponse.CODEC);
@@ -242,29 +246,29 @@ public sealed interface ControlRequest {
   }
 
   /**
- * Primary. Gets {@link ControlResponse.Tables} with the version in effect at {@code timeMillis}, or
- * with none if the table did not exist; or {@link ControlResponse.PositionPruned}.
- */
-record GetDefinitionAtTime(String table, long timeMillis) implements ControlRequest {
-private void encode(ByteWriter writer) {
-writer.writeString(table);
-writer.writeLong(timeMillis);
-}
+   * Primary. Gets {@link ControlResponse.Tables} with the version in effect at {@code timeMillis},
+   * or with none if the table did not exist; or {@link ControlResponse.PositionPruned}.
+   */
+  record GetDefinitionAtTime(String table, long timeMillis) implements ControlRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeString(table);
+      writer.writeLong(timeMillis);
+    }
 
-private static GetDefinitionAtTime decode(ByteReader reader) {
-return new GetDefinitionAtTime(reader.readString(), reader.readLong());
-}
-}
+    private static GetDefinitionAtTime decode(ByteReader reader) {
+      return new GetDefinitionAtTime(reader.readString(), reader.readLong());
+    }
+  }
 
-/** Any server. Gets {@link ControlResponse.Readers}. */
-record ListReaders() implements ControlRequest {}
+  /** Any server. Gets {@link ControlResponse.Readers}. */
+  record ListReaders() implements ControlRequest {}
 
-/** Any server. Sets its apply delay until it restarts. Gets {@link ControlResponse.Done}. */
+  /** Any server. Sets its apply delay until it restarts. Gets {@link ControlResponse.Done}. */
   record SetApplyDelay(long delayMillis) implements ControlRequest {}
 
   /**
-   * Primary. Drops the log before {@code through}. Gets {@link ControlResponse.Done} or
-   * {@link ControlResponse.ForeignPosition}.
+   * Primary. Drops the log before {@code through}. Gets {@link ControlResponse.Done} or {@link
+   * ControlResponse.ForeignPosition}.
    */
   record Prune(LogPosition through) implements ControlRequest {}
 

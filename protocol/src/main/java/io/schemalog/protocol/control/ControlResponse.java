@@ -73,7 +73,7 @@ public sealed interface ControlResponse {
               (response, writer) -> writer.writeStrings(response.ids()),
               reader -> new RolloutIds(reader.readStrings()))
           .add(30, Readers.class, Readers::encode, Readers::decode)
-.build();
+          .build();
 
   /** The request took effect. */
   record Done() implements ControlResponse {}
@@ -249,18 +249,19 @@ public sealed interface ControlResponse {
   }
 
   /**
- * One page of saved changes, oldest first. The items of one change are never split.
- *
- * @param lastEvicted the latest change that the shard no longer keeps, or null if it keeps all
- */
-  record History(List<HistoryItem> items, boolean hasMore, @Nullable LogPosition lastEvicted) implements ControlResponse {
+   * One page of saved changes, oldest first. The items of one change are never split.
+   *
+   * @param lastEvicted the latest change that the shard no longer keeps, or null if it keeps all
+   */
+  record History(List<HistoryItem> items, boolean hasMore, @Nullable LogPosition lastEvicted)
+      implements ControlResponse {
     private void encode(ByteWriter writer) {
       writer.writeVarInt(items.size());
       for (int index = 0; index < items.size(); index++) {
         items.get(index).encode(index == 0 ? null : items.get(index - 1), writer);
       }
       writer.writeBoolean(hasMore);
-writer.writeNullable(lastEvicted, LogPosition::encode);
+      writer.writeNullable(lastEvicted, LogPosition::encode);
     }
 
     private static History decode(ByteReader reader) {
@@ -268,29 +269,36 @@ writer.writeNullable(lastEvicted, LogPosition::encode);
       for (int count = reader.readLength(); count > 0; count--) {
         items.add(HistoryItem.decode(items.isEmpty() ? null : items.getLast(), reader));
       }
-      return new History(Collections.unmodifiableList(items), reader.readBoolean(), reader.readNullable(LogPosition::decode));
+      return new History(
+          Collections.unmodifiableList(items),
+          reader.readBoolean(),
+          reader.readNullable(LogPosition::decode));
     }
   }
 
   /**
- * The stream readers that one server knows of.
- *
- * @param stored what the shard's log has through {@code appliedIndex}
- * @param observed the server's connected readers, and those whose exit is not logged yet
- */
-record Readers(long appliedIndex, List<ReaderProgress> stored, List<ReaderProgress> observed) implements ControlResponse {
-private void encode(ByteWriter writer) {
-writer.writeVarLong(appliedIndex);
-writer.writeList(stored, ReaderProgress::encode);
-writer.writeList(observed, ReaderProgress::encode);
-}
+   * The stream readers that one server knows of.
+   *
+   * @param stored what the shard's log has through {@code appliedIndex}
+   * @param observed the server's connected readers, and those whose exit is not logged yet
+   */
+  record Readers(long appliedIndex, List<ReaderProgress> stored, List<ReaderProgress> observed)
+      implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(appliedIndex);
+      writer.writeList(stored, ReaderProgress::encode);
+      writer.writeList(observed, ReaderProgress::encode);
+    }
 
-private static Readers decode(ByteReader reader) {
-return new Readers(reader.readVarLong(), reader.readList(ReaderProgress::decode), reader.readList(ReaderProgress::decode));
-}
-}
+    private static Readers decode(ByteReader reader) {
+      return new Readers(
+          reader.readVarLong(),
+          reader.readList(ReaderProgress::decode),
+          reader.readList(ReaderProgress::decode));
+    }
+  }
 
-/** The position precedes {@code oldest}, the earliest one that is retained. */
+  /** The position precedes {@code oldest}, the earliest one that is retained. */
   record PositionPruned(LogPosition oldest) implements ControlResponse {}
 
   /** The position is not in this shard's log: it has another shard or term, or is past the end. */

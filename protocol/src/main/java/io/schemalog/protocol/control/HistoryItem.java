@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint null if the change removed the name
  */
 public record HistoryItem(
-    LogPosition position, long timeMillis, String table,
+    LogPosition position,
+    long timeMillis,
+    String table,
     @Nullable Fingerprint fingerprint,
     String ddl,
     @Nullable String rolloutId) {
   /** Omits the DDL text if {@code previous} has it, as the items of one long statement do. */
   void encode(@Nullable HistoryItem previous, ByteWriter writer) {
     position.encode(writer);
-writer.writeVarLong(timeMillis);
+    writer.writeVarLong(timeMillis);
     writer.writeString(table);
     writer.writeNullable(fingerprint, Fingerprint::encode);
     writer.writeNullableString(previous != null && previous.ddl.equals(ddl) ? null : ddl);
@@ -29,7 +31,8 @@ writer.writeVarLong(timeMillis);
 
   static HistoryItem decode(@Nullable HistoryItem previous, ByteReader reader) {
     return new HistoryItem(
-        LogPosition.decode(reader), reader.readVarLong(),
+        LogPosition.decode(reader),
+        reader.readVarLong(),
         reader.readString(),
         reader.readNullable(Fingerprint::decode),
         reader.readBoolean() || previous == null ? reader.readString() : previous.ddl,

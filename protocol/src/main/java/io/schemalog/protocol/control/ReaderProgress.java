@@ -1,15 +1,17 @@
 package io.schemalog.protocol.control;
 
 import io.schemalog.codec.ByteReader;
-import org.jspecify.annotations.Nullable;
 import io.schemalog.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A reader's position on one shard, compared with the shard's log now.
  *
  * @param unpassedChange the rollout id, or else the position, of the first schema change of its
  *     tables that it has not passed
  */
-public record ReaderProgress(ReaderRecord record, long lagMillis, Retention retention, @Nullable String unpassedChange) {
+public record ReaderProgress(
+    ReaderRecord record, long lagMillis, Retention retention, @Nullable String unpassedChange) {
   /** Whether the reader can resume, from best to worst. */
   public enum Retention {
     RETAINED,
@@ -26,6 +28,10 @@ public record ReaderProgress(ReaderRecord record, long lagMillis, Retention rete
   }
 
   static ReaderProgress decode(ByteReader reader) {
-    return new ReaderProgress(ReaderRecord.decode(reader), reader.readVarLong(), Retention.valueOf(reader.readString()), reader.readNullableString());
+    return new ReaderProgress(
+        ReaderRecord.decode(reader),
+        reader.readVarLong(),
+        Retention.valueOf(reader.readString()),
+        reader.readNullableString());
   }
 }

@@ -1,9 +1,10 @@
 package io.schemalog.protocol.control;
 
-import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.stream.TableFilter;
+
 /**
  * A named stream reader's position on one shard, as a server last saw it. It is stored as a system
  * record.
@@ -11,7 +12,13 @@ import io.schemalog.codec.MalformedDataException;
  * @param index the last log entry that its consumer had taken
  * @param lagMillis its lag at {@code seenMillis}
  */
-public record ReaderRecord(String name, TableFilter filter, long index, long seenMillis, long lagMillis, boolean isConnected) {
+public record ReaderRecord(
+    String name,
+    TableFilter filter,
+    long index,
+    long seenMillis,
+    long lagMillis,
+    boolean isConnected) {
   /** The name of a {@code stream} command that gives none. It is not stored. */
   public static final String DEFAULT_NAME = "stream";
 
@@ -34,7 +41,10 @@ public record ReaderRecord(String name, TableFilter filter, long index, long see
     ByteWriter writer = new ByteWriter();
     writer.writeVarInt(FORMAT_VERSION);
     encode(writer);
-    return writer.size() <= MAX_STORED_BYTES ? writer.toByteArray() : new ReaderRecord(name, TableFilter.ALL, index, seenMillis, lagMillis, isConnected).toBytes();
+    return writer.size() <= MAX_STORED_BYTES
+        ? writer.toByteArray()
+        : new ReaderRecord(name, TableFilter.ALL, index, seenMillis, lagMillis, isConnected)
+            .toBytes();
   }
 
   public static ReaderRecord fromRecord(SystemRecord record) {
@@ -56,6 +66,12 @@ public record ReaderRecord(String name, TableFilter filter, long index, long see
   }
 
   static ReaderRecord decode(ByteReader reader) {
-    return new ReaderRecord(reader.readString(), TableFilter.decode(reader), reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+    return new ReaderRecord(
+        reader.readString(),
+        TableFilter.decode(reader),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBoolean());
   }
 }

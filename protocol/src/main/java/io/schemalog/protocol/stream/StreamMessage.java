@@ -147,10 +147,10 @@ public sealed interface StreamMessage {
    *     on this connection is below this
    * @param oldestUnpolledMillis the log timestamp of the oldest received record that the consumer
    *     has not polled, or {@link #NONE_UNPOLLED}
- * @param polledIndex the last entry that the consumer has polled, or {@link #NONE_POLLED}
+   * @param polledIndex the last entry that the consumer has polled, or {@link #NONE_POLLED}
    */
   record Credit(long limit, long oldestUnpolledMillis, long polledIndex) implements Request {
-public static final long NONE_POLLED = -1;
+    public static final long NONE_POLLED = -1;
     public static final long NONE_UNPOLLED = 0;
 
     /** The longest time between two credits of a reader whose process runs. */
@@ -159,11 +159,12 @@ public static final long NONE_POLLED = -1;
     private void encode(ByteWriter writer) {
       writer.writeSignedVarLong(limit);
       writer.writeVarLong(oldestUnpolledMillis);
-writer.writeSignedVarLong(polledIndex);
+      writer.writeSignedVarLong(polledIndex);
     }
 
     private static Credit decode(ByteReader reader) {
-      return new Credit(reader.readSignedVarLong(), reader.readVarLong(), reader.readSignedVarLong());
+      return new Credit(
+          reader.readSignedVarLong(), reader.readVarLong(), reader.readSignedVarLong());
     }
   }
 

@@ -6,6 +6,8 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.AliasChange;
@@ -28,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * unless that is allowed. Shards with equal definitions are resolved once.
  *
  * @param notes what the operator should know: the breaking changes that were allowed
+ * @param affected the tables and columns that the statements drop, rename or narrow
  */
-record RolloutCheck(List<String> notes, ColumnAlignment alignment) {
+record RolloutCheck(List<String> notes, ColumnAlignment alignment, List<UsageSubject> affected) {
   private static final int MAX_LISTED_CHANGES = 50;
 
   /** Equal for shards on which a script resolves alike. */
@@ -51,6 +54,35 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment) {
 
   /** Throws a {@link SqlException} that names the shard and the reason if the check fails. */
   static RolloutCheck run(RolloutContext context, RolloutPlan plan) {
+    RolloutCheck check = inspectShards(context, plan);
+    if (check.isRefused(plan)) {
+      throw new SqlException(SqlError.ROLLOUT_STOPPED, check.describeRefusal());
+    }
+    return check;
+  }
+
+  /**
+   * Like {@link #run}, but refuses a breaking change with a {@link RolloutException} that lists
+   * what it affects.
+   */
+  static RolloutCheck runDry(RolloutContext context, RolloutPlan plan) {
+    RolloutCheck check = inspectShards(context, plan);
+    if (check.isRefused(plan)) {
+      throw new RolloutException(check.describeRefusal(), check.affected);
+    }
+    return check;
+  }
+
+  private boolean isRefused(RolloutPlan plan) {
+    return !notes.isEmpty() && !plan.spec().allowBreaking();
+  }
+
+  private String describeRefusal() {
+    return "the change can break running applications or consumers; pass --allow-breaking to run it\n  "
+        + String.join("\n  ", notes);
+  }
+
+  private static RolloutCheck inspectShards(RolloutContext context, RolloutPlan plan) {
     Map<Group, Members> groups = new LinkedHashMap<>();
     ColumnAlignment.Builder alignment = new ColumnAlignment.Builder();
     context
@@ -73,8 +105,10 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment) {
               }
             });
     Set<String> breakingChanges = new LinkedHashSet<>();
+    Set<UsageSubject> affected = new LinkedHashSet<>();
     groups.forEach((group, members) ->
-        resolveScript(group.script(), members, context.scheduler().now(), breakingChanges));
+        resolveScript(
+            group.script(), members, context.scheduler().now(), breakingChanges, affected));
     List<String> notes =
         new ArrayList<>(
             breakingChanges.stream()
@@ -84,13 +118,12 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment) {
     if (breakingChanges.size() > MAX_LISTED_CHANGES) {
       notes.add("and " + (breakingChanges.size() - MAX_LISTED_CHANGES) + " more breaking changes");
     }
-    if (!notes.isEmpty() && !plan.spec().allowBreaking()) {
-      throw new SqlException(
-          SqlError.ROLLOUT_STOPPED,
-          "the change can break running applications or consumers; pass --allow-breaking to run it\n  "
-              + String.join("\n  ", notes));
-    }
-    return new RolloutCheck(notes, alignment.build());
+    // Aligning only some shards could set their columns apart from those of the others.
+    boolean coversCluster =
+        plan.scriptsByShard().size() == context.shardCount()
+            || plan.spec().origin() == RolloutSpec.Origin.REVERT;
+    return new RolloutCheck(
+        notes, coversCluster ? alignment.build() : ColumnAlignment.NONE, List.copyOf(affected));
   }
 
   private static Map<String, TableVersion> inspectShard(
@@ -117,13 +150,21 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment) {
   }
 
   private static void resolveScript(
-      ParsedScript script, Members members, Instant now, Set<String> breakingChanges) {
+      ParsedScript script,
+      Members members,
+      Instant now,
+      Set<String> breakingChanges,
+      Set<UsageSubject> affected) {
     InMemorySchema schema = new InMemorySchema(members.tables());
     for (ParsedScript.Step step : script.steps()) {
       try {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
         BreakingChanges.find(schema.getTables(), changes)
             .forEach(change -> breakingChanges.add(change.description()));
+        BreakingChanges.forEachAffected(
+            schema.getTables(),
+            changes,
+            (table, column) -> affected.add(new UsageSubject(table, column)));
         if (script.aliasStepCount() > 0) {
           step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
         }

@@ -4,6 +4,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
@@ -46,11 +47,13 @@ final class RolloutCommands {
                 new RolloutSpec.Statement(
                     script.statements().size() > 1 ? statement.line() : 0, statement.sql()))
             .toList();
+    checkShards(request);
     RolloutPlan plan =
         RolloutPlan.create(
             RolloutSpec.Origin.COMMAND,
             statements,
-            request.duration(),
+            request.shards(),
+            new RolloutPace(request.duration(), request.maxReplicaLag()),
             request.pauseAfter(),
             request.allowBreaking(),
             request.keepOldNames(),
@@ -58,15 +61,17 @@ final class RolloutCommands {
     List<String> notes = new ArrayList<>();
     script.describeSkippedStatements().ifPresent(skipped -> notes.add("not run: " + skipped));
     if (request.dryRun()) {
-      notes.addAll(RolloutCheck.run(context, plan).notes());
+      RolloutCheck check = RolloutCheck.runDry(context, plan);
+      notes.addAll(check.notes());
       notes.add(
           ddl.size()
               + " statement(s) on "
               + plan.spec().tables().size()
-              + " table(s) resolve on all "
-              + shardCount
+              + " table(s) resolve on "
+              + (request.shards().isEmpty() ? "all " : "the named ")
+              + plan.scriptsByShard().size()
               + " shards; rows were not checked and nothing was changed");
-      return new RouterResponse.Rollouts(List.of(), notes);
+      return new RouterResponse.Rollouts(List.of(), notes, check.affected());
     }
     RouterResponse.Rollouts submitted =
         controller.submit(
@@ -77,13 +82,29 @@ final class RolloutCommands {
     return new RouterResponse.Rollouts(submitted.rollouts(), notes);
   }
 
+  private void checkShards(RouterRequest.StartRollout request) {
+    for (int shard : request.shards()) {
+      if (shard < 0 || shard >= shardCount) {
+        throw new RolloutException(
+            "shard " + shard + " does not exist: the cluster has shards 0 to " + (shardCount - 1));
+      }
+    }
+    if (request.keepOldNames()
+        && !request.shards().isEmpty()
+        && Set.copyOf(request.shards()).size() < shardCount) {
+      throw new RolloutException(
+          "--keep-old-names needs all shards, so that both names work everywhere; use --pause-after for a canary");
+    }
+  }
+
   /** Runs a session's statement on all shards; throws a {@link SqlException} unless all save it. */
   void runStatement(String sql, BooleanSupplier isDisconnected) {
     RolloutPlan plan =
         RolloutPlan.create(
             RolloutSpec.Origin.SESSION,
             List.of(new RolloutSpec.Statement(0, sql)),
-            Duration.ZERO,
+            List.of(),
+            new RolloutPace(Duration.ZERO, null),
             0,
             /* allowBreaking= */ true,
             /* keepOldNames= */ false,
@@ -130,17 +151,28 @@ final class RolloutCommands {
     return controller.waitUntil(id, status -> status != RolloutStatus.PAUSING);
   }
 
-  Rollout resume(String id) {
+  Rollout resume(RouterRequest.ResumeRollout request) {
+    String id = request.id();
     store.requireNotReverted(id);
-    return controller.changeStatus(
+    if (request.duration() == null && request.maxReplicaLag() == null) {
+      return controller.changeStatus(id, RolloutCommands::getResumedStatus);
+    }
+    return controller.changePace(
         id,
-        rollout ->
-            switch (rollout.status()) {
-              case PAUSING, PAUSED, FAILED ->
-                  rollout.started() ? RolloutStatus.RUNNING : RolloutStatus.QUEUED;
-              case QUEUED, RUNNING -> rollout.status();
-              case CANCELLING, CANCELLED, REJECTED, DONE -> throw createRefusal("resume", rollout);
-            });
+        RolloutCommands::getResumedStatus,
+        pace ->
+            new RolloutPace(
+                Objects.requireNonNullElse(request.duration(), pace.duration()),
+                request.maxReplicaLag() != null ? request.maxReplicaLag() : pace.maxReplicaLag()));
+  }
+
+  private static RolloutStatus getResumedStatus(Rollout rollout) {
+    return switch (rollout.status()) {
+      case PAUSING, PAUSED, FAILED ->
+          rollout.started() ? RolloutStatus.RUNNING : RolloutStatus.QUEUED;
+      case QUEUED, RUNNING -> rollout.status();
+      case CANCELLING, CANCELLED, REJECTED, DONE -> throw createRefusal("resume", rollout);
+    };
   }
 
   Rollout cancel(String id) {
@@ -171,9 +203,10 @@ final class RolloutCommands {
     if (!dryRun) {
       return controller.submit(completion, "completion of " + id, null);
     }
-    List<String> notes = new ArrayList<>(RolloutCheck.run(context, completion).notes());
+    RolloutCheck check = RolloutCheck.runDry(context, completion);
+    List<String> notes = new ArrayList<>(check.notes());
     notes.add("nothing was changed");
-    return new RouterResponse.Rollouts(List.of(), notes);
+    return new RouterResponse.Rollouts(List.of(), notes, check.affected());
   }
 
   /**

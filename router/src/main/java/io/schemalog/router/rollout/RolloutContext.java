@@ -1,4 +1,17 @@
 package io.schemalog.router.rollout;
 
-/** Everything outside the router that its rollout code depends on. */
-record RolloutContext(PrimaryCaller control, Scheduler scheduler, int shardCount) {}
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlResponse;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/**
+ * Everything outside the router that its rollout code depends on.
+ *
+ * @param serverStatuses blocks, and gives the statuses of those servers of a shard that answer
+ */
+record RolloutContext(
+    PrimaryCaller control,
+    IntFunction<Map<NodeName, ControlResponse.Status>> serverStatuses,
+    Scheduler scheduler,
+    int shardCount) {}

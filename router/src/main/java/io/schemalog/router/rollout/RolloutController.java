@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,6 +157,26 @@ final class RolloutController {
       Optional<Rollout> updated = takeOver(stored, rollout.withStatus(status, null), plan);
       if (updated.isPresent()) {
         return updated.get();
+      }
+    }
+  }
+
+  /** Like {@link #changeStatus}, but also changes the pace, and so always begins a new epoch. */
+  Rollout changePace(
+      String id, Function<Rollout, RolloutStatus> transition, UnaryOperator<RolloutPace> change) {
+    RolloutPlan plan = loadPlan(id);
+    while (true) {
+      RolloutStore.Stored stored = store.get(id);
+      Rollout next =
+          stored
+              .rollout()
+              .withStatus(transition.apply(stored.rollout()), null)
+              .withDriver(routerName);
+      Optional<RolloutStore.Stored> updated =
+          store.updatePace(stored, next, change.apply(store.getPace(id, plan.spec())));
+      if (updated.isPresent()) {
+        startDriver(updated.get(), plan);
+        return next;
       }
     }
   }

@@ -4,6 +4,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -206,16 +208,25 @@ final class RolloutDriver {
     int endIndex =
         listUnsaved(shards.subList(0, canaryCount)).isEmpty() ? shards.size() : canaryCount;
     List<ShardProgress> targets = listUnsaved(shards.subList(0, endIndex));
-    boolean isPaced = !plan.spec().duration().isZero();
-    Duration interval = plan.spec().duration().dividedBy(shards.size());
+    RolloutPace pace = epoch > FIRST_EPOCH ? store.getPace(id, plan.spec()) : plan.spec().pace();
+    ReplicaLagGate gate = new ReplicaLagGate(context, lease, pace.maxReplicaLag());
+    boolean isPaced = !pace.duration().isZero();
+    Duration interval = pace.duration().dividedBy(shards.size());
     AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
-    long start = scheduler.nanoTime();
+    AtomicLong start = new AtomicLong(scheduler.nanoTime());
     scheduler.forEachConcurrently(
         IntStream.range(0, targets.size()).boxed().toList(),
         isPaced ? 1 : RolloutPlan.MAX_CONCURRENT_SHARDS,
         index -> {
           if (failure.get() == null) {
-            lease.sleep(interval.multipliedBy(index).minusNanos(scheduler.nanoTime() - start));
+            lease.sleep(
+                interval.multipliedBy(index).minusNanos(scheduler.nanoTime() - start.get()));
+            if (gate.waitForReplica(targets.get(index), () -> failure.get() != null)) {
+              // The later shards keep their intervals, instead of catching up in a burst.
+              start.set(scheduler.nanoTime() - interval.multipliedBy(index).toNanos());
+            }
+          }
+          if (failure.get() == null) {
             migrateShard(targets.get(index), isPaced, endIndex)
                 .ifPresent(error -> failure.compareAndSet(null, error));
           }

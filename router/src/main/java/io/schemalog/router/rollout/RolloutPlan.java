@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** A {@link RolloutSpec} with the parsed script of each shard. */
@@ -20,11 +22,15 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
   /** Bounds the heap that the shards' responses take together. */
   private static final int MAX_CONCURRENT_TABLES = 20_000;
 
-  /** Returns the plan that runs {@code statements} on every shard. */
+  /**
+   * Returns the plan that runs {@code statements} on {@code selectedShards}, or on all if that is
+   * empty.
+   */
   static RolloutPlan create(
       RolloutSpec.Origin origin,
       List<RolloutSpec.Statement> statements,
-      Duration duration,
+      List<Integer> selectedShards,
+      RolloutPace pace,
       int pauseAfter,
       boolean allowBreaking,
       boolean keepOldNames,
@@ -34,7 +40,10 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
     RolloutAliases aliases =
         keepOldNames ? new RolloutAliases(ddl.listColumnRenames(), false) : RolloutAliases.NONE;
     ParsedScript parsed = ddl.withAliases(aliases);
-    List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
+    List<Integer> shards =
+        selectedShards.isEmpty()
+            ? IntStream.range(0, shardCount).boxed().toList()
+            : List.copyOf(new TreeSet<>(selectedShards));
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     shards.forEach(shard -> scriptsByShard.put(shard, parsed));
     return new RolloutPlan(
@@ -42,7 +51,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             origin,
             List.of(new RolloutSpec.Script(shards, statements)),
             ParsedScript.listTableNames(parsed.steps()),
-            duration,
+            pace,
             pauseAfter,
             allowBreaking,
             rules.databaseCollation(),
@@ -75,7 +84,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             RolloutSpec.Origin.REVERT,
             List.of(new RolloutSpec.Script(shards, List.of())),
             spec.tables(),
-            duration,
+            new RolloutPace(duration, null),
             0,
             allowBreaking,
             spec.defaultCollation(),
@@ -93,7 +102,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             List.of(
                 new RolloutSpec.Script(IntStream.range(0, shardCount).boxed().toList(), List.of())),
             removal.renames().stream().map(ColumnRename::table).distinct().toList(),
-            Duration.ZERO,
+            new RolloutPace(Duration.ZERO, null),
             0,
             true,
             DdlRules.forCluster(shardCount).databaseCollation(),

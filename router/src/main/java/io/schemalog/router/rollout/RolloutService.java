@@ -11,6 +11,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.router.usage.RouterUsage;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.tracker.ClusterView;
 import java.io.UncheckedIOException;
@@ -34,14 +35,18 @@ public final class RolloutService implements SchemaChangeService {
   private final RolloutStore store;
   private final RolloutController controller;
   private final RolloutCommands commands;
+  private final RouterUsage usage;
 
-  public RolloutService(NettyEventLoop controlLoop, NodeName router, ClusterView view) {
+  public RolloutService(
+      NettyEventLoop controlLoop, NodeName router, ClusterView view, RouterUsage usage) {
+    this.usage = usage;
     loop = controlLoop;
     this.view = view;
     ControlClient control = new ControlClient(controlLoop);
     context =
         new RolloutContext(
             control::callPrimary,
+            shard -> control.getStatuses(NodeName.serversOf(shard)),
             new VirtualThreadScheduler(),
             controlLoop.getDirectory().config().shardCount());
     store = new RolloutStore(context);
@@ -127,7 +132,7 @@ public final class RolloutService implements SchemaChangeService {
         case RouterRequest.ListRollouts _ -> new RouterResponse.Rollouts(store.list(), List.of());
         case RouterRequest.GetRollout get -> describe(store.get(get.id()).rollout());
         case RouterRequest.PauseRollout pause -> describe(commands.pause(pause.id()));
-        case RouterRequest.ResumeRollout resume -> describe(commands.resume(resume.id()));
+        case RouterRequest.ResumeRollout resume -> describe(commands.resume(resume));
         case RouterRequest.CancelRollout cancel -> describe(commands.cancel(cancel.id()));
         case RouterRequest.RevertRollout revert ->
             commands.revert(revert.id(), revert.duration(), revert.allowBreaking());
@@ -135,9 +140,12 @@ public final class RolloutService implements SchemaChangeService {
             commands.complete(complete.id(), complete.dryRun());
         case RouterRequest.PreviewRevert preview ->
             commands.previewRevert(preview.id(), preview.allowBreaking());
+        case RouterRequest.GetUsage get -> usage.collectUsage(get.subjects());
         case RouterRequest.GetStatus _ -> throw new AssertionError("answered on the loop");
       };
-    } catch (RolloutException | SqlException | UncheckedIOException e) {
+    } catch (RolloutException e) {
+      return new RouterResponse.Failed(String.valueOf(e.getMessage()), e.getAffected());
+    } catch (SqlException | UncheckedIOException e) {
       return new RouterResponse.Failed(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       LOG.error("a rollout command failed", e);

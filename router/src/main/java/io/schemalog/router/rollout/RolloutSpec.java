@@ -3,6 +3,7 @@ package io.schemalog.router.rollout;
 import io.schemalog.catalog.Collation;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.admin.RolloutPace;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What a rollout does. Stored once and never changed.
  *
  * @param tables every table name that its statements touch
+ * @param pace the pace at its start, which {@code resume} can override
  * @param pauseAfter the number of canary shards, or 0
  * @param defaultCollation the collation of a new table that declares none
  * @param revertedId the rollout that it undoes. Such a revert has shards, but no statements.
@@ -20,7 +22,7 @@ record RolloutSpec(
     Origin origin,
     List<Script> scripts,
     List<String> tables,
-    Duration duration,
+    RolloutPace pace,
     int pauseAfter,
     boolean allowBreaking,
     Collation defaultCollation,
@@ -69,7 +71,7 @@ record RolloutSpec(
     writer.writeString(origin.name());
     writer.writeList(scripts, Script::encode);
     writer.writeStrings(tables);
-    writer.writeVarLong(duration.toMillis());
+    pace.encode(writer);
     writer.writeVarInt(pauseAfter);
     writer.writeBoolean(allowBreaking);
     writer.writeString(defaultCollation.name());
@@ -83,7 +85,9 @@ record RolloutSpec(
         Origin.valueOf(reader.readString()),
         reader.readList(Script::decode),
         reader.readStrings(),
-        Duration.ofMillis(reader.readVarLong()),
+        formatVersion == 1
+            ? new RolloutPace(Duration.ofMillis(reader.readVarLong()), null)
+            : RolloutPace.decode(reader),
         reader.readVarInt(),
         reader.readBoolean(),
         formatVersion == 1 ? FORMAT_1_COLLATION : new Collation(reader.readString()),

@@ -9,6 +9,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -50,6 +51,8 @@ final class RolloutStore {
     /** Written only in format 1, as SQL. It marks a rollout that started in that format. */
     UNDO,
     FLOORS,
+    /** The pace that a {@code resume} has set. */
+    PACE,
     REVERTED,
     STATE
   }
@@ -188,6 +191,18 @@ final class RolloutStore {
         expected,
         rollout,
         List.of(createUpdate(Kind.FLOORS, rollout.id(), encode(check.alignment()::encode))));
+  }
+
+  /** Like {@link #update}, and replaces the pace. */
+  Optional<Stored> updatePace(Stored expected, Rollout rollout, RolloutPace pace) {
+    return update(
+        expected, rollout, List.of(createUpdate(Kind.PACE, rollout.id(), encode(pace::encode))));
+  }
+
+  RolloutPace getPace(String id, RolloutSpec spec) {
+    return findRecord(Kind.PACE, id)
+        .map(record -> decode(record, RolloutPace::decode))
+        .orElse(spec.pace());
   }
 
   private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> updates) {

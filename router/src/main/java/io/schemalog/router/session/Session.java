@@ -21,6 +21,7 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
+import io.schemalog.router.usage.ClientLabel;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.parser.SqlLexer;
@@ -89,6 +90,7 @@ final class Session implements SessionHandler {
 
   private final SessionContext context;
   private final ClientConnection connection;
+  private final ClientLabel client;
   private SessionState state;
   private final BackgroundParser backgroundParser;
 
@@ -98,6 +100,8 @@ final class Session implements SessionHandler {
   Session(SessionContext context, ClientConnection connection) {
     this.context = context;
     this.connection = connection;
+    this.client =
+        context.getUsage().getLabel(connection.getHostAddress(), connection.getAttributes());
     this.backgroundParser = new BackgroundParser(context.getRouter().getContext(), connection);
     this.state = new SessionState(context.getRouter(), connection);
   }
@@ -259,6 +263,9 @@ final class Session implements SessionHandler {
         new QueryOptions(
             target, target.replica() ? null : transaction, connection.countsFoundRows());
     context.getRouter().execute(query, options, outcome -> sendOutcome(query, outcome));
+    context
+        .getUsage()
+        .recordUse(query.tableName(), query.getColumnReferences(), client, query.getTimeMillis());
   }
 
   private Query applyVariables(Query query) {

@@ -13,6 +13,7 @@ import io.schemalog.mysql.server.SessionHandler;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.router.usage.UsageRecorder;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.QueryParser;
@@ -33,6 +34,7 @@ public final class SessionContext {
   private final QueryParser parser;
   private final SchemaChangeService schemaChanges;
   private final MetadataService metadata;
+  private final UsageRecorder usage;
 
   /** Weak keys, so that the plan cache's bound holds here too. */
   private final Map<QueryPlan, ResultLayout> layouts = new WeakHashMap<>();
@@ -42,7 +44,11 @@ public final class SessionContext {
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   public SessionContext(
-      QueryRouter router, SchemaChangeService schemaChanges, MetadataService metadata) {
+      QueryRouter router,
+      SchemaChangeService schemaChanges,
+      MetadataService metadata,
+      UsageRecorder usage) {
+    this.usage = usage;
     this.router = router;
     this.parser = new QueryParser(router.getContext().plans(), InstantSource.system());
     this.schemaChanges = schemaChanges;
@@ -90,6 +96,10 @@ public final class SessionContext {
 
   MetadataService getMetadata() {
     return metadata;
+  }
+
+  UsageRecorder getUsage() {
+    return usage;
   }
 
   int getShardCount() {

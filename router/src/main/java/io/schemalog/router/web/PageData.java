@@ -1,9 +1,5 @@
 package io.schemalog.router.web;
 
-import java.util.concurrent.Future;
-import io.schemalog.protocol.rpc.Futures;
-import java.util.concurrent.CompletableFuture;
-import io.schemalog.protocol.admin.ReaderSurvey;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -14,6 +10,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.HistoryPages;
+import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -22,20 +19,19 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.HistoryItem;
-import io.schemalog.protocol.control.ReaderLag;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +46,7 @@ final class PageData {
   private final ClusterConfig config;
   private @Nullable ClusterSurvey survey;
   private ReaderSurvey readers = new ReaderSurvey(List.of(), List.of());
-private long surveyTime;
+  private long surveyTime;
 
   PageData(ControlClient control, ClusterConfig config) {
     this.control = control;
@@ -132,9 +128,11 @@ private long surveyTime;
   /** However many browsers poll, the servers are asked once in {@link #SURVEY_MAX_AGE}. */
   private synchronized ClusterSurvey getSurvey() {
     if (survey == null || System.nanoTime() - surveyTime > SURVEY_MAX_AGE.toNanos()) {
-      Future<ReaderSurvey> readerSurvey = CompletableFuture.supplyAsync(() -> ReaderSurvey.collect(control, config), Thread::startVirtualThread);
-survey = ClusterSurvey.collect(control, config);
-readers = Futures.await(readerSurvey);
+      Future<ReaderSurvey> readerSurvey =
+          CompletableFuture.supplyAsync(
+              () -> ReaderSurvey.collect(control, config), Thread::startVirtualThread);
+      survey = ClusterSurvey.collect(control, config);
+      readers = Futures.await(readerSurvey);
       surveyTime = System.nanoTime();
     }
     return survey;
@@ -194,10 +192,15 @@ readers = Futures.await(readerSurvey);
   }
 
   private synchronized ArrayNode describeReaders() {
-ArrayNode array = JSON.arrayNode();
-for (ReaderSurvey.Reader reader : readers.readers()) {
-array.addObject().put("name", reader.name()).put("connected", reader.isConnected()).put("shard_count", reader.shards().size()).put("lag_millis", reader.getMaxLagMillis());
-}
-return array;
+    ArrayNode array = JSON.arrayNode();
+    for (ReaderSurvey.Reader reader : readers.readers()) {
+      array
+          .addObject()
+          .put("name", reader.name())
+          .put("connected", reader.isConnected())
+          .put("shard_count", reader.shards().size())
+          .put("lag_millis", reader.getMaxLagMillis());
+    }
+    return array;
   }
 }

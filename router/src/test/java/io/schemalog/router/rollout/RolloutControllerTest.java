@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.router.rollout.SimulatedCluster.Router;
 import java.time.Duration;
@@ -72,7 +73,7 @@ class RolloutControllerTest {
         router.process().kill();
       }
 
-      operator.commands().resume(blocker);
+      operator.commands().resume(new RouterRequest.ResumeRollout(blocker));
       cluster.client.sleep(TAKEOVER_TIME);
 
       assertThat(cluster.listRollouts()).allMatch(rollout -> rollout.status().isFinal());
@@ -146,7 +147,7 @@ class RolloutControllerTest {
               checkedShardCount.incrementAndGet();
             } else if (checkedShardCount.get() >= SimulatedCluster.SHARD_COUNT) {
               cluster.requestHook = _ -> {};
-              operator.commands().resume("r1");
+              operator.commands().resume(new RouterRequest.ResumeRollout("r1"));
               cluster.waitUntilStopped("r1");
             }
           };

@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.router.rollout.SimulatedCluster.Router;
 import io.schemalog.router.rollout.SimulatedShard.Defect;
 import java.io.UncheckedIOException;
@@ -120,7 +121,7 @@ class RolloutSimulationTest {
 
     private void finishRollout() {
       while (cluster.waitUntilStopped(ID) != RolloutStatus.DONE) {
-        tryCommand(commands -> commands.resume(ID));
+        tryCommand(commands -> commands.resume(new RouterRequest.ResumeRollout(ID)));
       }
       assertThat(listSavedIds()).as("saved changes").containsOnly(List.of("r1.0", "r1.2", "r1.3"));
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -57,7 +58,10 @@ final class SimulatedCluster {
     reliableStore =
         new RolloutStore(
             new RolloutContext(
-                (shard, request) -> shards.get(shard).handleRequest(request), client, SHARD_COUNT));
+                (shard, request) -> shards.get(shard).handleRequest(request),
+                _ -> Map.of(),
+                client,
+                SHARD_COUNT));
     for (SimulatedShard shard : shards) {
       shard.execute("CREATE TABLE blue (id INT PRIMARY KEY, b INT)");
       shard.execute("CREATE TABLE green (id INT PRIMARY KEY, g INT)");
@@ -71,7 +75,8 @@ final class SimulatedCluster {
   /** Starts a router. A command runs on its caller's thread, and its drivers in the process. */
   Router startRouter() {
     SeededScheduler.SimulatedProcess process = scheduler.new SimulatedProcess();
-    RolloutContext context = new RolloutContext(this::callPrimary, process, SHARD_COUNT);
+    RolloutContext context =
+        new RolloutContext(this::callPrimary, _ -> Map.of(), process, SHARD_COUNT);
     RolloutStore store = new RolloutStore(context);
     RolloutController controller =
         new RolloutController(context, store, NodeName.router(routerCount++));

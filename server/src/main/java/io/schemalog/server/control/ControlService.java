@@ -1,7 +1,5 @@
 package io.schemalog.server.control;
 
-import java.util.Collection;
-import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -9,6 +7,7 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ControlResponse.Done;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
@@ -20,6 +19,7 @@ import io.schemalog.server.state.SystemRecords;
 import io.schemalog.server.storage.StorageBudget;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,9 +35,9 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     ControlResponse.Status getStatus();
 
     /** Returns the connected readers, and those whose exit is not logged yet. */
-Collection<ReaderRecord> listObservedReaders();
+    Collection<ReaderRecord> listObservedReaders();
 
-void setApplyDelay(Duration delay);
+    void setApplyDelay(Duration delay);
 
     /** Lets open transactions finish, then transfers leadership as the log does. */
     void handOver(int member, ReplicatedLog.Completion completion);
@@ -100,12 +100,19 @@ void setApplyDelay(Duration delay);
       }
       case ControlRequest.ListTables _ -> queryInBackground(HistoryQueries::listTables, responder);
       case ControlRequest.GetHistory page ->
-          queryInBackground(queries -> queries.getHistoryPage(page, context.log().reader()), responder);
-case ControlRequest.GetDefinitionAtTime lookup -> read(responder, _ -> queryInBackground(queries -> queries.getDefinitionAtTime(lookup, context.log().reader()), responder));
-case ControlRequest.ListReaders _ -> {
-ReaderQuery query = ReaderQuery.capture(context, host.listObservedReaders());
-queryInBackground(_ -> query.listReaders(), responder);
-}
+          queryInBackground(
+              queries -> queries.getHistoryPage(page, context.log().reader()), responder);
+      case ControlRequest.GetDefinitionAtTime lookup ->
+          read(
+              responder,
+              _ ->
+                  queryInBackground(
+                      queries -> queries.getDefinitionAtTime(lookup, context.log().reader()),
+                      responder));
+      case ControlRequest.ListReaders _ -> {
+        ReaderQuery query = ReaderQuery.capture(context, host.listObservedReaders());
+        queryInBackground(_ -> query.listReaders(), responder);
+      }
       case ControlRequest.DescribeTables(List<String> tables) ->
           read(
               responder,

@@ -1,24 +1,22 @@
 package io.schemalog.server.control;
 
-import io.schemalog.replication.LogEntry;
-import io.schemalog.server.state.TimedChange;
-import io.schemalog.server.state.Timeline;
-import io.schemalog.replication.LogReadException;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
-import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
-import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.state.ShardState;
+import io.schemalog.server.state.TimedChange;
+import io.schemalog.server.state.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Answers questions about the history. Each instance is immutable and thread-safe. */
 record HistoryQueries(
     SchemaHistory history,
-    RolloutArchive archive, Timeline timeline,
+    RolloutArchive archive,
+    Timeline timeline,
     LogPosition appliedPosition,
     LogPosition pruneFloor) {
   private static final int PAGE_ITEMS = 2_000;
@@ -35,7 +34,11 @@ record HistoryQueries(
 
   static HistoryQueries capture(ShardState state) {
     return new HistoryQueries(
-        state.getHistory(), state.getRolloutArchive(), state.getTimeline(), state.appliedPosition(), state.pruneFloor());
+        state.getHistory(),
+        state.getRolloutArchive(),
+        state.getTimeline(),
+        state.appliedPosition(),
+        state.pruneFloor());
   }
 
   ControlResponse listTables() {
@@ -56,39 +59,53 @@ record HistoryQueries(
   }
 
   ControlResponse getHistoryPage(ControlRequest.GetHistory request, LogReader reader) {
-List<HistoryItem> items = new ArrayList<>();
-long characterCount = 0;
-for (TimedChange change : timeline.getChangesAfter(history, request.afterIndex())) {
-if (items.size() >= PAGE_ITEMS || characterCount >= PAGE_DDL_CHARACTERS) {
-return new ControlResponse.History(items, true, timeline.findLastEvicted());
-}
-for (TimedChange.Table table : change.tables()) {
-if (request.table() == null || request.table().equals(table.name())) {
-long timeMillis = change.timeMillis() != Timeline.UNKNOWN_TIME ? change.timeMillis() : readEntryTime(reader, change.position().index());
-items.add(new HistoryItem(change.position(), timeMillis, table.name(), table.after(), change.ddl(), change.rolloutId()));
-characterCount += change.ddl().length();
-}
-}
-}
-return new ControlResponse.History(items, false, timeline.findLastEvicted());
-}
+    List<HistoryItem> items = new ArrayList<>();
+    long characterCount = 0;
+    for (TimedChange change : timeline.getChangesAfter(history, request.afterIndex())) {
+      if (items.size() >= PAGE_ITEMS || characterCount >= PAGE_DDL_CHARACTERS) {
+        return new ControlResponse.History(items, true, timeline.findLastEvicted());
+      }
+      for (TimedChange.Table table : change.tables()) {
+        if (request.table() == null || request.table().equals(table.name())) {
+          long timeMillis =
+              change.timeMillis() != Timeline.UNKNOWN_TIME
+                  ? change.timeMillis()
+                  : readEntryTime(reader, change.position().index());
+          items.add(
+              new HistoryItem(
+                  change.position(),
+                  timeMillis,
+                  table.name(),
+                  table.after(),
+                  change.ddl(),
+                  change.rolloutId()));
+          characterCount += change.ddl().length();
+        }
+      }
+    }
+    return new ControlResponse.History(items, false, timeline.findLastEvicted());
+  }
 
-ControlResponse getDefinitionAtTime(ControlRequest.GetDefinitionAtTime request, LogReader reader) {
-return switch (timeline.findVersion(history, request.table(), request.timeMillis(), index -> readEntryTime(reader, index))) {
-case VersionLookup.Found(TableVersion version) -> new ControlResponse.Tables(appliedPosition, Map.of(request.table(), version));
-case VersionLookup.Absent _ -> new ControlResponse.Tables(appliedPosition, Map.of());
-case VersionLookup.Pruned _, VersionLookup.NotYetKnown _ -> new ControlResponse.PositionPruned(pruneFloor);
-};
-}
+  ControlResponse getDefinitionAtTime(
+      ControlRequest.GetDefinitionAtTime request, LogReader reader) {
+    return switch (timeline.findVersion(
+        history, request.table(), request.timeMillis(), index -> readEntryTime(reader, index))) {
+      case VersionLookup.Found(TableVersion version) ->
+          new ControlResponse.Tables(appliedPosition, Map.of(request.table(), version));
+      case VersionLookup.Absent _ -> new ControlResponse.Tables(appliedPosition, Map.of());
+      case VersionLookup.Pruned _, VersionLookup.NotYetKnown _ ->
+          new ControlResponse.PositionPruned(pruneFloor);
+    };
+  }
 
-private static long readEntryTime(LogReader reader, long index) {
-try {
-List<LogEntry> entries = reader.openCursor(index).read(index, 1);
-return entries.isEmpty() ? Timeline.UNKNOWN_TIME : entries.getFirst().timestampMillis();
-} catch (LogReadException _) {
-return Timeline.UNKNOWN_TIME;
-}
-}
+  private static long readEntryTime(LogReader reader, long index) {
+    try {
+      List<LogEntry> entries = reader.openCursor(index).read(index, 1);
+      return entries.isEmpty() ? Timeline.UNKNOWN_TIME : entries.getFirst().timestampMillis();
+    } catch (LogReadException _) {
+      return Timeline.UNKNOWN_TIME;
+    }
+  }
 
   ControlResponse getDefinition(ControlRequest.GetDefinition request, LogReader reader) {
     LogPosition position = request.position();

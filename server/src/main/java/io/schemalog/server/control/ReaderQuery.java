@@ -1,41 +1,67 @@
 package io.schemalog.server.control;
 
 import io.schemalog.catalog.history.SchemaHistory;
-import java.util.List;
-import io.schemalog.server.primary.ServerContext;
-import io.schemalog.replication.LogReader;
-import io.schemalog.server.state.TimedChange;
-import io.schemalog.server.state.ShardState;
-import org.jspecify.annotations.Nullable;
-import io.schemalog.protocol.control.SystemRecord;
-import java.util.Collection;
-import io.schemalog.protocol.control.ReaderProgress;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.server.state.Timeline;
+import io.schemalog.protocol.control.ReaderProgress;
 import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.protocol.control.SystemRecord;
+import io.schemalog.replication.LogReader;
+import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.state.ShardState;
+import io.schemalog.server.state.TimedChange;
+import io.schemalog.server.state.Timeline;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Compares readers' positions with the log at one moment. Immutable and thread-safe. */
-record ReaderQuery(SchemaHistory history, Timeline timeline, long floorIndex, long lastEventIndex, long lastAtRiskIndex, long atRiskLagMillis, long nowMillis, List<SystemRecord> stored, List<ReaderRecord> observed) {
+record ReaderQuery(
+    SchemaHistory history,
+    Timeline timeline,
+    long floorIndex,
+    long lastEventIndex,
+    long lastAtRiskIndex,
+    long atRiskLagMillis,
+    long nowMillis,
+    List<SystemRecord> stored,
+    List<ReaderRecord> observed) {
   static ReaderQuery capture(ServerContext context, Collection<ReaderRecord> observed) {
     ShardState state = context.state();
     LogReader log = context.log().reader();
     long excessIndex = log.findPruneIndexForSize(context.options().logSizeLimit() / 4 * 3);
-    return new ReaderQuery(state.getHistory(), state.getTimeline(), state.pruneFloor().index(), state.getLastEventIndex(), excessIndex > log.baseIndex() ? excessIndex : -1,
-        context.options().logRetention().toMillis() / 4 * 3, System.currentTimeMillis(), state.systemRecords().findByPrefix(ReaderRecord.KEY_PREFIX), List.copyOf(observed));
+    return new ReaderQuery(
+        state.getHistory(),
+        state.getTimeline(),
+        state.pruneFloor().index(),
+        state.getLastEventIndex(),
+        excessIndex > log.baseIndex() ? excessIndex : -1,
+        context.options().logRetention().toMillis() / 4 * 3,
+        System.currentTimeMillis(),
+        state.systemRecords().findByPrefix(ReaderRecord.KEY_PREFIX),
+        List.copyOf(observed));
   }
 
   /** Returns the lag of a reader that has taken nothing since {@code record} was made. */
   static long computeLagMillis(ReaderRecord record, long lastEventIndex, long nowMillis) {
-    return record.index() >= lastEventIndex ? 0 : record.lagMillis() + Math.max(0, nowMillis - record.seenMillis());
+    return record.index() >= lastEventIndex
+        ? 0
+        : record.lagMillis() + Math.max(0, nowMillis - record.seenMillis());
   }
 
   ControlResponse listReaders() {
-    return new ControlResponse.Readers(history.knownIndex(),
-        stored.stream().map(record -> evaluateRecord(ReaderRecord.fromRecord(record).withConnected(false))).toList(),
+    return new ControlResponse.Readers(
+        history.knownIndex(),
+        stored.stream()
+            .map(record -> evaluateRecord(ReaderRecord.fromRecord(record).withConnected(false)))
+            .toList(),
         observed.stream().map(this::evaluateRecord).toList());
   }
 
   private ReaderProgress evaluateRecord(ReaderRecord record) {
-    long lagMillis = record.isConnected() ? record.lagMillis() : computeLagMillis(record, lastEventIndex, nowMillis);
+    long lagMillis =
+        record.isConnected()
+            ? record.lagMillis()
+            : computeLagMillis(record, lastEventIndex, nowMillis);
     ReaderProgress.Retention retention = ReaderProgress.Retention.RETAINED;
     if (record.index() < floorIndex) {
       retention = ReaderProgress.Retention.PRUNED;

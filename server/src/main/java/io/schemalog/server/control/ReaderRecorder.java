@@ -1,27 +1,28 @@
 package io.schemalog.server.control;
 
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.Comparator;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.protocol.control.RecordUpdate;
+import io.schemalog.protocol.control.SystemRecord;
+import io.schemalog.protocol.rpc.RpcClient;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
 import io.schemalog.server.primary.ServerContext;
 import java.time.Duration;
-import io.schemalog.protocol.rpc.RpcClient;
-import java.util.function.Consumer;
-import io.schemalog.protocol.control.SystemRecord;
-import io.schemalog.protocol.control.ControlResponse;
-import java.util.TreeMap;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.replication.ReplicatedLog;
 import java.util.ArrayList;
-import io.schemalog.protocol.control.RecordUpdate;
-import io.schemalog.replication.Role;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import io.schemalog.protocol.control.ControlRequest;
+import java.util.List;
 import java.util.Map;
-import io.schemalog.protocol.control.ReaderRecord;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Stores the positions of this server's named readers in the shard's log, through the primary. One
  * entry covers all readers that are due. The records are reports: no reader resumes from them.
@@ -48,7 +49,10 @@ public final class ReaderRecorder {
   /** Whether a check is scheduled or a write is in flight. */
   private boolean running;
 
-  public ReaderRecorder(ServerContext context, Supplier<List<ReaderRecord>> connectedReaders, ControlService localControl) {
+  public ReaderRecorder(
+      ServerContext context,
+      Supplier<List<ReaderRecord>> connectedReaders,
+      ControlService localControl) {
     this.context = context;
     this.connectedReaders = connectedReaders;
     this.localControl = localControl;
@@ -72,7 +76,10 @@ public final class ReaderRecorder {
   public Collection<ReaderRecord> listObserved() {
     Map<String, ReaderRecord> records = new TreeMap<>();
     for (ReaderRecord record : connectedReaders.get()) {
-      records.merge(record.name(), record, (first, second) -> second.index() < first.index() ? second : first);
+      records.merge(
+          record.name(),
+          record,
+          (first, second) -> second.index() < first.index() ? second : first);
     }
     unsavedExits.forEach(records::putIfAbsent);
     return records.values();
@@ -85,8 +92,12 @@ public final class ReaderRecorder {
       long nowMillis = System.currentTimeMillis();
       for (ReaderRecord record : readStored().values()) {
         // A server that fails cannot record an exit, but it stops refreshing the record.
-        if (!record.isConnected() || nowMillis - record.seenMillis() > IDLE_INTERVAL_MILLIS + PROGRESS_INTERVAL_MILLIS) {
-          lags.put(record.name(), ReaderQuery.computeLagMillis(record, context.state().getLastEventIndex(), nowMillis) / 1e3);
+        if (!record.isConnected()
+            || nowMillis - record.seenMillis() > IDLE_INTERVAL_MILLIS + PROGRESS_INTERVAL_MILLIS) {
+          lags.put(
+              record.name(),
+              ReaderQuery.computeLagMillis(record, context.state().getLastEventIndex(), nowMillis)
+                  / 1e3);
         }
       }
     }
@@ -101,22 +112,35 @@ public final class ReaderRecorder {
   private void writeDueRecords() {
     Map<String, ReaderRecord> stored = readStored();
     unsavedExits.values().removeIf(exit -> !isDue(exit, stored.get(exit.name())));
-    List<ReaderRecord> named = listObserved().stream().filter(record -> !record.name().equals(ReaderRecord.DEFAULT_NAME)).toList();
+    List<ReaderRecord> named =
+        listObserved().stream()
+            .filter(record -> !record.name().equals(ReaderRecord.DEFAULT_NAME))
+            .toList();
     int leader = context.log().leader();
     if (named.isEmpty()) {
       running = false;
-    } else if (leader == ReplicatedLog.NO_MEMBER || named.stream().noneMatch(record -> isDue(record, stored.get(record.name())))) {
+    } else if (leader == ReplicatedLog.NO_MEMBER
+        || named.stream().noneMatch(record -> isDue(record, stored.get(record.name())))) {
       scheduleCheck();
     } else {
       // The readers that are not due come along, so that all share one entry in each interval.
-      List<ReaderRecord> batch = named.stream().filter(record -> isDue(record, stored.get(record.name())) || hasAdvanced(record, stored.get(record.name()))).limit(MAX_STORED_READERS).toList();
+      List<ReaderRecord> batch =
+          named.stream()
+              .filter(record ->
+                  isDue(record, stored.get(record.name()))
+                      || hasAdvanced(record, stored.get(record.name())))
+              .limit(MAX_STORED_READERS)
+              .toList();
       Map<String, ReaderRecord> exits = Map.copyOf(unsavedExits);
-      sendToPrimary(leader, createWrite(batch, stored), response -> {
-        if (response instanceof ControlResponse.RecordWritten) {
-          batch.forEach(record -> unsavedExits.remove(record.name(), exits.get(record.name())));
-        }
-        scheduleCheck();
-      });
+      sendToPrimary(
+          leader,
+          createWrite(batch, stored),
+          isWritten -> {
+            if (isWritten) {
+              batch.forEach(record -> unsavedExits.remove(record.name(), exits.get(record.name())));
+            }
+            scheduleCheck();
+          });
     }
   }
 
@@ -128,12 +152,15 @@ public final class ReaderRecorder {
     if (!record.isConnected()) {
       return ageMillis > 0 || (ageMillis == 0 && stored.isConnected());
     }
-    return !stored.isConnected() || ageMillis >= (hasAdvanced(record, stored) ? PROGRESS_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+    return !stored.isConnected()
+        || ageMillis
+            >= (hasAdvanced(record, stored) ? PROGRESS_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
   }
 
   /** Passing entries without events, such as these records, is no progress. */
   private boolean hasAdvanced(ReaderRecord record, @Nullable ReaderRecord stored) {
-    return stored != null && Math.min(record.index(), context.state().getLastEventIndex()) > stored.index();
+    return stored != null
+        && Math.min(record.index(), context.state().getLastEventIndex()) > stored.index();
   }
 
   private ControlRequest createWrite(List<ReaderRecord> batch, Map<String, ReaderRecord> stored) {
@@ -143,22 +170,32 @@ public final class ReaderRecorder {
       updates.add(new RecordUpdate(ReaderRecord.getKey(record.name()), record.toBytes()));
       others.remove(record.name());
     }
-    others.values().stream().sorted(Comparator.comparingLong(ReaderRecord::seenMillis).reversed()).skip((long) MAX_STORED_READERS - batch.size())
+    others.values().stream()
+        .sorted(Comparator.comparingLong(ReaderRecord::seenMillis).reversed())
+        .skip((long) MAX_STORED_READERS - batch.size())
         .forEach(record -> updates.add(new RecordUpdate(ReaderRecord.getKey(record.name()), null)));
     SystemRecord guard = context.state().systemRecords().find(GUARD_KEY);
-    return new ControlRequest.WriteRecords(new ControlRequest.WriteRecord(GUARD_KEY, guard == null ? SystemRecord.ABSENT : guard.version(), new byte[0]), updates);
+    return new ControlRequest.WriteRecords(
+        new ControlRequest.WriteRecord(
+            GUARD_KEY, guard == null ? SystemRecord.ABSENT : guard.version(), new byte[0]),
+        updates);
   }
 
-  /** {@code listener} receives null if the primary does not answer. */
-  private void sendToPrimary(int leader, ControlRequest request, Consumer<@Nullable ControlResponse> listener) {
+  /** {@code listener} receives whether the primary confirmed the write. */
+  private void sendToPrimary(int leader, ControlRequest request, Consumer<Boolean> listener) {
     if (context.log().role() == Role.PRIMARY) {
-      localControl.handleRequest(request, listener::accept);
+      localControl.handleRequest(
+          request, response -> listener.accept(response instanceof ControlResponse.RecordWritten));
     } else {
-      rpc.call(NodeName.server(context.state().shard(), leader), request, WRITE_TIMEOUT).whenComplete((response, _) -> listener.accept(response));
+      rpc.call(NodeName.server(context.state().shard(), leader), request, WRITE_TIMEOUT)
+          .whenComplete(
+              (response, _) -> listener.accept(response instanceof ControlResponse.RecordWritten));
     }
   }
 
   private Map<String, ReaderRecord> readStored() {
-    return context.state().systemRecords().findByPrefix(ReaderRecord.KEY_PREFIX).stream().map(ReaderRecord::fromRecord).collect(Collectors.toMap(ReaderRecord::name, record -> record));
+    return context.state().systemRecords().findByPrefix(ReaderRecord.KEY_PREFIX).stream()
+        .map(ReaderRecord::fromRecord)
+        .collect(Collectors.toMap(ReaderRecord::name, record -> record));
   }
 }

@@ -47,7 +47,7 @@ final class RetentionPolicy {
             () -> {
               if (term.isActive()) {
                 long floorIndex = context.state().pruneFloor().index();
-long lastEventIndex = context.state().getLastEventIndex();
+                long lastEventIndex = context.state().getLastEventIndex();
                 context
                     .background()
                     .execute(() -> {
@@ -59,7 +59,7 @@ long lastEventIndex = context.state().getLastEventIndex();
   }
 
   /** Age does not prune past the last event, so a reader that has missed none can still resume. */
-private long findFloorIndex(long floorIndex, long lastEventIndex) {
+  private long findFloorIndex(long floorIndex, long lastEventIndex) {
     LogReader reader = context.log().reader();
     long lastExcessIndex = reader.findPruneIndexForSize(context.options().logSizeLimit());
     // The log keeps the floor's own entry, so only the entries before it free their segments.

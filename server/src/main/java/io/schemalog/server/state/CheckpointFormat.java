@@ -45,18 +45,26 @@ final class CheckpointFormat {
       RolloutFences fences,
       SystemRecords systemRecords,
       RolloutArchive rolloutArchive,
-      SchemaHistory history, Timeline timeline) {
-private static Metadata decode(ByteReader reader, int version) {
-LogPosition pruneFloor = LogPosition.decode(reader);
-RequestResults requestResults = RequestResults.decode(reader);
-RolloutFences fences = RolloutFences.decode(reader);
-SystemRecords systemRecords = SystemRecords.decode(reader);
-boolean isFirstFormat = version == FIRST_FORMAT_VERSION;
-RolloutArchive archive = isFirstFormat ? RolloutArchive.EMPTY : RolloutArchive.decode(reader);
-SchemaHistory history = SchemaHistory.decode(reader);
-return new Metadata(pruneFloor, requestResults, fences, systemRecords, archive, history, isFirstFormat ? Timeline.createWithoutTimes(history) : Timeline.decode(reader));
-}
-}
+      SchemaHistory history,
+      Timeline timeline) {
+    private static Metadata decode(ByteReader reader, int version) {
+      LogPosition pruneFloor = LogPosition.decode(reader);
+      RequestResults requestResults = RequestResults.decode(reader);
+      RolloutFences fences = RolloutFences.decode(reader);
+      SystemRecords systemRecords = SystemRecords.decode(reader);
+      boolean isFirstFormat = version == FIRST_FORMAT_VERSION;
+      RolloutArchive archive = isFirstFormat ? RolloutArchive.EMPTY : RolloutArchive.decode(reader);
+      SchemaHistory history = SchemaHistory.decode(reader);
+      return new Metadata(
+          pruneFloor,
+          requestResults,
+          fences,
+          systemRecords,
+          archive,
+          history,
+          isFirstFormat ? Timeline.createWithoutTimes(history) : Timeline.decode(reader));
+    }
+  }
 
   private CheckpointFormat() {}
 
@@ -69,7 +77,7 @@ return new Metadata(pruneFloor, requestResults, fences, systemRecords, archive, 
     SystemRecords systemRecords = state.systemRecords();
     RolloutArchive rolloutArchive = state.getRolloutArchive();
     SchemaHistory history = state.getHistory();
-Timeline timeline = state.getTimeline();
+    Timeline timeline = state.getTimeline();
     StoreSnapshot snapshot = state.rows().takeCheckpointSnapshot();
     List<Map.Entry<String, TableView>> tables = state.rows().captureTables(snapshot);
     return output -> {
@@ -82,7 +90,7 @@ Timeline timeline = state.getTimeline();
             systemRecords.encode(writer, drain);
             rolloutArchive.encode(writer);
             pruned.encode(writer, drain);
-timeline.encode(writer, drain);
+            timeline.encode(writer, drain);
           },
           data);
       ByteWriter block = new ByteWriter(2 * ROW_BLOCK_BYTES);
@@ -113,7 +121,8 @@ timeline.encode(writer, drain);
     rows.getBudget()
         .setHistoryBytes(
             HistorySize.estimateBytes(metadata.history(), metadata.rolloutArchive())
-                + metadata.systemRecords().getSizeBytes() + metadata.timeline().getSizeBytes());
+                + metadata.systemRecords().getSizeBytes()
+                + metadata.timeline().getSizeBytes());
     rows.getBudget().setRequestResultBytes(metadata.requestResults().getSizeBytes());
     for (ByteReader block = readBlock(data, beforeBlock);
         block.remaining() > 0;

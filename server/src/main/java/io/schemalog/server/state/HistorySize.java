@@ -90,9 +90,9 @@ public final class HistorySize {
 
   private static long estimateVersion(TableDefinition definition, boolean newDefinition) {
     return VERSION_BYTES + (newDefinition ? estimateDefinition(definition) : 0);
-}
+  }
 
-static long estimateDefinition(TableDefinition definition) {
+  static long estimateDefinition(TableDefinition definition) {
     ByteWriter encoded = new ByteWriter();
     definition.encode(encoded);
     long partCount = (long) definition.columns().size() + definition.indexes().size();

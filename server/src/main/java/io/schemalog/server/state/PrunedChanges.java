@@ -1,18 +1,23 @@
 package io.schemalog.server.state;
 
-import org.pcollections.TreePMap;
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Fingerprint;
-import org.pcollections.PSortedMap;
 import io.schemalog.catalog.TableVersion;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
-import static java.util.Objects.requireNonNull;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
 /**
  * The pruned changes of a {@link Timeline}, with their estimated heap.
  *
  * @param referenceCounts how many replaced versions have each definition, which is stored once
  */
-record PrunedChanges(PSortedMap<Long, TimedChange> byIndex, PMap<Fingerprint, Integer> referenceCounts, long sizeBytes) {
+record PrunedChanges(
+    PSortedMap<Long, TimedChange> byIndex,
+    PMap<Fingerprint, Integer> referenceCounts,
+    long sizeBytes) {
   static final PrunedChanges EMPTY = new PrunedChanges(TreePMap.empty(), HashTreePMap.empty(), 0);
 
   /** A tree node with its key, the change, its position, its list and a string's headers. */
@@ -33,15 +38,20 @@ record PrunedChanges(PSortedMap<Long, TimedChange> byIndex, PMap<Fingerprint, In
     return updateSize(byIndex.minus(byIndex.firstKey()), getOldest(), -1);
   }
 
-  private PrunedChanges updateSize(PSortedMap<Long, TimedChange> changes, TimedChange change, int sign) {
+  private PrunedChanges updateSize(
+      PSortedMap<Long, TimedChange> changes, TimedChange change, int sign) {
     PMap<Fingerprint, Integer> counts = referenceCounts;
-    long changeBytes = CHANGE_BYTES + change.ddl().length() + (long) TABLE_BYTES * change.tables().size();
+    long changeBytes =
+        CHANGE_BYTES + change.ddl().length() + (long) TABLE_BYTES * change.tables().size();
     for (TimedChange.Table table : change.tables()) {
       TableVersion before = table.before();
       if (before != null) {
         int oldCount = counts.getOrDefault(before.fingerprint(), 0);
         int newCount = oldCount + sign;
-        counts = newCount == 0 ? counts.minus(before.fingerprint()) : counts.plus(before.fingerprint(), newCount);
+        counts =
+            newCount == 0
+                ? counts.minus(before.fingerprint())
+                : counts.plus(before.fingerprint(), newCount);
         if (oldCount == 0 || newCount == 0) {
           changeBytes += HistorySize.estimateDefinition(before.definition());
         }

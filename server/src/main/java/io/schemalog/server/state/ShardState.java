@@ -39,9 +39,9 @@ public final class ShardState {
   private static final long DISCARD_TIMEOUT_SECONDS = 60;
 
   /** Pruned schema changes may take this fraction of the storage. */
-private static final int TIMELINE_DIVISOR = 8;
+  private static final int TIMELINE_DIVISOR = 8;
 
-private final int shard;
+  private final int shard;
   private final EventLoop loop;
   private final Executor background;
   private final SliceScheduler slices;
@@ -51,7 +51,7 @@ private final int shard;
   private long appliedTerm;
   private long appliedIndex;
   private long lastEventIndex;
-private long pruneCount;
+  private long pruneCount;
   private LogPosition pruneFloor;
   private SchemaHistory history;
   private RowStore rows;
@@ -59,7 +59,7 @@ private long pruneCount;
   private SystemRecords systemRecords = SystemRecords.EMPTY;
   private RolloutFences fences = new RolloutFences();
   private RolloutArchive rolloutArchive = RolloutArchive.EMPTY;
-private Timeline timeline = Timeline.EMPTY;
+  private Timeline timeline = Timeline.EMPTY;
 
   public ShardState(
       int shard, EventLoop loop, Executor background, SliceScheduler slices, MemoryLimits limits) {
@@ -121,22 +121,22 @@ private Timeline timeline = Timeline.EMPTY;
   }
 
   public Timeline getTimeline() {
-return timeline;
-}
+    return timeline;
+  }
 
-/** Returns an index after which no applied entry has rows or a schema change. */
-public long getLastEventIndex() {
-return lastEventIndex;
-}
+  /** Returns an index after which no applied entry has rows or a schema change. */
+  public long getLastEventIndex() {
+    return lastEventIndex;
+  }
 
-/** Returns where the change was saved. Pruning does not hide one of an existing rollout. */
+  /** Returns where the change was saved. Pruning does not hide one of an existing rollout. */
   public @Nullable LogPosition findChangePosition(String changeId) {
     return rolloutArchive.findChangePosition(history, changeId);
   }
 
   /** Applies the committed entry that follows the applied position. */
   public void apply(long term, long index, long timeMillis, LogRecord record) {
-timeline = timeline.boundUnknownTimes(timeMillis);
+    timeline = timeline.boundUnknownTimes(timeMillis);
     switch (record) {
       case LogRecord.NoOp _ -> {}
       case LogRecord.Transaction transaction -> {
@@ -145,14 +145,13 @@ timeline = timeline.boundUnknownTimes(timeMillis);
         }
         requestResults.add(transaction, term);
         rows.getBudget().setRequestResultBytes(requestResults.getSizeBytes());
-lastEventIndex = index;
+        lastEventIndex = index;
       }
-      case LogRecord.SchemaChanged(SchemaChange change) ->
-          {
-applySchemaChange(change, new LogPosition(shard, term, index));
-timeline = timeline.addChange(index, timeMillis);
-lastEventIndex = index;
-}
+      case LogRecord.SchemaChanged(SchemaChange change) -> {
+        applySchemaChange(change, new LogPosition(shard, term, index));
+        timeline = timeline.addChange(index, timeMillis);
+        lastEventIndex = index;
+      }
       case LogRecord.PruneFloor(LogPosition floor) -> raisePruneFloor(floor);
       case LogRecord.RecordWrite recordWrite ->
           setSystemRecords(systemRecords.apply(recordWrite.write(), List.of(), index));
@@ -189,8 +188,8 @@ lastEventIndex = index;
       systemRecords = metadata.systemRecords();
       fences = metadata.fences();
       rolloutArchive = metadata.rolloutArchive();
-timeline = metadata.timeline();
-lastEventIndex = index;
+      timeline = metadata.timeline();
+      lastEventIndex = index;
     };
   }
 
@@ -265,8 +264,9 @@ lastEventIndex = index;
     pruneFloor = floor;
     rolloutArchive = rolloutArchive.addThrough(history, floor.index());
     long oldTimelineBytes = timeline.getSizeBytes();
-timeline = timeline.pruneThrough(history, floor.index(), limits.storageBytes() / TIMELINE_DIVISOR);
-addHistoryBytes(timeline.getSizeBytes() - oldTimelineBytes);
+    timeline =
+        timeline.pruneThrough(history, floor.index(), limits.storageBytes() / TIMELINE_DIVISOR);
+    addHistoryBytes(timeline.getSizeBytes() - oldTimelineBytes);
     pruneAndMeasureHistory();
   }
 
@@ -277,7 +277,10 @@ addHistoryBytes(timeline.getSizeBytes() - oldTimelineBytes);
     RolloutArchive archive = rolloutArchive;
     SchemaHistory unpruned = history;
     RowStore store = rows;
-    long unprunedBytes = store.getBudget().getHistoryBytes() - systemRecords.getSizeBytes() - timeline.getSizeBytes();
+    long unprunedBytes =
+        store.getBudget().getHistoryBytes()
+            - systemRecords.getSizeBytes()
+            - timeline.getSizeBytes();
     long sequence = ++pruneCount;
     background.execute(() -> {
       SchemaHistory pruned = unpruned.pruneThrough(floorIndex);

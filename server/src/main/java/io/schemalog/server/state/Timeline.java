@@ -1,19 +1,20 @@
 package io.schemalog.server.state;
 
-import io.schemalog.catalog.history.SchemaHistory;
-import io.schemalog.codec.ByteReader;
-import org.pcollections.TreePMap;
-import io.schemalog.catalog.history.VersionLookup;
-import io.schemalog.catalog.TableVersion;
-import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.DefinitionDictionary;
-import org.jspecify.annotations.Nullable;
-import io.schemalog.codec.ByteWriter;
-import java.util.stream.Stream;
-import java.util.function.LongUnaryOperator;
-import org.pcollections.PSortedMap;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.VersionLookup;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
 /**
  * The times of a shard's schema changes, and the changes that its history has pruned. It is an undo
  * log: a pruned change keeps the versions that it replaced, so the oldest can be evicted without a
@@ -37,7 +38,12 @@ public final class Timeline {
   /** No change that is evicted or has {@link #UNKNOWN_TIME} is later than this. */
   private final long completeSinceMillis;
 
-  private Timeline(PSortedMap<Long, Long> retainedTimes, PrunedChanges pruned, long floorIndex, @Nullable LogPosition lastEvicted, long completeSinceMillis) {
+  private Timeline(
+      PSortedMap<Long, Long> retainedTimes,
+      PrunedChanges pruned,
+      long floorIndex,
+      @Nullable LogPosition lastEvicted,
+      long completeSinceMillis) {
     this.retainedTimes = retainedTimes;
     this.pruned = pruned;
     this.floorIndex = floorIndex;
@@ -47,7 +53,12 @@ public final class Timeline {
 
   /** Returns the timeline of a checkpoint that has only {@code history}. */
   static Timeline createWithoutTimes(SchemaHistory history) {
-    return new Timeline(TreePMap.empty(), PrunedChanges.EMPTY, history.oldestIndex(), history.findLastPrunedPosition(), UNBOUNDED);
+    return new Timeline(
+        TreePMap.empty(),
+        PrunedChanges.EMPTY,
+        history.oldestIndex(),
+        history.findLastPrunedPosition(),
+        UNBOUNDED);
   }
 
   /** Returns the latest change that is no longer kept, or null if all are. */
@@ -62,12 +73,19 @@ public final class Timeline {
 
   /** Records the time of the change at {@code index}. */
   Timeline addChange(long index, long timeMillis) {
-    return new Timeline(retainedTimes.plus(index, timeMillis), pruned, floorIndex, lastEvicted, completeSinceMillis);
+    return new Timeline(
+        retainedTimes.plus(index, timeMillis),
+        pruned,
+        floorIndex,
+        lastEvicted,
+        completeSinceMillis);
   }
 
   /** Records that every change so far was logged by {@code timeMillis}. */
   Timeline boundUnknownTimes(long timeMillis) {
-    return completeSinceMillis != UNBOUNDED ? this : new Timeline(retainedTimes, pruned, floorIndex, lastEvicted, timeMillis);
+    return completeSinceMillis != UNBOUNDED
+        ? this
+        : new Timeline(retainedTimes, pruned, floorIndex, lastEvicted, timeMillis);
   }
 
   /**
@@ -97,7 +115,11 @@ public final class Timeline {
 
   /** Returns the pruned and the retained changes after {@code index}, oldest first. */
   public Iterable<TimedChange> getChangesAfter(SchemaHistory history, long index) {
-    return () -> Stream.concat(pruned.byIndex().tailMap(index, false).values().stream(), history.getChangesAfter(Math.max(index, floorIndex)).stream().map(this::addTime)).iterator();
+    return () ->
+        Stream.concat(
+                pruned.byIndex().tailMap(index, false).values().stream(),
+                history.getChangesAfter(Math.max(index, floorIndex)).stream().map(this::addTime))
+            .iterator();
   }
 
   /**
@@ -106,7 +128,8 @@ public final class Timeline {
    *
    * @param logTimes gives the time of an entry that is still in the log, or {@link #UNKNOWN_TIME}
    */
-  public VersionLookup findVersion(SchemaHistory history, String table, long timeMillis, LongUnaryOperator logTimes) {
+  public VersionLookup findVersion(
+      SchemaHistory history, String table, long timeMillis, LongUnaryOperator logTimes) {
     boolean isCertain = timeMillis >= completeSinceMillis || lastEvicted == null;
     TableVersion version = history.findCurrent(table);
     for (TimedChange change : getChangesAfter(history, 0)) {
@@ -137,15 +160,19 @@ public final class Timeline {
 
   /** Runs {@code afterChange}, which may drain {@code writer}, after each pruned change. */
   void encode(ByteWriter writer, Runnable afterChange) {
-    writer.writeList(retainedTimes.entrySet(), (entry, _) -> {
-      writer.writeVarLong(entry.getKey());
-      writer.writeVarLong(entry.getValue());
-    });
+    writer.writeList(
+        retainedTimes.entrySet(),
+        (entry, _) -> {
+          writer.writeVarLong(entry.getKey());
+          writer.writeVarLong(entry.getValue());
+        });
     DefinitionDictionary dictionary = new DefinitionDictionary();
-    writer.writeList(pruned.byIndex().values(), (change, _) -> {
-      change.encode(dictionary, writer);
-      afterChange.run();
-    });
+    writer.writeList(
+        pruned.byIndex().values(),
+        (change, _) -> {
+          change.encode(dictionary, writer);
+          afterChange.run();
+        });
     writer.writeVarLong(floorIndex);
     writer.writeNullable(lastEvicted, LogPosition::encode);
     writer.writeVarLong(completeSinceMillis);
@@ -165,7 +192,12 @@ public final class Timeline {
       }
       changes = changes.add(change);
     }
-    return new Timeline(times, changes, reader.readVarLong(), reader.readNullable(LogPosition::decode), reader.readVarLong());
+    return new Timeline(
+        times,
+        changes,
+        reader.readVarLong(),
+        reader.readNullable(LogPosition::decode),
+        reader.readVarLong());
   }
 
   private TimedChange addTime(SavedChange change) {

@@ -1,13 +1,10 @@
 package io.schemalog.server.stream;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.Map;
-import io.schemalog.protocol.control.ReaderRecord;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.control.ReaderLag;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
@@ -17,8 +14,11 @@ import io.schemalog.replication.ReplicatedLog;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ public final class StreamService {
   private final StreamContext context;
   private final Set<StreamSession> sessions = new LinkedHashSet<>();
   private EventLoop.@Nullable Timer tickTimer;
-private Consumer<ReaderRecord> readerListener = _ -> {};
+  private Consumer<ReaderRecord> readerListener = _ -> {};
 
   /**
    * Creates the service.
@@ -112,18 +112,22 @@ private Consumer<ReaderRecord> readerListener = _ -> {};
   }
 
   /** Returns the positions of the readers that have a connection. */
-public List<ReaderRecord> listObservedReaders() {
-return sessions.stream().flatMap(session -> session.findRecord().stream()).filter(ReaderRecord::isConnected).toList();
-}
+  public List<ReaderRecord> listObservedReaders() {
+    return sessions.stream()
+        .flatMap(session -> session.findRecord().stream())
+        .filter(ReaderRecord::isConnected)
+        .toList();
+  }
 
-/** Sets the listener that is called when a reader is accepted, and when it disconnects. */
-public void setReaderListener(Consumer<ReaderRecord> listener) {
-readerListener = listener;
-}
+  /** Sets the listener that is called when a reader is accepted, and when it disconnects. */
+  public void setReaderListener(Consumer<ReaderRecord> listener) {
+    readerListener = listener;
+  }
 
-/** {@code exitedLagSeconds} gives the lag of the readers that are no longer connected. */
-public void registerMetrics(MetricRegistry registry, Supplier<Map<String, Double>> exitedLagSeconds) {
-StreamMetrics.register(registry, context, this::getStatus, exitedLagSeconds);
+  /** {@code exitedLagSeconds} gives the lag of the readers that are no longer connected. */
+  public void registerMetrics(
+      MetricRegistry registry, Supplier<Map<String, Double>> exitedLagSeconds) {
+    StreamMetrics.register(registry, context, this::getStatus, exitedLagSeconds);
   }
 
   public void close() {

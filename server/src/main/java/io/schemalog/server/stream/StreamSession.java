@@ -1,12 +1,11 @@
 package io.schemalog.server.stream;
 
-import java.util.function.Consumer;
-import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ReaderLag;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Clock;
@@ -29,6 +28,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +58,15 @@ final class StreamSession {
   private final ReaderChannel channel;
   private @Nullable Subscription subscription;
   private final Consumer<ReaderRecord> readerListener;
-private boolean requested;
+  private boolean requested;
   private int silentTicks;
 
-  StreamSession(StreamContext context, Connection<StreamMessage> connection, Consumer<ReaderRecord> readerListener) {
-this.context = context;
-this.readerListener = readerListener;
+  StreamSession(
+      StreamContext context,
+      Connection<StreamMessage> connection,
+      Consumer<ReaderRecord> readerListener) {
+    this.context = context;
+    this.readerListener = readerListener;
     this.source = context.source();
     this.channel = new ReaderChannel(connection, context.sendBuffers());
   }
@@ -120,7 +123,7 @@ this.readerListener = readerListener;
     channel.close();
     if (subscription != null) {
       subscription.closeSnapshot();
-subscription.findRecord().ifPresent(readerListener);
+      subscription.findRecord().ifPresent(readerListener);
     }
   }
 
@@ -135,10 +138,10 @@ subscription.findRecord().ifPresent(readerListener);
   }
 
   Optional<ReaderRecord> findRecord() {
-return subscription == null ? Optional.empty() : subscription.findRecord();
-}
+    return subscription == null ? Optional.empty() : subscription.findRecord();
+  }
 
-private void sendClock() {
+  private void sendClock() {
     if (context.isPrimary()) {
       channel.reply(new Clock(ChronoUnit.MICROS.between(Instant.EPOCH, source.getTime())));
     } else {

@@ -1,13 +1,12 @@
 package io.schemalog.server.stream;
 
-import java.util.Optional;
-import io.schemalog.protocol.control.ReaderRecord;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ReaderLag;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
@@ -21,6 +20,7 @@ import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.stream.TableFilter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ final class Subscription {
   private final ConsumerLag consumerLag = new ConsumerLag();
   private LogPosition position;
   private long positionTimestampMillis;
-private long polledIndex;
+  private long polledIndex;
   private @Nullable SnapshotScan snapshot;
   private @Nullable LogScan logScan;
 
@@ -65,7 +65,7 @@ private long polledIndex;
 
   private boolean reading;
   private boolean live;
-private boolean accepted;
+  private boolean accepted;
   private boolean waitsForMemory;
   private int ticksSinceProgress;
   private int ticksOnFallback;
@@ -77,12 +77,12 @@ private boolean accepted;
     this.channel = channel;
     this.request = request;
     this.position = position;
-this.polledIndex = position.index();
+    this.polledIndex = position.index();
     this.positionTimestampMillis = context.getTimeMillis();
   }
 
   /** {@code acceptanceListener} is called unless the position turns out to be foreign. */
-void start(Consumer<ReaderRecord> acceptanceListener) {
+  void start(Consumer<ReaderRecord> acceptanceListener) {
     SchemaHistory history = source.getHistory();
     if (request.origin() == Origin.SNAPSHOT) {
       snapshot =
@@ -110,8 +110,8 @@ void start(Consumer<ReaderRecord> acceptanceListener) {
         || storedChecksum == LogMark.NO_CHECKSUM
         || expectedChecksum == storedChecksum) {
       channel.send(response);
-accepted = true;
-acceptanceListener.accept(createRecord());
+      accepted = true;
+      acceptanceListener.accept(createRecord());
     } else {
       channel.finish(
           new Foreign("the log has another entry there, as after a restore from a copy"));
@@ -191,9 +191,9 @@ acceptanceListener.accept(createRecord());
   }
 
   void onCredit(Credit credit) {
-if (credit.polledIndex() >= 0) {
-polledIndex = Math.min(credit.polledIndex(), position.index());
-}
+    if (credit.polledIndex() >= 0) {
+      polledIndex = Math.min(credit.polledIndex(), position.index());
+    }
     consumerLag.onReport(credit.oldestUnpolledMillis(), context.getTimeMillis());
     resume();
   }
@@ -232,14 +232,20 @@ polledIndex = Math.min(credit.polledIndex(), position.index());
   }
 
   Optional<ReaderRecord> findRecord() {
-return accepted ? Optional.of(createRecord()) : Optional.empty();
-}
+    return accepted ? Optional.of(createRecord()) : Optional.empty();
+  }
 
-private ReaderRecord createRecord() {
-return new ReaderRecord(request.readerName(), request.filter(), polledIndex, context.getTimeMillis(), Math.max(0, getStatus().lagMillis()), !channel.isClosed());
-}
+  private ReaderRecord createRecord() {
+    return new ReaderRecord(
+        request.readerName(),
+        request.filter(),
+        polledIndex,
+        context.getTimeMillis(),
+        Math.max(0, getStatus().lagMillis()),
+        !channel.isClosed());
+  }
 
-private long getFallbackServiceTicks() {
+  private long getFallbackServiceTicks() {
     return request.acceptsFallback() && !context.isPrimary()
         ? RETRIED_REPLICA_SERVICE_TICKS
         : FALLBACK_SERVICE_TICKS;

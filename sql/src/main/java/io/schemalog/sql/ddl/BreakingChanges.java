@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the parts of a resolved statement that an expand-then-contract rollout would not have. */
 public final class BreakingChanges {
@@ -50,6 +52,53 @@ public final class BreakingChanges {
       }
     }
     return found;
+  }
+
+  /**
+   * Passes {@code action} each table and column name that {@code changes} break or rename, also
+   * where an alias keeps it working. The column is null if they affect the whole table.
+   */
+  public static void forEachAffected(
+      Map<String, TableVersion> tables,
+      List<TableChange> changes,
+      BiConsumer<String, @Nullable String> action) {
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.Alter alter) {
+        TableDefinition old = requireNonNull(tables.get(alter.sourceName())).definition();
+        List<BreakingChange> found = new ArrayList<>();
+        findReorder(alter.name(), old, alter.definition(), found);
+        if (alter.isRename()
+            || !found.isEmpty()
+            || alter.definition().columns().stream()
+                .anyMatch(
+                    column -> isRequired(column) && old.findColumnById(column.id()) == null)) {
+          action.accept(alter.sourceName(), null);
+        }
+        for (Column column : old.columns()) {
+          listAffectedNames(column, alter.definition().findColumnById(column.id()))
+              .forEach(name -> action.accept(alter.sourceName(), name));
+        }
+      } else if (change.expectedIndex() != TableChange.ABSENT) {
+        action.accept(change.name(), null);
+      }
+    }
+  }
+
+  private static List<String> listAffectedNames(Column old, @Nullable Column current) {
+    List<String> names =
+        old.alias() == null ? List.of(old.name()) : List.of(old.name(), old.alias().name());
+    if (current == null) {
+      return names;
+    }
+    List<BreakingChange> found = new ArrayList<>();
+    compareColumns(old.name(), old, current, found);
+    if (found.stream().anyMatch(change -> change.kind() != Kind.RENAME)) {
+      return names;
+    }
+    return names.stream()
+        .filter(name ->
+            !name.equals(current.name()) && (name.equals(old.name()) || !current.hasName(name)))
+        .toList();
   }
 
   /** The names whose rows live on, under the same name or another. */

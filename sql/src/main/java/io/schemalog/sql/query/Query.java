@@ -88,6 +88,15 @@ public final class Query {
     return shape.statement().kind();
   }
 
+  public ColumnReferences getColumnReferences() {
+    return shape.getColumnReferences();
+  }
+
+  /** Returns the value of {@code NOW()}, which is when the statement was received. */
+  public long getTimeMillis() {
+    return parameters.timestampMicros() / 1000;
+  }
+
   public boolean hasLimit() {
     return switch (shape.statement()) {
       case Statement.Select select -> select.selection().limit() != null;

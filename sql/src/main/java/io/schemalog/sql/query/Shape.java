@@ -26,6 +26,7 @@ final class Shape {
   private final boolean usesDoublePipe;
   private final int parameterCount;
   private final List<String> columnNames;
+  private final ColumnReferences columnReferences;
   private final List<String> qualifiers;
   private final List<ColumnCondition> equalities;
 
@@ -48,6 +49,7 @@ final class Shape {
     this.usesDoublePipe = text.contains("||") && hasPipeToken(text);
     this.parameterCount = parameterCount;
     this.columnNames = List.copyOf(columnNames);
+    this.columnReferences = ColumnReferences.of(statement, columnNames);
     this.qualifiers = List.copyOf(qualifiers);
     List<Expression> conditions =
         switch (statement) {
@@ -81,6 +83,10 @@ final class Shape {
 
   List<String> columnNames() {
     return columnNames;
+  }
+
+  ColumnReferences getColumnReferences() {
+    return columnReferences;
   }
 
   boolean isCacheable() {

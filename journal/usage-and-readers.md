@@ -1,0 +1,42 @@
+# Evidence before a breaking change
+
+**Problem.** Before a drop nobody could tell who still used a column, and a reader that had exited vanished from the page and
+from the lag metric, although that is the reader that pruning will hit.
+
+## Recording uses
+
+The budget was 1% of a query: 320 ns of the 32 µs in `docs/performance.md`.
+
+| Option | Verdict |
+|---|---|
+| A timestamp on the cached plan | Not built. Tables with equal definitions share plans, so it cannot name the table, and the cache evicts exactly the rare statements that matter. |
+| A timestamp for each column | Not built. It is one lookup for each column of each query. |
+| Sampling, or a filter of recent (statement, table, client) triples | Not built. Sampling misses the monthly job. With 5,000 tables and dozens of clients a triple seldom recurs within seconds, so the filter would mostly miss. |
+| One entry for each table and set of columns | Chosen. The set is computed once for each cached shape and interned; the client once for each connection; the time is the one that the query already has for `NOW()`. A query costs a hash lookup, a short list walk and a store. |
+
+An ORM that updates only the dirty columns makes 2^n sets. Beyond 32, the oldest set is merged into per-column records, so
+it loses no column's last use. Only the memory limit loses evidence, and then moves the start of the period that the report
+calls known. The records are not persisted: a restart is reported as an unknown period.
+
+## Remembering readers
+
+A file on each server needs no log entry, but a reader talks to one replica, and would vanish again with that server. System
+records are already replicated, checkpointed and budgeted, so the serving replica writes them through the primary, and no
+format changed.
+
+Two traps showed while designing it:
+
+- A reader passes the entry that records its position, which would look like progress for ever. Progress is measured against the last
+  entry with rows or DDL.
+- On an idle shard, the entry for a reader's exit would age, move the prune floor past the reader, and refuse one that had
+  missed nothing. Age now prunes only through the last entry with rows or DDL.
+
+The server's own position for a reader is what it has *sent*, up to 16 MB ahead of the consumer. The credit message therefore
+carries the polled index.
+
+## History by time
+
+Keeping the whole `SchemaHistory` for a year was rejected: pruning rebuilds it, and the publisher and the stream service rely
+on its floor. A redo log needs a baseline of every table, which eviction must maintain. The timeline is an undo log instead.
+Each pruned change keeps the versions that it replaced, the current schema is the baseline, eviction drops the head, and only
+superseded definitions cost memory. A change adds one entry to a persistent tree. A lookup scans, off the event loop.
