@@ -64,3 +64,7 @@ The first run had 64 shards on three machines of 8 cores, at 75,000 queries/s. R
 - A router's machine still had 10,000 packets a second, twice the echo's. Its six consumers get a batch from each shard every 50 ms, each on
   that server's own timer, and so nearly each in its own packet. Aligning the timers would make every loop encode all its batches at once and
   stall its queries. Instead, the server's end of a stream trunk collects for 15 ms.
+
+With balanced primaries, two loops and no stream window, reads had 10.8 and 31 ms, against 4.3 and 16 ms with separate processes. A server machine
+then carried 43,000 packets a second, near its network's limit, where a machine with separate processes carried 13,000. Packing concentrates
+packets, so the count for each machine is the limit, and replication's sockets, which multiply with the loops, count against it.

@@ -142,7 +142,7 @@ public final class Settings {
       declare(
           Setting.ofCountOrAuto(
               "server_threads",
-              "Event loops of a packed process; auto is one for every 32 servers, and at most one for every two cores."));
+              "Event loops of a packed process; auto is one for every 16 servers, and at most one for every two cores."));
   public static final Setting<Duration> BATCH_WINDOW =
       declare(
           new Setting<>(
