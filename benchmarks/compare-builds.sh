@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Compares this build with another on one machine, each with a cluster of its own, under this
-# build's load generator. Both first run side by side at CPU_RATE, which warms them and gives their
-# CPU time. Then they take turns at each rate of RATES, during a rollout. Prints one line a run.
+# build's load generator. After a warm-up they take turns at each rate of RATES, during a rollout.
+# Prints one line a run.
 #
 # Usage: benchmarks/compare-builds.sh OTHER/bin/schemalog
 set -euo pipefail
 
-rates=${RATES:-20000 40000}
+rates=${RATES:-10000 20000 40000}
 round_count=${ROUNDS:-3}
 seconds=${SECONDS_PER_RUN:-60}
 declare -A builds=([old]=$1 [new]=$(dirname "$0")/../bin/schemalog)
@@ -32,7 +32,7 @@ start_cluster() {
 
 # Measures build $1 at rate $2 after $3 seconds of warm-up, during the rollout of phase $4, if any.
 measure_rate() {
-  local name=$1 rate=$2 warm_up_seconds=$3 phase=${4:-} start=$((EPOCHSECONDS + 5))
+  local name=$1 rate=$2 warm_up_seconds=$3 phase=${4:-} start=$((EPOCHSECONDS + 8))
   local schedule=(--start-at "$start" --warm-up "${warm_up_seconds}s" --duration "${seconds}s")
   rm -f "$work/$name"-*.json
   "${builds[new]}" bench run --cluster "$work/$name" "${schedule[@]}" --rate "$rate" --no-audit \
@@ -62,11 +62,7 @@ print_result() {
 for name in old new; do start_cluster "$name" >&2 & done
 wait
 echo "build rate reads(p50/p99/p99.9) writes generator-p99 server-cores router-cores failed wrong"
-for warm_up_seconds in "${WARM_UP_SECONDS:-60}" 2 2; do
-  for name in old new; do measure_rate "$name" "${CPU_RATE:-10000}" "$warm_up_seconds" >&2 & done
-  wait
-  for name in old new; do print_result "$name"; done
-done
+for name in old new; do measure_rate "$name" "${rates%% *}" "${WARM_UP_SECONDS:-60}" >&2; done
 phases=(expand contract)
 run_count=0
 for ((round = 1; round <= round_count; round++)); do

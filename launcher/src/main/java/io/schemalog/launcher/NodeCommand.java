@@ -135,6 +135,8 @@ final class NodeCommand {
       options.add("-Xmx" + (heapBytes + SERVER_PROCESS_HEAP_BYTES));
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
+        // A new server's compilers need three times the CPU of its queries, so they run at nice 10.
+        options.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=10"));
       }
     }
     return options;
