@@ -1,5 +1,8 @@
 package io.schemalog.router.rollout;
 
+import static io.schemalog.router.rollout.RolloutRecords.decode;
+import static io.schemalog.router.rollout.RolloutRecords.decodeVersioned;
+import static io.schemalog.router.rollout.RolloutRecords.encode;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
@@ -22,8 +25,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RolloutStore {
   private static final int SHARD = 0;
-  private static final int FORMAT_VERSION = 2;
+
   private static final int RETAINED_FINAL_ROLLOUTS = 200;
   private static final int MAX_QUEUE_ENTRY_TABLES = 16;
   private static final String COUNTER_KEY = "rollout/counter";
@@ -381,31 +382,5 @@ final class RolloutStore {
 
   private static RolloutException createUnknownError(String id) {
     return new RolloutException("there is no rollout '" + id + "'; see 'rollout list'");
-  }
-
-  private static byte[] encode(Consumer<ByteWriter> content) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeVarInt(FORMAT_VERSION);
-    content.accept(writer);
-    return writer.toByteArray();
-  }
-
-  private static <T> T decode(SystemRecord record, Function<ByteReader, T> decoder) {
-    return decodeVersioned(record, (reader, _) -> decoder.apply(reader));
-  }
-
-  private static <T> T decodeVersioned(
-      SystemRecord record, BiFunction<ByteReader, Integer, T> decoder) {
-    ByteReader reader = new ByteReader(record.value());
-    int version = reader.readVarInt();
-    if (version < 1 || version > FORMAT_VERSION) {
-      throw new RolloutException(
-          record.key()
-              + " has format version "
-              + version
-              + "; this router reads 1 to "
-              + FORMAT_VERSION);
-    }
-    return decoder.apply(reader, version);
   }
 }

@@ -4,7 +4,7 @@ import io.schemalog.protocol.admin.ClientUsage;
 import java.util.List;
 
 /** The clients that used something most recently, each with the time of its last use. */
-class RecentClients {
+final class RecentClients {
   static final int CAPACITY = 8;
 
   /** This object and its two arrays. */
@@ -18,7 +18,7 @@ class RecentClients {
   private long displacedMillis;
 
   @SuppressWarnings("ReferenceEquality")
-  final void recordUse(ClientLabel client, long timeMillis, UsageMemory memory) {
+  void recordUse(ClientLabel client, long timeMillis, UsageMemory memory) {
     int oldestIndex = 0;
     for (int index = 0; index < clientCount; index++) {
       if (clients[index] == client) {
@@ -41,20 +41,20 @@ class RecentClients {
     timesMillis[oldestIndex] = timeMillis;
   }
 
-  final void mergeInto(RecentClients target, UsageMemory memory) {
+  void mergeInto(RecentClients target, UsageMemory memory) {
     target.displacedMillis = Math.max(target.displacedMillis, displacedMillis);
     for (int index = 0; index < clientCount; index++) {
       target.recordUse(clients[index], timesMillis[index], memory);
     }
   }
 
-  final void releaseLabels(UsageMemory memory) {
+  void releaseLabels(UsageMemory memory) {
     for (int index = 0; index < clientCount; index++) {
       memory.releaseLabel(clients[index]);
     }
   }
 
-  final void addUsages(boolean isImplicit, List<ClientUsage> usages) {
+  void addUsages(boolean isImplicit, List<ClientUsage> usages) {
     for (int index = 0; index < clientCount; index++) {
       usages.add(new ClientUsage(clients[index].text, timesMillis[index], isImplicit));
     }

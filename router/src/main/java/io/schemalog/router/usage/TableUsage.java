@@ -1,10 +1,9 @@
 package io.schemalog.router.usage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.protocol.admin.ClientUsage;
 import io.schemalog.sql.query.ColumnReferences;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -26,19 +25,13 @@ final class TableUsage {
 
   private static final String ANY_COLUMN = "ANY";
 
-  /** A link in the list of column sets, most recently used first. */
-  private static final class Entry extends RecentClients {
-    final ColumnReferences columns;
-    @Nullable Entry next;
-
-    Entry(ColumnReferences columns) {
-      this.columns = columns;
-    }
-  }
-
   private final UsageMemory memory;
-  private @Nullable Entry first;
-  private int entryCount;
+
+  // Parallel arrays, so that finding a set reads one cache line and no other object.
+  private ColumnReferences[] columnSets = new ColumnReferences[0];
+  private RecentClients[] clientsBySet = new RecentClients[0];
+
+  private int nextEvictedIndex;
   private long lastUsedMillis;
   private long sizeBytes;
   private Map<String, RecentClients> evictedByColumn = Map.of();
@@ -52,34 +45,27 @@ final class TableUsage {
     return lastUsedMillis;
   }
 
+  /** Returns the clients of {@code columns}, which the caller then updates. */
   @SuppressWarnings("ReferenceEquality")
-  void recordUse(ColumnReferences columns, ClientLabel client, long timeMillis) {
+  RecentClients getClients(ColumnReferences columns, long timeMillis) {
     lastUsedMillis = Math.max(lastUsedMillis, timeMillis);
-    Entry previous = null;
-    Entry entry = first;
-    while (entry != null && entry.columns != columns) {
-      previous = entry;
-      entry = entry.next;
+    for (int index = 0; index < columnSets.length; index++) {
+      if (columnSets[index] == columns) {
+        return clientsBySet[index];
+      }
     }
-    if (entry == null) {
-      entry = addEntry(columns);
-    } else if (previous != null) {
-      previous.next = entry.next;
-      entry.next = first;
-      first = entry;
-    }
-    entry.recordUse(client, timeMillis, memory);
+    return addSet(columns);
   }
 
   /** Lists the uses of {@code column}, or of the table if that is null. A client can recur. */
   List<ClientUsage> listUsages(@Nullable String column) {
     String name = column == null ? ANY_COLUMN : column.toLowerCase(Locale.ROOT);
     List<ClientUsage> usages = new ArrayList<>();
-    for (Entry entry = first; entry != null; entry = entry.next) {
-      if (column == null || entry.columns.names().contains(name)) {
-        entry.addUsages(/* isImplicit= */ false, usages);
-      } else if (entry.columns.includesAll()) {
-        entry.addUsages(/* isImplicit= */ true, usages);
+    for (int index = 0; index < columnSets.length; index++) {
+      if (column == null || columnSets[index].names().contains(name)) {
+        clientsBySet[index].addUsages(/* isImplicit= */ false, usages);
+      } else if (columnSets[index].includesAll()) {
+        clientsBySet[index].addUsages(/* isImplicit= */ true, usages);
       }
     }
     RecentClients named = evictedByColumn.get(name);
@@ -94,52 +80,50 @@ final class TableUsage {
   }
 
   void releaseMemory() {
-    for (Entry entry = first; entry != null; entry = entry.next) {
-      entry.releaseLabels(memory);
+    for (RecentClients clients : clientsBySet) {
+      clients.releaseLabels(memory);
     }
     evictedByColumn.values().forEach(clients -> clients.releaseLabels(memory));
     addBytes(-sizeBytes);
   }
 
-  private Entry addEntry(ColumnReferences columns) {
-    Entry entry = new Entry(columns);
-    entry.next = first;
-    first = entry;
+  private RecentClients addSet(ColumnReferences columns) {
+    int index = columnSets.length;
+    if (index < MAX_COLUMN_SETS) {
+      columnSets = Arrays.copyOf(columnSets, index + 1);
+      clientsBySet = Arrays.copyOf(clientsBySet, index + 1);
+    } else {
+      index = nextEvictedIndex;
+      nextEvictedIndex = (index + 1) % MAX_COLUMN_SETS;
+      evictSet(columnSets[index], clientsBySet[index]);
+    }
+    columnSets[index] = columns;
+    clientsBySet[index] = new RecentClients();
     addBytes(estimateBytes(columns));
-    if (entryCount < MAX_COLUMN_SETS) {
-      entryCount++;
-      return entry;
-    }
-    Entry last = entry;
-    for (int index = 1; index < MAX_COLUMN_SETS; index++) {
-      last = requireNonNull(last.next);
-    }
-    evictEntry(requireNonNull(last.next));
-    last.next = null;
-    return entry;
+    return clientsBySet[index];
   }
 
-  private void evictEntry(Entry entry) {
+  private void evictSet(ColumnReferences columns, RecentClients clients) {
     if (evictedByColumn.isEmpty()) {
       evictedByColumn = new HashMap<>();
     }
-    entry.columns.names().forEach(name -> mergeEntry(entry, name));
-    mergeEntry(entry, ANY_COLUMN);
-    if (entry.columns.includesAll()) {
-      mergeEntry(entry, ALL_COLUMNS);
+    columns.names().forEach(name -> mergeClients(clients, name));
+    mergeClients(clients, ANY_COLUMN);
+    if (columns.includesAll()) {
+      mergeClients(clients, ALL_COLUMNS);
     }
-    entry.releaseLabels(memory);
-    addBytes(-estimateBytes(entry.columns));
+    clients.releaseLabels(memory);
+    addBytes(-estimateBytes(columns));
   }
 
-  private void mergeEntry(Entry entry, String key) {
+  private void mergeClients(RecentClients clients, String key) {
     RecentClients target = evictedByColumn.get(key);
     if (target == null) {
       target = new RecentClients();
       evictedByColumn.put(key, target);
       addBytes(RecentClients.SIZE_BYTES + 2L * NAME_BYTES + key.length());
     }
-    entry.mergeInto(target, memory);
+    clients.mergeInto(target, memory);
   }
 
   private static long estimateBytes(ColumnReferences columns) {

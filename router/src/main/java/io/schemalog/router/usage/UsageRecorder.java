@@ -18,6 +18,15 @@ import java.util.Map;
  * the loop.
  */
 public final class UsageRecorder {
+  /** Uses are applied in batches, whose cache misses overlap; see journal/usage-and-readers.md. */
+  private static final int BATCH_SIZE = 256;
+
+  private final String[] batchTables = new String[BATCH_SIZE];
+  private final ColumnReferences[] batchColumns = new ColumnReferences[BATCH_SIZE];
+  private final ClientLabel[] batchClients = new ClientLabel[BATCH_SIZE];
+  private final long[] batchTimesMillis = new long[BATCH_SIZE];
+  private int batchCount;
+
   private final long maxBytes;
   private final UsageMemory memory = new UsageMemory();
   private final Map<String, TableUsage> tables = new HashMap<>();
@@ -35,22 +44,21 @@ public final class UsageRecorder {
     return labels.get(ClientLabel.formatText(address, attributes), ClientLabel::new);
   }
 
-  /** Allocates nothing once the table has been used with {@code columns}. */
+  /** Only appends to the batch, unless that is full. */
   public void recordUse(
       String table, ColumnReferences columns, ClientLabel client, long timeMillis) {
-    TableUsage usage = tables.get(table);
-    if (usage == null) {
-      usage = new TableUsage(table, memory);
-      tables.put(table, usage);
-    }
-    usage.recordUse(columns, client, timeMillis);
-    if (memory.getUsedBytes() > maxBytes) {
-      evictTables();
+    batchTables[batchCount] = table;
+    batchColumns[batchCount] = columns;
+    batchClients[batchCount] = client;
+    batchTimesMillis[batchCount] = timeMillis;
+    if (++batchCount == BATCH_SIZE) {
+      applyBatch();
     }
   }
 
   /** Returns the last use of each of {@code subjects} by each client. */
   public RouterResponse.Usage getUsage(List<UsageSubject> subjects) {
+    applyBatch();
     return new RouterResponse.Usage(
         completeSinceMillis,
         subjects.stream()
@@ -65,6 +73,26 @@ public final class UsageRecorder {
 
   long getUsedBytes() {
     return memory.getUsedBytes();
+  }
+
+  private void applyBatch() {
+    TableUsage[] usages = new TableUsage[batchCount];
+    for (int index = 0; index < batchCount; index++) {
+      TableUsage usage = tables.get(batchTables[index]);
+      usages[index] =
+          usage != null
+              ? usage
+              : tables.computeIfAbsent(batchTables[index], table -> new TableUsage(table, memory));
+    }
+    for (int index = 0; index < batchCount; index++) {
+      usages[index]
+          .getClients(batchColumns[index], batchTimesMillis[index])
+          .recordUse(batchClients[index], batchTimesMillis[index], memory);
+    }
+    batchCount = 0;
+    if (memory.getUsedBytes() > maxBytes) {
+      evictTables();
+    }
   }
 
   /** Frees a quarter of the limit, so that the sort is rare. */

@@ -16,7 +16,7 @@ public final class UsageBenchmark {
   private static final int STATEMENT_COUNT = 8;
   private static final int QUERY_COUNT = 1 << 20;
   private static final int COLD_BATCH_SIZE = 20;
-  private static final int COLD_BATCH_COUNT = 500;
+  private static final int COLD_BATCH_COUNT = 256;
 
   private UsageBenchmark() {}
 

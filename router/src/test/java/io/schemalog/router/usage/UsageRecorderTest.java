@@ -55,7 +55,7 @@ final class UsageRecorderTest {
     recorder = new UsageRecorder(50_000, 1);
     for (int time = 1; time <= 2_000; time++) {
       recordUse("SELECT a FROM t" + time, "client" + time, time);
-      assertThat(recorder.getUsedBytes()).isBetween(1L, 50_000L);
+      assertThat(recorder.getUsedBytes()).isBetween(0L, 50_000L);
     }
     long sinceMillis = recorder.getUsage(List.of()).completeSinceMillis();
     assertThat(sinceMillis).isBetween(2L, 1_990L);
