@@ -3,7 +3,8 @@
 # and at half again. Clients do not retry error 9004. The servers are pinned to SERVER_CORES, the
 # router to ROUTER_CORES and the generator to GENERATOR_CORES, which selects the bottleneck.
 #
-# Capacity is the rate of answers while 768 connections to primaries are always busy.
+# Capacity is the rate of answers while 768 connections to primaries are always busy. Longer
+# queues make larger batches, so if a surge is served at over 100%, set CAPACITY to what was served.
 #
 # Usage: benchmarks/overload.sh [OPTION OF 'cluster up']...
 set -euo pipefail
@@ -48,8 +49,8 @@ run_load --rate 20000 --warm-up "${WARM_UP:-65s}" --duration 1s >/dev/null
 pin_processes ServerMain "$server_cores"
 pin_processes RouterMain "$router_cores"
 
-capacity=$(run_load --rate "${SATURATING_RATE:-80000}" --connections 768 --warm-up 0s --duration 6s |
-  print_median 1 3 7)
+capacity=${CAPACITY:-$(run_load --rate "${SATURATING_RATE:-80000}" --connections 768 --warm-up 0s \
+  --duration 6s | print_median 1 3 7)}
 echo "capacity: $capacity answers/s"
 for _ in $(seq "$rounds"); do
   run_load --rate $((capacity / 2)) --surge 4 --connections "$connections" --no-overload-retry \

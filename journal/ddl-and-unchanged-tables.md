@@ -101,3 +101,29 @@ when the compilers are busiest, and the benchmark drops an index before the repl
 
 The failures were a bug: each retry of a validation that outlasted its timeout queued another scan. A retry now joins
 the batch in progress.
+
+## Pacing by collections
+
+Pacing by allocation charged garbage, which costs a collection little, like survivors. Now a scan and an index build
+reuse their key arrays, a dry run measures a non-unique index instead of building it, and maintenance waits 200 times
+as long as a collection that it caused. These were not measured apart, and the earlier build was not run beside them.
+
+One shard, 2,000 requests/s, runs of 13 or 14 s, several clusters side by side on 5 to 8 cores each. Each ratio is p99
+over that of the preceding run without DDL, where reads had 1.0 to 2.4 ms. No request failed and no answer was wrong.
+
+| Work on a million rows | Duration | Reads | Writes |
+|---|---|---|---|
+| Index, started 1 s into the measurement | 15, 9 s | 1.94, 1.43 | 2.06, 1.28 |
+| Index, repeating with drops and the replicas' builds | 15, 9, 15, 17 s | 1.34, 1.57, 3.44, 0.99 | 1.32, 1.13, 8.19, 0.88 |
+| Index, with a young generation of 2 MB for shorter pauses | 16, 15 s | 2.13, 1.02 | 2.29, 1.15 |
+| Type change | 8 s | 1.46, 1.29, 0.91 | 1.95, 0.93, 1.01 |
+| Migration of 5,000 tables; pacing unchanged | Not timed | 0.95, 1.11 | 0.89, 1.52 |
+| A reader that repeatedly starts and reads the whole log; pacing unchanged | | 3.94, 4.09, 3.94 | 2.48, 3.71, 3.60 |
+
+- **The index is about as fast as intended, and misses 1.2x.** Its entries survive about eight young collections of 3 to
+  6 ms on each server. Without DDL p99.9 is already three times p99, so delaying another 0.5% of the requests moves p99 far.
+  The 3.44 probably contains one of the full collections of 117 to 137 ms that the logs show between builds.
+- A smaller young generation showed no gain and was not adopted. Index leaves outside the heap would remove the copying.
+- **The reader's cause was not found.** Its own JVM starts and compiles on the cluster's cores in this benchmark, and the
+  server's log reads are paced by time, not by the collections that they cause.
+- `ddl_speed` stays: it still trades other tables' p99 for speed.
