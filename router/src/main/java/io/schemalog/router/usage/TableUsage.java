@@ -36,25 +36,33 @@ final class TableUsage {
   private long sizeBytes;
   private Map<String, RecentClients> evictedByColumn = Map.of();
 
-  TableUsage(String table, UsageMemory memory) {
+  TableUsage(UsageMemory memory) {
     this.memory = memory;
-    addBytes(TABLE_BYTES + 2L * table.length());
+    addBytes(TABLE_BYTES);
   }
 
   long getLastUsedMillis() {
     return lastUsedMillis;
   }
 
-  /** Returns the clients of {@code columns}, which the caller then updates. */
+  /** Returns the clients of {@code columns}, which are valid until a set is added. */
   @SuppressWarnings("ReferenceEquality")
-  RecentClients getClients(ColumnReferences columns, long timeMillis) {
-    lastUsedMillis = Math.max(lastUsedMillis, timeMillis);
+  @Nullable RecentClients findClients(ColumnReferences columns) {
     for (int index = 0; index < columnSets.length; index++) {
       if (columnSets[index] == columns) {
         return clientsBySet[index];
       }
     }
-    return addSet(columns);
+    return null;
+  }
+
+  RecentClients findOrAddClients(ColumnReferences columns) {
+    RecentClients clients = findClients(columns);
+    return clients != null ? clients : addSet(columns);
+  }
+
+  void raiseLastUsed(long timeMillis) {
+    lastUsedMillis = Math.max(lastUsedMillis, timeMillis);
   }
 
   /** Lists the uses of {@code column}, or of the table if that is null. A client can recur. */

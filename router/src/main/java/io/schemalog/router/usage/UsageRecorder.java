@@ -2,15 +2,16 @@ package io.schemalog.router.usage;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.netty.util.collection.LongObjectHashMap;
 import io.schemalog.protocol.admin.ClientUsage;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.sql.query.ColumnReferences;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When the clients of one event loop last used each table and column. Beyond its memory limit it
@@ -21,7 +22,7 @@ public final class UsageRecorder {
   /** Uses are applied in batches, whose cache misses overlap; see journal/usage-and-readers.md. */
   private static final int BATCH_SIZE = 256;
 
-  private final String[] batchTables = new String[BATCH_SIZE];
+  private final long[] batchTableHashes = new long[BATCH_SIZE];
   private final ColumnReferences[] batchColumns = new ColumnReferences[BATCH_SIZE];
   private final ClientLabel[] batchClients = new ClientLabel[BATCH_SIZE];
   private final long[] batchTimesMillis = new long[BATCH_SIZE];
@@ -29,7 +30,10 @@ public final class UsageRecorder {
 
   private final long maxBytes;
   private final UsageMemory memory = new UsageMemory();
-  private final Map<String, TableUsage> tables = new HashMap<>();
+
+  /** By {@link #hashName}, since comparing names costs cache misses. A collision only adds uses. */
+  private final LongObjectHashMap<TableUsage> tables = new LongObjectHashMap<>();
+
   private final Cache<String, ClientLabel> labels =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
   private long completeSinceMillis;
@@ -47,7 +51,7 @@ public final class UsageRecorder {
   /** Only appends to the batch, unless that is full. */
   public void recordUse(
       String table, ColumnReferences columns, ClientLabel client, long timeMillis) {
-    batchTables[batchCount] = table;
+    batchTableHashes[batchCount] = hashName(table);
     batchColumns[batchCount] = columns;
     batchClients[batchCount] = client;
     batchTimesMillis[batchCount] = timeMillis;
@@ -63,7 +67,7 @@ public final class UsageRecorder {
         completeSinceMillis,
         subjects.stream()
             .map(subject -> {
-              TableUsage usage = tables.get(subject.table());
+              TableUsage usage = tables.get(hashName(subject.table()));
               return usage == null
                   ? List.<ClientUsage>of()
                   : ClientUsage.keepLatest(usage.listUsages(subject.column()));
@@ -75,19 +79,46 @@ public final class UsageRecorder {
     return memory.getUsedBytes();
   }
 
+  private static long hashName(String table) {
+    long hash = table.length();
+    for (int index = 0; index < table.length(); index++) {
+      hash = (hash ^ table.charAt(index)) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 29;
+    }
+    return hash;
+  }
+
+  /** Each pass follows one pointer for every use, so that the processor overlaps their misses. */
   private void applyBatch() {
     TableUsage[] usages = new TableUsage[batchCount];
     for (int index = 0; index < batchCount; index++) {
-      TableUsage usage = tables.get(batchTables[index]);
-      usages[index] =
-          usage != null
-              ? usage
-              : tables.computeIfAbsent(batchTables[index], table -> new TableUsage(table, memory));
+      TableUsage usage = tables.get(batchTableHashes[index]);
+      if (usage == null) {
+        usage = new TableUsage(memory);
+        tables.put(batchTableHashes[index], usage);
+      }
+      usages[index] = usage;
     }
     for (int index = 0; index < batchCount; index++) {
-      usages[index]
-          .getClients(batchColumns[index], batchTimesMillis[index])
-          .recordUse(batchClients[index], batchTimesMillis[index], memory);
+      usages[index].raiseLastUsed(batchTimesMillis[index]);
+    }
+    @Nullable RecentClients[] found = new RecentClients[batchCount];
+    for (int index = 0; index < batchCount; index++) {
+      found[index] = usages[index].findClients(batchColumns[index]);
+    }
+    for (int index = 0; index < batchCount; index++) {
+      RecentClients clients = found[index];
+      if (clients != null) {
+        clients.recordUse(batchClients[index], batchTimesMillis[index], memory);
+      }
+    }
+    // Last, since adding a set can evict one that was found.
+    for (int index = 0; index < batchCount; index++) {
+      if (found[index] == null) {
+        usages[index]
+            .findOrAddClients(batchColumns[index])
+            .recordUse(batchClients[index], batchTimesMillis[index], memory);
+      }
     }
     batchCount = 0;
     if (memory.getUsedBytes() > maxBytes) {
@@ -97,7 +128,8 @@ public final class UsageRecorder {
 
   /** Frees a quarter of the limit, so that the sort is rare. */
   private void evictTables() {
-    List<Map.Entry<String, TableUsage>> entries = new ArrayList<>(tables.entrySet());
+    List<Map.Entry<Long, TableUsage>> entries = new ArrayList<>();
+    tables.entries().forEach(entry -> entries.add(Map.entry(entry.key(), entry.value())));
     entries.sort(Comparator.comparingLong(entry -> entry.getValue().getLastUsedMillis()));
     for (int index = 0; memory.getUsedBytes() > maxBytes / 4 * 3; index++) {
       TableUsage usage = entries.get(index).getValue();
