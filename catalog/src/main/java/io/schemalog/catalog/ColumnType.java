@@ -86,6 +86,11 @@ public record ColumnType(
     return new ColumnType(kind, length, scale, unsigned, zerofill, collation, newLabels);
   }
 
+  /** Returns whether this type has all labels of {@code other}, in the same relative order. */
+  public boolean containsLabelsInOrder(ColumnType other) {
+    return labels.stream().filter(other.labels::contains).toList().equals(other.labels);
+  }
+
   public TypeKind.Family family() {
     return kind.family();
   }

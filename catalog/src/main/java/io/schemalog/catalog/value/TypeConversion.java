@@ -86,11 +86,7 @@ public final class TypeConversion {
               target.scale() >= source.scale()
                   && (source.kind() == target.kind() || target.kind() == TypeKind.DATETIME);
           case ENUM -> new HashSet<>(target.labels()).containsAll(source.labels());
-          case SET ->
-              target.labels().stream()
-                  .filter(source.labels()::contains)
-                  .toList()
-                  .equals(source.labels());
+          case SET -> target.containsLabelsInOrder(source);
           case DATE, YEAR, JSON -> true;
         };
   }

@@ -171,6 +171,9 @@ public final class BreakingChanges {
           "narrows column %s from %s to %s"
               .formatted(name, describeType(old, current), describeType(current, old));
       found.add(new BreakingChange(Kind.NARROWING, description));
+    } else if (!current.type().containsLabelsInOrder(old.type())) {
+      // ORDER BY sorts by label number, so the results of old and new shards cannot be merged.
+      found.add(new BreakingChange(Kind.REORDER, "reorders the labels of column " + name));
     } else if (isComparable(old) && !isComparable(current)) {
       String description =
           "gives column %s a collation in which queries cannot compare it".formatted(name);

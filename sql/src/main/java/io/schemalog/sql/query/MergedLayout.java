@@ -185,7 +185,7 @@ final class MergedLayout {
 
   /** A shard that sorts labels differently has applied LIMIT to the wrong rows. */
   private static void checkSameOrder(ColumnType type, ColumnType merged) {
-    if (!merged.labels().stream().filter(type.labels()::contains).toList().equals(type.labels())) {
+    if (!merged.containsLabelsInOrder(type)) {
       throw createMismatch("they sort a key of type " + type + " in different orders");
     }
   }

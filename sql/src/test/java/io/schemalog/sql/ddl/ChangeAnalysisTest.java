@@ -15,6 +15,7 @@ class ChangeAnalysisTest {
       new TestSchema(
           4,
           "CREATE TABLE t (id INT PRIMARY KEY, a INT, b VARCHAR(9) NOT NULL DEFAULT '', e ENUM('x','y'), KEY (a))",
+          "CREATE TABLE tagged (id INT PRIMARY KEY, s SET('x','y'))",
           "CREATE TABLE u (id BIGINT PRIMARY KEY)",
           "CREATE TABLE v (id CHAR(2) PRIMARY KEY)");
 
@@ -24,7 +25,8 @@ class ChangeAnalysisTest {
         "CREATE TABLE w LIKE t",
         "ALTER TABLE t ADD c INT FIRST, ADD d INT NOT NULL DEFAULT 0, ADD KEY (b), DROP KEY a",
         "ALTER TABLE t MODIFY a BIGINT, MODIFY b TEXT",
-        "ALTER TABLE t MODIFY a DECIMAL(12,2), MODIFY e ENUM('y','z','x')"
+        "ALTER TABLE t MODIFY a DECIMAL(12,2), MODIFY e ENUM('w','x','z','y')",
+        "ALTER TABLE tagged MODIFY s SET('x','z','y')"
       })
   void expansionIsNotBreaking(String sql) {
     assertThat(BreakingChanges.find(schema.getTables(), schema.resolve(sql))).isEmpty();
@@ -42,6 +44,8 @@ class ChangeAnalysisTest {
           ALTER TABLE t DROP a, ADD a INT      | DROP            | drops column t.a
           ALTER TABLE t RENAME COLUMN a TO c   | RENAME          | renames column t.a to c
           ALTER TABLE t MODIFY a INT AFTER b   | REORDER         | b moves before a
+          ALTER TABLE t MODIFY e ENUM('y','z','x') | REORDER     | labels of column t.e
+          ALTER TABLE tagged MODIFY s SET('y','x') | REORDER     | labels of column tagged.s
           ALTER TABLE t MODIFY a INT UNSIGNED  | NARROWING       | from int to int unsigned
           ALTER TABLE t MODIFY a DECIMAL(11,2) | NARROWING       | from int to decimal(11,2)
           ALTER TABLE t MODIFY e ENUM('x')     | NARROWING       | t.e
