@@ -12,7 +12,10 @@
     <module>catalog</module>
     <module>plan</module>
     <module>replication</module>
+    <module>cluster</module>
+    <module>transport</module>
     <module>protocol</module>
+    <module>admin</module>
     <module>monitoring</module>
     <module>tracker</module>
     <module>sql</module>
@@ -80,7 +83,22 @@
       </dependency>
       <dependency>
         <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
         <artifactId>schemalog-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-admin</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -30,12 +30,27 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-protocol</artifactId>
+      <artifactId>schemalog-cluster</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-transport</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
       <artifactId>schemalog-protocol</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-admin</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-transport</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

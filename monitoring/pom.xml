@@ -11,7 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-protocol</artifactId>
+      <artifactId>schemalog-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

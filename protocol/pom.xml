@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>schemalog-protocol</artifactId>
-  <description>Node-to-node messages, the Netty transport and the cluster file.</description>
+  <description>The messages of the query, control and stream services.</description>
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
@@ -18,51 +18,12 @@
       <artifactId>schemalog-catalog</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-common</artifactId>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-cluster</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-buffer</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-base</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.snakeyaml</groupId>
-      <artifactId>snakeyaml-engine</artifactId>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-transport</artifactId>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <!-- Other modules test their event-loop code on SteppedLoop. -->
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

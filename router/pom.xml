@@ -23,7 +23,19 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-admin</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
@@ -63,7 +75,7 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-protocol</artifactId>
+      <artifactId>schemalog-transport</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

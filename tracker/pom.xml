@@ -19,6 +19,14 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-protocol</artifactId>
     </dependency>
     <dependency>
@@ -43,7 +51,7 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-protocol</artifactId>
+      <artifactId>schemalog-transport</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

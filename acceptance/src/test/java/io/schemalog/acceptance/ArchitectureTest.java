@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.schemalog.cli.Main;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,33 @@ final class ArchitectureTest {
           .check(CLASSES);
     });
     slices().matching("io.schemalog.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** The modules {@code cluster}, {@code transport} and {@code admin} share one package prefix. */
+  @Test
+  void protocolPackagesDependOnlyOnLowerModules() {
+    List<String> packagesByModule =
+        List.of("cluster", "transport|datagram|rpc", "change|control|query|stream", "admin");
+    for (int index = 1; index < packagesByModule.size(); index++) {
+      noClasses()
+          .that()
+          .haveNameMatching(createProtocolPattern(packagesByModule.subList(0, index)))
+          .should()
+          .dependOnClassesThat()
+          .haveNameMatching(createProtocolPattern(List.of(packagesByModule.get(index))))
+          .check(CLASSES);
+    }
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.schemalog.stream..", "io.schemalog.tracker..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.schemalog.protocol.admin")
+        .check(CLASSES);
+  }
+
+  private static String createProtocolPattern(List<String> packages) {
+    return "io\\.schemalog\\.protocol\\.(" + String.join("|", packages) + ")\\..*";
   }
 
   /** The command packages use the options beside {@code Main}, which lists the commands. */

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.schemalog</groupId>
+    <artifactId>schemalog</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>schemalog-admin</artifactId>
+  <description>The messages and clients that inspect a cluster and control its rollouts.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-codec</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-catalog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>
