@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import io.schemalog.plan.HeapLimits;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.sql.script.ScriptStatement.Kind;
@@ -17,6 +18,9 @@ import java.util.TreeMap;
 
 /** The statements of a migration file or a dump, in order. */
 public record MigrationScript(List<ScriptStatement> statements) {
+  /** A parsed and resolved token takes up to 150 bytes. */
+  private static final int MAX_TOKEN_COUNT = HeapLimits.MAX_STATEMENT_BYTES / 16;
+
   public MigrationScript {
     statements = List.copyOf(statements);
   }
@@ -25,15 +29,17 @@ public record MigrationScript(List<ScriptStatement> statements) {
    * Splits {@code text} into statements. Comments, versioned comments, {@code DELIMITER}, any line
    * ending and byte-order marks are accepted.
    *
-   * @throws SqlException naming the line of an unterminated literal or an unknown statement
+   * @throws SqlException naming the line of an unterminated literal or an unknown statement, or the line
+   *     at which a router could no longer hold the parsed statements
    */
   public static MigrationScript parse(String text) {
-    return new MigrationScript(ScriptSplitter.splitStatements(text));
+    return new MigrationScript(ScriptSplitter.splitStatements(text, MAX_TOKEN_COUNT));
   }
 
-  /** Reads a UTF-8 file and splits it as {@link #parse} does. */
+  /** Reads a UTF-8 file and splits it as {@link #parse} does, whatever its size. */
   public static MigrationScript readFile(Path file) throws IOException {
-    return parse(new String(Files.readAllBytes(file), UTF_8));
+    String text = new String(Files.readAllBytes(file), UTF_8);
+    return new MigrationScript(ScriptSplitter.splitStatements(text, Long.MAX_VALUE));
   }
 
   /** The table DDL, whatever else the script contains. */

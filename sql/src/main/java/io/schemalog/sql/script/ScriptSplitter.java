@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class ScriptSplitter {
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
+  /** A statement takes as much memory as this many tokens, besides its own. */
+  private static final int STATEMENT_TOKEN_COUNT = 16;
+
   private final String text;
+  private final long maxTokenCount;
   private final SqlLexer lexer;
   private final List<ScriptStatement> statements = new ArrayList<>();
   private final ScriptSession session = new ScriptSession();
@@ -24,16 +28,18 @@ final class ScriptSplitter {
   private String delimiter = ";";
   private int line = 1;
   private int lineOffset;
+  private long tokenCount;
 
-  private ScriptSplitter(String text) {
+  private ScriptSplitter(String text, long maxTokenCount) {
+    this.maxTokenCount = maxTokenCount;
     this.text = text;
     this.lexer = new SqlLexer(text);
   }
 
-  static List<ScriptStatement> splitStatements(String script) {
+  static List<ScriptStatement> splitStatements(String script, long maxTokenCount) {
     // Concatenated files have a byte-order mark at the start of a later line.
     String text = script.replaceAll("\r\n?", "\n").replaceAll("(?m)^\uFEFF", "");
-    ScriptSplitter splitter = new ScriptSplitter(text);
+    ScriptSplitter splitter = new ScriptSplitter(text, maxTokenCount);
     for (Token first = splitter.lexer.readToken();
         first.kind() != Kind.END;
         first = splitter.lexer.readToken()) {
@@ -79,6 +85,7 @@ final class ScriptSplitter {
     Token previous = first;
     StringBuilder respelled = new StringBuilder();
     int copiedOffset = start;
+    int statementTokenCount = 0;
     for (Token token = first; token.start() < endLimit; token = lexer.readToken()) {
       int delimiterOffset = findDelimiter(token);
       if (delimiterOffset == token.start()) {
@@ -97,6 +104,7 @@ final class ScriptSplitter {
         copiedOffset = token.end();
       }
       previous = token;
+      statementTokenCount++;
       hasInvalidBytes |= token.value().indexOf(REPLACEMENT_CHARACTER) >= 0;
       if (leadingTokens.size() < StatementClassifier.LEADING_TOKEN_COUNT) {
         leadingTokens.add(delimiterOffset < 0 ? token : truncateToken(token, delimiterOffset));
@@ -109,6 +117,18 @@ final class ScriptSplitter {
     if (!leadingTokens.isEmpty()) {
       respelled.append(text, copiedOffset, Math.max(copiedOffset, end));
       addStatement(respelled.toString().strip(), leadingTokens, hasInvalidBytes);
+      boolean isParsedLater = statements.getLast().kind() == ScriptStatement.Kind.TABLE_DDL;
+      countTokens(STATEMENT_TOKEN_COUNT + (isParsedLater ? statementTokenCount : 0));
+    }
+  }
+
+  private void countTokens(int count) {
+    tokenCount += count;
+    if (tokenCount > maxTokenCount) {
+      throw new SqlException(
+          SqlError.LIMIT_EXCEEDED,
+          "the script exceeds the limit of %d tokens of DDL here; split it into several rollouts"
+              .formatted(maxTokenCount));
     }
   }
 
