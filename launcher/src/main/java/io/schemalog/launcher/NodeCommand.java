@@ -78,6 +78,12 @@ final class NodeCommand {
   private static final List<String> ROUTER_OPTIONS =
       List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-XX:-ZUncommit");
 
+  /**
+   * In a smaller heap ZGC gives 2 MiB to an array of as little as 256 KiB, which no budget can
+   * foresee; see journal/router-memory.md.
+   */
+  private static final long MIN_ZGC_ROUTER_HEAP_BYTES = 256 << 20;
+
   /** A router with this many shards touches its whole soft heap limit at start. */
   private static final int LARGE_CLUSTER_SHARD_COUNT = 32;
 
@@ -144,6 +150,9 @@ final class NodeCommand {
 
   private static List<String> getRouterOptions(ClusterConfig config) {
     long heapBytes = config.settings().get(Settings.ROUTER_HEAP);
+    if (heapBytes < MIN_ZGC_ROUTER_HEAP_BYTES) {
+      return List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx" + heapBytes);
+    }
     List<String> options = new ArrayList<>(ROUTER_OPTIONS);
     options.add("-Xmx" + heapBytes);
     // ZGC otherwise fills the whole heap before it collects.

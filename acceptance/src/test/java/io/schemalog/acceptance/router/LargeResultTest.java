@@ -75,7 +75,7 @@ class LargeResultTest {
     assertThat(cluster.queryRows("orders", "SELECT * FROM entry")).hasSize(SHARD_COUNT);
   }
 
-  /** The collector gives 2 MiB to each array of over 256 KiB, however little of it is used. */
+  /** In a heap of this size, ZGC would give 2 MiB to each of these values. */
   @Test
   void concurrentStatementsAndResultsOfOneLargePageSucceedOrAreRetryable() throws Exception {
     String text = "x".repeat(270_000);
@@ -84,7 +84,10 @@ class LargeResultTest {
     for (String sql :
         List.of(
             "SELECT body FROM page WHERE id = 1",
-            "SELECT id FROM page WHERE id = 1 AND body = '" + text + "€'")) {
+            "SELECT id FROM page WHERE id = 1 AND body = '" + text + "€'",
+            "SELECT id FROM page WHERE id = 1 AND body IN ("
+                + ("'" + "x".repeat(132_000) + "€',").repeat(15)
+                + "'')")) {
       try (ExecutorService executor = Executors.newCachedThreadPool()) {
         Callable<Integer> client = () -> countSuccesses(sql);
         int successCount = 0;

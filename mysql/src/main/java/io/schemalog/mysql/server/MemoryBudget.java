@@ -14,9 +14,9 @@ public final class MemoryBudget {
 
   private static final long LARGE_PAGE_BYTES = 2 << 20;
 
-  /** ZGC gives each longer array whole pages of its own. */
+  /** ZGC gives each longer array whole pages of its own. Heaps under 256 MiB do not use it. */
   private static final long MAX_SHARED_PAGE_ARRAY_BYTES =
-      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 256), 256 << 10, 4 << 20);
+      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 256), 1 << 20, 4 << 20);
 
   private final long limit;
   private final AtomicLong reserved = new AtomicLong();
