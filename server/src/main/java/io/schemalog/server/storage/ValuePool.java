@@ -17,12 +17,17 @@ final class ValuePool {
   private final byte[] @Nullable [] arrays = new byte[(MAX_LENGTH + 1) * ARRAYS_PER_LENGTH][];
   private final byte[] counts = new byte[MAX_LENGTH + 1];
 
-  /** Returns a copy of {@code value}, in a pooled array if there is one of its length. */
+  /**
+   * Returns a copy of {@code value}, in a pooled array if there is one of its length. A value that
+   * is too long for the pool is never overwritten, so it is returned as it is.
+   */
   byte[] copyValue(byte[] value) {
     int length = value.length;
     if (length == 0) {
       return Keyspace.EMPTY;
-    } else if (length > MAX_LENGTH || counts[length] == 0) {
+    } else if (length > MAX_LENGTH) {
+      return value;
+    } else if (counts[length] == 0) {
       return value.clone();
     }
     int slot = length * ARRAYS_PER_LENGTH + --counts[length];
