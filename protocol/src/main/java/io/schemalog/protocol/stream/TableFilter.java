@@ -21,6 +21,9 @@ public final class TableFilter {
 
   public static final TableFilter ALL = new TableFilter(List.of("*"));
 
+  /** A string, its array header and a set entry. */
+  private static final int GLOB_OVERHEAD_BYTES = 72;
+
   private final Set<String> globs;
   private final List<String> wildcardGlobs;
   private final int hashCode;
@@ -46,6 +49,10 @@ public final class TableFilter {
               + " globs with wildcards exceed the limit of "
               + MAX_WILDCARD_GLOB_COUNT);
     }
+  }
+
+  public long estimateHeapBytes() {
+    return globs.stream().mapToLong(glob -> GLOB_OVERHEAD_BYTES + glob.length()).sum();
   }
 
   public boolean selectsAll() {

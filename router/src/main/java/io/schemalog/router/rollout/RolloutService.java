@@ -2,12 +2,14 @@ package io.schemalog.router.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.HeapLimits;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
@@ -20,7 +22,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class RolloutService implements SchemaChangeService {
   private static final Logger LOG = LoggerFactory.getLogger(RolloutService.class);
   private static final Executor THREADS = Thread::startVirtualThread;
+
+  /** An upper bound on what a request has besides its script. */
+  private static final int REQUEST_HEADER_BYTES = 1024;
 
   private final EventLoop loop;
   private final ClusterView view;
@@ -58,14 +65,26 @@ public final class RolloutService implements SchemaChangeService {
   public void register(ServiceRegistry services, Supplier<Optional<String>> healthProblem) {
     RouterRequest.PROTOCOL.register(
         services,
-        (request, responder) -> {
-          if (request instanceof RouterRequest.GetStatus) {
-            responder.accept(
-                new RouterResponse.Status(
-                    ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
-          } else {
-            CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
-                .thenAcceptAsync(responder, loop);
+        new RpcProtocol.Handler<>() {
+          @Override
+          public void handleRequest(RouterRequest request, Consumer<RouterResponse> responder) {
+            if (request instanceof RouterRequest.GetStatus) {
+              responder.accept(
+                  new RouterResponse.Status(
+                      ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
+            } else {
+              CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
+                  .thenAcceptAsync(responder, loop);
+            }
+          }
+
+          @Override
+          public @Nullable RouterResponse findSizeRefusal(int length) {
+            return length - REQUEST_HEADER_BYTES <= HeapLimits.MAX_STATEMENT_BYTES
+                ? null
+                : new RouterResponse.Failed(
+                    "the script exceeds the limit of %d bytes; split it into several rollouts, or raise router_heap"
+                        .formatted(HeapLimits.MAX_STATEMENT_BYTES));
           }
         });
   }

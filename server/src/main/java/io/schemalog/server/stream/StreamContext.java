@@ -22,7 +22,8 @@ record StreamContext(
     EntryTranslator translator,
     LiveTail tail,
     BackgroundReads reads,
-    SendBuffers sendBuffers) {
+    SendBuffers sendBuffers,
+    ReaderMemory readerMemory) {
   /** Above the election timeout, so that an ordinary failover moves no reader. */
   private static final long MAX_LAG_MILLIS = 2_000;
 

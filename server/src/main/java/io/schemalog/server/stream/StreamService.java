@@ -60,7 +60,8 @@ public final class StreamService {
             translator,
             new LiveTail(loop, source, translator, batchDelay),
             new BackgroundReads(loop, background),
-            new SendBuffers(source.getMemory().createReservation()));
+            new SendBuffers(source.getMemory().createReservation()),
+            new ReaderMemory(source.getMemory()));
   }
 
   /** Returns the handler for one accepted connection of {@link StreamMessage#PROTOCOL}. */

@@ -122,7 +122,7 @@ final class StreamSession {
   void onClosed() {
     channel.close();
     if (subscription != null) {
-      subscription.closeSnapshot();
+      subscription.close();
       subscription.findRecord().ifPresent(readerListener);
     }
   }
@@ -232,8 +232,13 @@ final class StreamSession {
     } else if (!stored.equals(position)) {
       channel.finish(new Foreign("the entry at that index is " + stored));
     } else {
-      subscription = new Subscription(context, channel, request, position);
-      subscription.start(readerListener);
+      Subscription admitted = new Subscription(context, channel, request, position);
+      if (admitted.tryReserveMemory()) {
+        subscription = admitted;
+        admitted.start(readerListener);
+      } else {
+        decline("the filters and snapshots of other readers hold the server's memory");
+      }
     }
   }
 

@@ -67,6 +67,8 @@ final class Subscription {
   private boolean live;
   private boolean accepted;
   private boolean waitsForMemory;
+  private long filterBytes;
+  private long snapshotBytes;
   private int ticksSinceProgress;
   private int ticksOnFallback;
 
@@ -79,6 +81,15 @@ final class Subscription {
     this.position = position;
     this.polledIndex = position.index();
     this.positionTimestampMillis = context.getTimeMillis();
+  }
+
+  /** Precedes {@link #start}. If it returns true, {@link #close} must be called. */
+  boolean tryReserveMemory() {
+    filterBytes = ReaderMemory.estimateFilterBytes(request.filter());
+    if (request.origin() == Origin.SNAPSHOT) {
+      snapshotBytes = ReaderMemory.estimateSnapshotBytes(source.getHistory().catalog().size());
+    }
+    return context.readerMemory().tryReserve(filterBytes + snapshotBytes);
   }
 
   /** {@code acceptanceListener} is called unless the position turns out to be foreign. */
@@ -179,8 +190,15 @@ final class Subscription {
     return true;
   }
 
-  void closeSnapshot() {
+  void close() {
+    closeSnapshot();
+    context.readerMemory().release(filterBytes);
+    filterBytes = 0;
+  }
+
+  private void closeSnapshot() {
     if (snapshot != null) {
+      context.readerMemory().release(snapshotBytes);
       context.reads().runCleanup(snapshot::close);
       snapshot = null;
     }

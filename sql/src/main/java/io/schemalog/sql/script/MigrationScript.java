@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
-import io.schemalog.plan.HeapLimits;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.HeapLimits;
 import io.schemalog.sql.script.ScriptStatement.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,8 +29,8 @@ public record MigrationScript(List<ScriptStatement> statements) {
    * Splits {@code text} into statements. Comments, versioned comments, {@code DELIMITER}, any line
    * ending and byte-order marks are accepted.
    *
-   * @throws SqlException naming the line of an unterminated literal or an unknown statement, or the line
-   *     at which a router could no longer hold the parsed statements
+   * @throws SqlException naming the line of an unterminated literal or an unknown statement, or the
+   *     line at which a router could no longer hold the parsed statements
    */
   public static MigrationScript parse(String text) {
     return new MigrationScript(ScriptSplitter.splitStatements(text, MAX_TOKEN_COUNT));
