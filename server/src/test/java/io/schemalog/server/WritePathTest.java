@@ -32,6 +32,16 @@ class WritePathTest {
   }
 
   @Test
+  void shedsRequestsBeyondTheLimitOfUnansweredOnes() {
+    var writes = Stream.generate(() -> router.submit(INCREMENT)).limit(20_000).toList();
+    assertThat(writes.subList(0, 8192)).noneMatch(CompletableFuture::isDone);
+    assertThat(writes.subList(8192, writes.size()))
+        .allMatch(write -> write.getNow(null) instanceof QueryResponse.Overloaded);
+    server.runUntilIdle();
+    assertThat(router.queryRows(GET_BALANCE)).containsExactly("8192");
+  }
+
+  @Test
   void pipelinesWritesToOneRowAndHidesThemUntilCommitted() {
     long lastIndex = server.log.lastIndex();
     var writes = Stream.generate(() -> router.submit(INCREMENT)).limit(100).toList();
