@@ -27,14 +27,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The transport between two real loops, on cluster directories as the launcher writes them. */
 final class TransportTest {
@@ -82,6 +86,39 @@ final class TransportTest {
       new Random(size).nextBytes(message);
       assertThat(Arrays.equals(echo(directory, message), message)).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "always"})
+  void keepsSmallMessagesInOrderBetweenLargeOnes(String tls) {
+    Settings settings = Settings.DEFAULTS.with(Settings.TLS.key(), tls);
+    ClusterDirectory cluster =
+        ClusterInitializer.create(temporary.resolve(tls), FreePorts.createLayout(1, 1, settings));
+    List<Integer> sizes = List.of(1, 9 << 20, 2, 5 << 20, 6 << 20, 70_000, 3);
+    List<Integer> receivedSizes = new CopyOnWriteArrayList<>();
+    ServiceRegistry services = new ServiceRegistry();
+    ECHO.register(
+        services,
+        (request, responder) -> {
+          receivedSizes.add(request.length);
+          responder.accept(request);
+        });
+    try (NettyEventLoop listener = NettyEventLoop.start(cluster, Credential.NODE, "listener");
+        NettyEventLoop client = NettyEventLoop.start(cluster, Credential.ADMIN, "test")) {
+      listener.listen(SERVER, services);
+      RpcClient<byte[], byte[]> rpc = new RpcClient<>(client, ECHO);
+      Futures.await(rpc.call(SERVER, new byte[0], TIMEOUT));
+      receivedSizes.clear();
+      List<CompletableFuture<Boolean>> echoes = new ArrayList<>();
+      for (int size : sizes) {
+        byte[] message = new byte[size];
+        new Random(size).nextBytes(message);
+        echoes.add(
+            rpc.call(SERVER, message, TIMEOUT).thenApply(echo -> Arrays.equals(echo, message)));
+      }
+      assertThat(echoes).allMatch(Futures::await);
+    }
+    assertThat(receivedSizes).isEqualTo(sizes);
   }
 
   @Test

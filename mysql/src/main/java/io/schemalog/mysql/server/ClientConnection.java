@@ -1,7 +1,10 @@
 package io.schemalog.mysql.server;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.stream.ChunkedStream;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -22,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClientConnection {
   /** Longer rows take more than about a millisecond to encode. */
   private static final int MAX_INLINE_ROW_BYTES = 64 << 10;
+
+  /** Mapping a direct buffer for a longer reply would stall the loop, so it leaves in chunks. */
+  private static final int MIN_CHUNKED_BYTES = 4 << 20;
+
+  private static final int CHUNK_BYTES = 128 << 10;
 
   private final Channel channel;
   private final int id;
@@ -201,12 +209,14 @@ public final class ClientConnection {
 
   private void finishRows(@Nullable SqlException encodingError) {
     int length = writer.size();
+    long heldBytes =
+        length < MIN_CHUNKED_BYTES ? length : MemoryBudget.estimateArrayBytes(writer.getCapacity());
     if (encodingError != null) {
       sendError(encodingError);
     } else if (length <= MemoryBudget.EXEMPT_LENGTH) {
       finishReply();
-    } else if (budget.tryReserve(length)) {
-      finishReply(channel.newPromise().addListener(_ -> budget.release(length)));
+    } else if (budget.tryReserve(heldBytes)) {
+      finishReply(channel.newPromise().addListener(_ -> budget.release(heldBytes)));
     } else {
       sendOverloadError(length);
     }
@@ -289,10 +299,17 @@ public final class ClientConnection {
 
   private void finishReply(ChannelPromise written) {
     replyPending = false;
-    if (channel.isActive()) {
+    if (!channel.isActive()) {
+      written.trySuccess();
+    } else if (writer.size() < MIN_CHUNKED_BYTES) {
       channel.writeAndFlush(writer.drain(channel.alloc()), written);
     } else {
-      written.trySuccess();
+      ChannelPipeline pipeline = channel.pipeline();
+      if (pipeline.get(ChunkedWriteHandler.class) == null) {
+        pipeline.addBefore(pipeline.context(commands).name(), null, new ChunkedWriteHandler());
+      }
+      channel.writeAndFlush(
+          new ChunkedStream(writer.drainToStream(), CHUNK_BYTES), written.unvoid());
     }
     commands.onReplySent();
   }

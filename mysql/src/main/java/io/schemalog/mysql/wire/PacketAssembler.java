@@ -29,7 +29,8 @@ public final class PacketAssembler {
   /**
    * Consumes {@code input} up to the end of the next packet.
    *
-   * @return the payload, valid until the next call, or null once {@code input} is exhausted
+   * @return the payload, valid until the next call (for good if over 16 KiB), or null once {@code
+   *     input} is exhausted
    * @throws TooLongFrameException if the payload is longer than {@code maxPayloadLength}
    */
   public @Nullable PacketReader readPacket(ByteBuf input, int maxPayloadLength) {

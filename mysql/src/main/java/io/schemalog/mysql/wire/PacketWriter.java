@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.util.Arrays;
 
 /**
@@ -146,6 +148,18 @@ public final class PacketWriter {
     ByteBuf buffer = allocator.ioBuffer(size).writeBytes(array, 0, size);
     clear();
     return buffer;
+  }
+
+  /** Hands the content over without a copy, and leaves this writer empty. */
+  public InputStream drainToStream() {
+    InputStream content = new ByteArrayInputStream(array, 0, size);
+    array = new byte[INITIAL_CAPACITY];
+    size = 0;
+    return content;
+  }
+
+  public int getCapacity() {
+    return array.length;
   }
 
   public void clear() {

@@ -7,10 +7,9 @@ import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.sql.query.QueryParser;
 import java.time.InstantSource;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one connection's long statements on the worker thread. Owned by its event loop. */
@@ -28,25 +27,20 @@ final class BackgroundParser {
   }
 
   /**
-   * Runs {@code parse} on a copy of the text, and then {@code continuation} on the event loop. An
-   * exception of either becomes the command's reply.
+   * Runs {@code parse} on the worker, and then {@code continuation} on the event loop. An exception
+   * of either becomes the command's reply.
    */
   <T extends @Nullable Object> void parseText(
-      byte[] sql,
-      int offset,
-      int length,
-      BiFunction<QueryParser, byte[], T> parse,
-      BiConsumer<T, byte[]> continuation) {
-    byte[] text = Arrays.copyOfRange(sql, offset, offset + length);
+      Function<QueryParser, T> parse, Consumer<T> continuation) {
     QueryParser parser = new QueryParser(routing.plans(), InstantSource.system());
-    CompletableFuture.supplyAsync(() -> parse.apply(parser, text), routing.mergeExecutor())
+    CompletableFuture.supplyAsync(() -> parse.apply(parser), routing.mergeExecutor())
         .thenAcceptAsync(
             parsed -> {
               if (closed) {
                 // The statement must not begin a transaction that nothing would end.
                 throw new SqlException(SqlError.CONFLICT, "The connection has closed");
               }
-              continuation.accept(parsed, text);
+              continuation.accept(parsed);
             },
             routing.loop())
         .exceptionallyAsync(

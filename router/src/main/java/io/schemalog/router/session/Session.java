@@ -118,11 +118,8 @@ final class Session implements SessionHandler {
       return;
     }
     backgroundParser.<@Nullable Query>parseText(
-        sql,
-        offset,
-        length,
-        (parser, text) -> QueryText.parse(parser, text, 0, length, collation),
-        (query, text) -> executeParsed(query, text, 0, length));
+        parser -> QueryText.parse(parser, sql, offset, length, collation),
+        query -> executeParsed(query, sql, offset, length));
   }
 
   private void executeParsed(@Nullable Query query, byte[] sql, int offset, int length) {
@@ -154,14 +151,11 @@ final class Session implements SessionHandler {
     }
     long parsedBytes = context.estimateParsedBytes(sql, offset, length);
     backgroundParser.<@Nullable PreparedQuery>parseText(
-        sql,
-        offset,
-        length,
-        (parser, text) -> QueryText.prepare(context, parser, text, 0, length),
-        (query, text) ->
+        parser -> QueryText.prepare(context, parser, sql, offset, length),
+        query ->
             listener.accept(
                 query == null
-                    ? prepareOther(text, 0, length)
+                    ? prepareOther(sql, offset, length)
                     : new QueryStatement(query, parsedBytes)));
   }
 

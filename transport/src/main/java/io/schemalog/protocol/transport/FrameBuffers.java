@@ -12,14 +12,7 @@ final class FrameBuffers {
   private ByteWriter writer = new ByteWriter();
   private byte[] input = new byte[1024];
 
-  /** Appends {@code message} to {@code output} as a frame: a 4-byte length and the encoding. */
-  <M> void writeFrame(Codec<M> codec, M message, ByteBuf output) {
-    ByteWriter encoded = encodeMessage(codec, message);
-    output.ensureWritable(Integer.BYTES + encoded.size());
-    output.writeInt(encoded.size()).writeBytes(encoded.array(), 0, encoded.size());
-  }
-
-  /** The result is valid until the next call. */
+  /** The result is valid until the next call, or for good if it is over 128 KiB. */
   <M> ByteWriter encodeMessage(Codec<M> codec, M message) {
     ByteWriter encoded = writer;
     encoded.clear();

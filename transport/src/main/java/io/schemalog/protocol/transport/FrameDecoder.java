@@ -9,6 +9,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.Durations;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
   /** The bytes of a refused frame that are yet to arrive. */
   private int bytesToSkip;
 
+  /** A frame that is too large to cumulate in a direct buffer, while it arrives. */
+  private @Nullable ByteBuffer largeFrame;
+
   FrameDecoder(NettyEventLoop loop, FrameReceiver handshake) {
     this.loop = loop;
     this.receiver = handshake;
@@ -49,6 +53,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    if (largeFrame != null) {
+      fillLargeFrame(largeFrame, input);
+    }
     skipRefusedBytes(input);
     while (failure == null && input.readableBytes() >= Integer.BYTES) {
       int length = input.getInt(input.readerIndex());
@@ -62,6 +69,12 @@ final class FrameDecoder extends ByteToMessageDecoder {
         continue;
       }
       if (input.readableBytes() - Integer.BYTES < length) {
+        if (length >= ChunkedFrames.MIN_FRAME_BYTES
+            && input.readableBytes() >= Integer.BYTES + PREFIX_BYTES) {
+          input.skipBytes(Integer.BYTES);
+          largeFrame = ByteBuffer.allocate(length);
+          input.readBytes(largeFrame.limit(input.readableBytes()));
+        }
         return;
       }
       input.skipBytes(Integer.BYTES);
@@ -106,6 +119,25 @@ final class FrameDecoder extends ByteToMessageDecoder {
     } finally {
       cancelHandshakeTimer();
       receiver.onClosed(failure);
+    }
+  }
+
+  /**
+   * Takes the frame's next bytes, unless its receiver refuses it now, and delivers it when whole.
+   */
+  private void fillLargeFrame(ByteBuffer frame, ByteBuf input) {
+    int missingBytes = frame.capacity() - frame.position();
+    ByteReader prefix = new ByteReader(frame.array(), frame.arrayOffset(), PREFIX_BYTES);
+    if (failure != null || !receiver.admitLargeFrame(frame.capacity(), prefix)) {
+      largeFrame = null;
+      bytesToSkip = missingBytes;
+      return;
+    }
+    input.readBytes(frame.limit(frame.position() + Math.min(missingBytes, input.readableBytes())));
+    if (frame.position() == frame.capacity()) {
+      largeFrame = null;
+      receiver =
+          receiver.onFrame(new ByteReader(frame.array(), frame.arrayOffset(), frame.capacity()));
     }
   }
 

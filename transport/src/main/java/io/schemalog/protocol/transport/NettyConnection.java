@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +35,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   private final ConnectionHandler<M> handler;
   private final String peerName;
   private final Runnable flushTask = this::flush;
+  private final ChunkedFrames chunkedFrames = new ChunkedFrames();
   private State state = State.CONNECTING;
   private @Nullable Channel channel;
   private @Nullable ByteBuf pending;
@@ -79,9 +81,22 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
       pending = ByteBufAllocator.DEFAULT.directBuffer(512);
       loop.executeAfterIteration(flushTask);
     }
-    scope.buffers.writeFrame(protocol.codec(), message, pending);
-    if (pending.readableBytes() + (channel == null ? 0 : channel.bytesBeforeWritable())
-        > MAX_QUEUED_BYTES) {
+    ByteWriter encoded = scope.buffers.encodeMessage(protocol.codec(), message);
+    long queuedBytes =
+        (long) pending.readableBytes()
+            + encoded.size()
+            + chunkedFrames.getQueuedBytes()
+            + (channel == null ? 0 : channel.bytesBeforeWritable());
+    if (encoded.size() < ChunkedFrames.MIN_FRAME_BYTES || state != State.OPEN) {
+      pending.ensureWritable(Integer.BYTES + encoded.size());
+      pending.writeInt(encoded.size()).writeBytes(encoded.array(), 0, encoded.size());
+    } else {
+      pending.writeInt(encoded.size());
+      writePending();
+      scope.traffic.addSent(protocol.service(), encoded.size());
+      chunkedFrames.writeContent(requireNonNull(channel), encoded);
+    }
+    if (queuedBytes > MAX_QUEUED_BYTES) {
       LOG.warn(
           "closing the {} connection to {}: over {} bytes are queued",
           protocol.service(),
@@ -203,6 +218,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
     if (bytes != null) {
       pending = null;
       scope.traffic.addSent(protocol.service(), bytes.readableBytes());
+      chunkedFrames.recordWrite(bytes.readableBytes());
       Channel socket = requireNonNull(channel);
       socket.writeAndFlush(bytes, socket.voidPromise());
       boolean isOutgoing = socket.parent() == null;
