@@ -180,16 +180,7 @@ final class EvidenceTest {
         replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(90_000)));
     try {
       String id =
-          run(
-                  "rollout",
-                  "start",
-                  "--duration",
-                  "0s",
-                  "--max-replica-lag",
-                  "30s",
-                  "--sql",
-                  "ALTER TABLE paced ADD a INT")
-              .strip();
+          startWithLagLimit("ALTER TABLE paced ADD a INT");
       TestCluster.waitUntil(
           "the step is held",
           () ->
@@ -204,16 +195,7 @@ final class EvidenceTest {
       run("rollout", "resume", id, "--max-replica-lag", "5m", "--wait");
 
       String next =
-          run(
-                  "rollout",
-                  "start",
-                  "--duration",
-                  "0s",
-                  "--max-replica-lag",
-                  "30s",
-                  "--sql",
-                  "ALTER TABLE paced ADD b INT")
-              .strip();
+          startWithLagLimit("ALTER TABLE paced ADD b INT");
       TestCluster.waitUntil(
           "the step is held", () -> run("rollout", "show", next).contains("held on shard 1"));
       cluster.getControl().call(replicas.getFirst(), new ControlRequest.SetApplyDelay(0));
@@ -251,5 +233,9 @@ final class EvidenceTest {
 
   private static String run(String... arguments) {
     return cluster.runCommand(arguments).requireSuccess();
+  }
+
+  private static String startWithLagLimit(String sql) {
+    return run("rollout", "start", "--duration", "0s", "--max-replica-lag", "30s", "--sql", sql).strip();
   }
 }

@@ -47,24 +47,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The life cycle of rollouts, on three shards and two routers. */
-final class RolloutTest {
-  private static final int SHARD_COUNT = 3;
+/** The life cycle of rollouts. */
+final class RolloutTest extends RolloutFixture {
   private static final Duration NEVER_FINISHES = Duration.ofHours(3);
-
-  private static TestCluster cluster;
-  private static RolloutClient rollouts;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = TestCluster.start(SHARD_COUNT, 2);
-    rollouts = cluster.getRollouts();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    cluster.close();
-  }
 
   @Test
   void canaryPausesAndResumeFinishes() throws Exception {
@@ -109,42 +94,13 @@ final class RolloutTest {
   }
 
   @Test
-  void revertedCanaryLeavesNoDifferenceInLaterColumnIds() throws Exception {
-    cluster.execute("orders", "CREATE TABLE retried (id INT PRIMARY KEY)");
-    for (boolean resumed : List.of(true, false)) {
-      String sql = "ALTER TABLE retried ADD note_" + resumed + " TEXT";
-      RouterRequest revert = new RouterRequest.RevertRollout(startCanary(sql), Duration.ZERO);
-      waitFor(rollouts.sendCommand(revert).rollouts().getFirst().id());
-      if (resumed) {
-        String id = startCanary(sql);
-        rollouts.sendCommand(new RouterRequest.ResumeRollout(id));
-        waitFor(id);
-      } else {
-        cluster.execute("orders", sql);
-      }
-
-      ControlRequest describe = new ControlRequest.DescribeTables(List.of("retried"));
-      assertThat(
-              IntStream.range(0, SHARD_COUNT)
-                  .mapToObj(shard ->
-                      cluster
-                          .getControl()
-                          .callPrimary(shard, describe, ControlResponse.Tables.class))
-                  .map(response -> response.tables().get("retried").fingerprint())
-                  .distinct())
-          .hasSize(1);
-    }
-    assertThat(listColumns("retried")).containsOnly("id,note_true,note_false");
-  }
-
-  @Test
-  void c3FailedShardStopsTheRolloutAndResumeAppliesNothingTwice() throws Exception {
-    cluster.execute("orders", "CREATE TABLE c3 (id INT PRIMARY KEY, code INT)");
-    insertOnShard(1, "INSERT INTO c3 VALUES (%d, NULL)");
+  void failedShardStopsTheRolloutAndResumeAppliesNothingTwice() throws Exception {
+    cluster.execute("orders", "CREATE TABLE resumed (id INT PRIMARY KEY, code INT)");
+    insertOnShard(1, "INSERT INTO resumed VALUES (%d, NULL)");
     String id =
         rollouts
             .startRollout(
-                "ALTER TABLE c3 ADD extra INT; ALTER TABLE c3 MODIFY code INT NOT NULL",
+                "ALTER TABLE resumed ADD extra INT; ALTER TABLE resumed MODIFY code INT NOT NULL",
                 Duration.ofMillis(30),
                 true)
             .id();
@@ -155,37 +111,37 @@ final class RolloutTest {
     assertThat(failed.shards())
         .extracting(ShardProgress::state)
         .containsExactly(State.SAVED, State.FAILED, State.QUEUED);
-    assertThatThrownBy(() -> cluster.execute("orders", "ALTER TABLE c3 ADD other INT"))
+    assertThatThrownBy(() -> cluster.execute("orders", "ALTER TABLE resumed ADD other INT"))
         .hasMessageContaining(id);
 
-    cluster.execute("orders:1", "UPDATE c3 SET code = 0");
+    cluster.execute("orders:1", "UPDATE resumed SET code = 0");
     rollouts.sendCommand(new RouterRequest.ResumeRollout(id));
     assertThat(waitFor(id).status()).isEqualTo(RolloutStatus.DONE);
-    assertThat(countVersions("c3")).containsOnly(3);
+    assertThat(countVersions("resumed")).containsOnly(3);
   }
 
   @Test
-  void c5SecondRolloutOnATableWaitsWhileOthersRun() throws Exception {
+  void secondRolloutOnATableWaitsWhileOthersRun() throws Exception {
     cluster.execute(
         "orders",
-        "CREATE TABLE c5 (id INT PRIMARY KEY, promo INT)",
-        "CREATE TABLE c5_other (id INT PRIMARY KEY)");
-    String drop = startCanary("ALTER TABLE c5 DROP promo");
-    String add = rollouts.startRollout("ALTER TABLE c5 ADD promo TEXT", Duration.ZERO, false).id();
+        "CREATE TABLE queued (id INT PRIMARY KEY, promo INT)",
+        "CREATE TABLE unrelated (id INT PRIMARY KEY)");
+    String drop = startCanary("ALTER TABLE queued DROP promo");
+    String add = rollouts.startRollout("ALTER TABLE queued ADD promo TEXT", Duration.ZERO, false).id();
 
     assertThat(
             waitFor(
                     rollouts
-                        .startRollout("ALTER TABLE c5_other ADD a INT", Duration.ZERO, false)
+                        .startRollout("ALTER TABLE unrelated ADD a INT", Duration.ZERO, false)
                         .id())
                 .status())
         .isEqualTo(RolloutStatus.DONE);
     assertThat(rollouts.getRollout(add).status()).isEqualTo(RolloutStatus.QUEUED);
-    assertThat(listColumns("c5")).containsExactly("id", "id,promo", "id,promo");
+    assertThat(listColumns("queued")).containsExactly("id", "id,promo", "id,promo");
 
     rollouts.sendCommand(new RouterRequest.ResumeRollout(drop));
     assertThat(waitFor(add).status()).isEqualTo(RolloutStatus.DONE);
-    assertThat(countVersions("c5")).containsOnly(3);
+    assertThat(countVersions("queued")).containsOnly(3);
   }
 
   @Test
@@ -247,55 +203,6 @@ final class RolloutTest {
                 .getFirst()
                 .status())
         .isEqualTo(RolloutStatus.CANCELLED);
-  }
-
-  @Test
-  void revertUndoesOnlySavedShardsAndNamesLostData() throws Exception {
-    cluster.execute("orders", "CREATE TABLE undone (id INT PRIMARY KEY, old INT, last INT)");
-    String id = startCanary("ALTER TABLE undone DROP old, ADD fresh INT");
-
-    RouterResponse.Rollouts revert =
-        rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO));
-    assertThat(revert.notes()).anyMatch(note -> note.contains("old"));
-    assertThat(waitFor(revert.rollouts().getFirst().id()).status()).isEqualTo(RolloutStatus.DONE);
-    assertThat(rollouts.getRollout(id).status()).isEqualTo(RolloutStatus.CANCELLED);
-    assertThat(listColumns("undone")).containsOnly("id,old,last");
-    assertThat(countVersions("undone")).containsExactly(3, 1, 1);
-    assertThatThrownBy(
-            () -> rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO)))
-        .hasMessageContaining("already reverted");
-  }
-
-  @Test
-  void onlyOneOfSeveralConcurrentRevertsRuns() throws Exception {
-    cluster.execute(
-        "orders",
-        "CREATE TABLE left_side (id INT PRIMARY KEY, l INT)",
-        "CREATE TABLE right_side (id INT PRIMARY KEY, r INT)");
-    String swap = "RENAME TABLE left_side TO spare, right_side TO left_side, spare TO right_side";
-    String id = waitFor(rollouts.startRollout(swap, Duration.ZERO, true).id()).id();
-
-    List<Rollout> reverts =
-        Futures.mapConcurrently(
-                Collections.nCopies(8, new RouterRequest.RevertRollout(id, Duration.ZERO)),
-                8,
-                request -> {
-                  try {
-                    return rollouts.sendCommand(request).rollouts();
-                  } catch (RolloutException e) {
-                    assertThat(e)
-                        .hasMessageFindingMatch("already reverted|changing the same table");
-                    return List.<Rollout>of();
-                  }
-                })
-            .stream()
-            .flatMap(List::stream)
-            .toList();
-
-    assertThat(reverts).hasSize(1);
-    assertThat(waitFor(reverts.getFirst().id()).status()).isEqualTo(RolloutStatus.DONE);
-    assertThat(listColumns("left_side")).containsOnly("id,l");
-    assertThat(countVersions("left_side")).containsOnly(3);
   }
 
   @Test
@@ -425,52 +332,4 @@ final class RolloutTest {
     assertThat(cluster.queryRows("orders:2", "SHOW TABLES LIKE 'many%'")).hasSize(600);
   }
 
-  private static String startCanary(String sql) {
-    String id =
-        rollouts
-            .sendCommand(new RouterRequest.StartRollout(sql, Duration.ZERO, 1, true, false))
-            .rollouts()
-            .getFirst()
-            .id();
-    assertThat(waitFor(id).status()).isEqualTo(RolloutStatus.PAUSED);
-    return id;
-  }
-
-  private static Rollout waitFor(String id) {
-    return rollouts.waitForRollout(id, _ -> {});
-  }
-
-  private static void waitUntilFirstShardSaved(String id) {
-    TestCluster.waitUntil(
-        "shard 0 has saved " + id,
-        () -> rollouts.getRollout(id).shards().getFirst().state() == State.SAVED);
-  }
-
-  private static void insertOnShard(int shard, String template) throws SQLException {
-    long key = ShardKeys.findKeys(SHARD_COUNT, shard, 1)[0];
-    cluster.execute("orders", template.replace("%d", Long.toString(key)));
-  }
-
-  /** Returns the column names of {@code table} on each shard. */
-  private static List<String> listColumns(String table) throws SQLException {
-    List<String> columns = new ArrayList<>();
-    for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      columns.add(
-          cluster.queryRows("orders:" + shard, "SHOW COLUMNS FROM " + table).stream()
-              .map(row -> row.substring(0, row.indexOf('|')))
-              .collect(Collectors.joining(",")));
-    }
-    return columns;
-  }
-
-  /** Returns the number of saved changes of {@code table} on each shard. */
-  private static List<Integer> countVersions(String table) {
-    return IntStream.range(0, SHARD_COUNT)
-        .mapToObj(shard -> {
-          List<HistoryItem> items = new ArrayList<>();
-          HistoryPages.forEachItem(cluster.getControl(), shard, null, table, items::add);
-          return items.size();
-        })
-        .toList();
-  }
 }

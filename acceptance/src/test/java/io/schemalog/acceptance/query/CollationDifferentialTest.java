@@ -209,15 +209,7 @@ class CollationDifferentialTest {
         SELECT n FROM t WHERE id = 1 AND CONCAT(p) = 'ssa'
         """;
     InMemoryCluster engine = new InMemoryCluster(3);
-    Database reference = new JdbcDatabase(connection);
-    SoftAssertions.assertSoftly(softly ->
-        script
-            .lines()
-            .forEach(sql ->
-                softly
-                    .assertThat(engine.execute(sql).sortRows())
-                    .as(sql)
-                    .isEqualTo(reference.execute(sql).sortRows())));
+    engine.assertSameOutcomes(script, new JdbcDatabase(connection));
     assertThat(engine.run("SELECT n FROM t WHERE id = 1 AND p = 'ssa'").rows()).hasSize(2);
   }
 

@@ -160,15 +160,7 @@ class DmlDifferentialTest {
         """;
     InMemoryCluster engine = new InMemoryCluster(3);
     try (Connection connection = mysql.connect("orders", JdbcDatabase.OPTIONS)) {
-      Database reference = new JdbcDatabase(connection);
-      SoftAssertions.assertSoftly(softly ->
-          script
-              .lines()
-              .forEach(sql ->
-                  softly
-                      .assertThat(engine.execute(sql).sortRows())
-                      .as(sql)
-                      .isEqualTo(reference.execute(sql).sortRows())));
+      engine.assertSameOutcomes(script, new JdbcDatabase(connection));
     }
   }
 }

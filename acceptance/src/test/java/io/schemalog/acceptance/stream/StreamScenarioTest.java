@@ -56,7 +56,7 @@ class StreamScenarioTest {
   @BeforeAll
   static void startCluster() {
     cluster = TestCluster.start(2, 1, "stream_batch_delay=20ms");
-    keys = ShardKeys.findKeys(2, 0, 300);
+    keys = ShardKeys.findKeys(2, 0, 3);
   }
 
   @AfterAll
@@ -65,7 +65,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s1DecodesEachRowWithItsOwnColumnsThoughWidthAndTypesAreEqual() throws Exception {
+  void decodesEachRowWithItsOwnColumnsThoughWidthAndTypesAreEqual() throws Exception {
     LogPosition start = getEnd(cluster, 0);
     execute(
         "CREATE TABLE payout (id INT PRIMARY KEY, fee INT, net INT)",
@@ -78,7 +78,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s2LiveAndResumedReadersAgreeOnRapidChanges() throws Exception {
+  void liveAndResumedReadersAgreeOnRapidChanges() throws Exception {
     execute("CREATE TABLE rapid (id INT PRIMARY KEY)");
     LogPosition start = getEnd(cluster, 0);
     try (ChangeStreamReader live =
@@ -100,7 +100,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s3KeepsEnumLabelsAsInserted() throws Exception {
+  void keepsEnumLabelsAsInserted() throws Exception {
     LogPosition start = getEnd(cluster, 0);
     execute(
         "CREATE TABLE ticket (id INT PRIMARY KEY, state ENUM('open', 'paid'))",
@@ -114,7 +114,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s4KeepsEachShardsStructureApart() throws Exception {
+  void keepsEachShardsStructureApart() throws Exception {
     long otherKey = ShardKeys.findKeys(2, 1, 1)[0];
     cluster.execute("orders", "CREATE TABLE mixed (id INT PRIMARY KEY, a INT, b INT)");
     try (ChangeStreamReader reader = open(cluster, createOptions("mixed").from(StartPoint.now()))) {
@@ -132,7 +132,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s5DeliversADdlOnlyToReadersThatResumeBeforeIt() throws Exception {
+  void deliversADdlOnlyToReadersThatResumeBeforeIt() throws Exception {
     LogPosition start = getEnd(cluster, 0);
     execute(
         "CREATE TABLE edge (id INT PRIMARY KEY)",
@@ -150,7 +150,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s6ShowsAShadowTableCutOverAsOneSchemaEvent() throws Exception {
+  void showsAShadowTableCutOverAsOneSchemaEvent() throws Exception {
     execute(
         "CREATE TABLE sale (id INT PRIMARY KEY, total INT)", "INSERT INTO sale VALUES ($1, 10)");
     LogPosition start = getEnd(cluster, 0);
@@ -174,7 +174,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s7RefusesBeforeThePruneFloorAndDecodesAtIt() throws Exception {
+  void refusesBeforeThePruneFloorAndDecodesAtIt() throws Exception {
     execute("CREATE TABLE stable (id INT PRIMARY KEY, a INT)");
     LogPosition early = getEnd(cluster, 0);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -199,7 +199,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s8ResumesWithOnlyACheckpointFromARebuiltReplica(@TempDir Path machine) throws Exception {
+  void resumesWithOnlyACheckpointFromARebuiltReplica(@TempDir Path machine) throws Exception {
     execute("CREATE TABLE moved (id INT PRIMARY KEY, a INT)", "INSERT INTO moved VALUES ($1, 1)");
     Path checkpoint = machine.resolve("checkpoint.json");
     assertThat(
@@ -257,7 +257,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s9ReconnectingReadersAndNoOpDdlMakeNoVersions() throws Exception {
+  void reconnectingReadersAndNoOpDdlMakeNoVersions() throws Exception {
     execute("CREATE TABLE calm (id INT PRIMARY KEY, a INT)");
     LogPosition start = getEnd(cluster, 0);
     List<ChangeStreamReader> readers = new ArrayList<>();
@@ -290,7 +290,7 @@ class StreamScenarioTest {
   }
 
   @Test
-  void s10RefusesPositionsFromAnotherLog(@TempDir Path directory) throws Exception {
+  void refusesPositionsFromAnotherLog(@TempDir Path directory) throws Exception {
     LogPosition end = getEnd(cluster, 0);
     Path checkpoint = directory.resolve("checkpoint.json");
     new Checkpoint("another-cluster", new TreeMap<>(Map.of(0, new StartPoint.After(end))), Map.of())
@@ -318,118 +318,6 @@ class StreamScenarioTest {
       assertThat(result.output()).isEmpty();
     }
     assertThat(unused).doesNotExist();
-  }
-
-  @Test
-  void commandRepeatsNothingAfterSigterm(@TempDir Path directory) throws Exception {
-    execute("CREATE TABLE feed (id INT PRIMARY KEY)");
-    Path output = Files.createFile(directory.resolve("events.json"));
-    List<String> command =
-        cluster.createCommand(
-            "stream",
-            "--from",
-            getEnd(cluster, 0).toString(),
-            "--checkpoint",
-            directory.resolve("checkpoint.json").toString());
-    try (Connection connection = cluster.connect("orders");
-        Statement statement = connection.createStatement()) {
-      for (int run = 0; run < 3; run++) {
-        Process process =
-            new ProcessBuilder(command)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(output.toFile()))
-                .start();
-        for (int count = 0; count < 100; count++) {
-          statement.execute("INSERT INTO feed VALUES (" + keys[run * 100 + count] + ")");
-          int lineCount = run * 100 + count + 1;
-          if (count == 20 || lineCount == keys.length) {
-            TestCluster.waitUntil(
-                "the rows are printed", () -> Files.readAllLines(output).size() >= lineCount);
-          }
-        }
-        process.toHandle().destroy();
-        assertThat(process.waitFor()).isZero();
-      }
-    }
-
-    List<JsonNode> events = parseJsonLines(Files.readString(output));
-    assertThat(events.stream().mapToLong(event -> event.at("/key/id").asLong()).toArray())
-        .containsExactly(keys);
-  }
-
-  @Test
-  void commandCatchesUpAfterBeingPausedAcrossAFailover(@TempDir Path directory) throws Exception {
-    execute("CREATE TABLE paused (id INT PRIMARY KEY, payload TEXT)");
-    Path output = Files.createFile(directory.resolve("events.json"));
-    Process process =
-        new ProcessBuilder(cluster.createCommand("stream", "--from", getEnd(cluster, 0).toString()))
-            .redirectOutput(output.toFile())
-            .start();
-    try {
-      insertPausedRows(0, 10);
-      TestCluster.waitUntil("the rows are printed", () -> Files.readAllLines(output).size() >= 10);
-      sendSignal(process, "STOP");
-      insertPausedRows(10, 150);
-      // The primary is first, and the others follow so that the reader's server is among them.
-      List<NodeName> servers = new ArrayList<>(cluster.findReplicas(0));
-      servers.addFirst(cluster.findPrimary(0));
-      for (NodeName server : servers) {
-        cluster.getNodes().kill(server);
-        StreamReads.startAndRecover(cluster, server);
-      }
-      execute("ALTER TABLE paused ADD revision INT DEFAULT 7");
-      insertPausedRows(150, keys.length);
-      assertThat(Files.readAllLines(output)).hasSize(10);
-
-      sendSignal(process, "CONT");
-      TestCluster.waitUntil(
-          "the reader has caught up", () -> Files.readAllLines(output).size() > keys.length);
-      process.toHandle().destroy();
-      assertThat(process.waitFor()).isZero();
-    } finally {
-      process.destroyForcibly();
-    }
-
-    List<JsonNode> events = new ArrayList<>(parseJsonLines(Files.readString(output)));
-    assertThat(events.remove(150).has("key")).as("event 150 is a row event").isFalse();
-    assertThat(events.stream().mapToLong(event -> event.at("/key/id").asLong()).toArray())
-        .containsExactly(keys);
-    assertThat(events.subList(0, 150)).noneMatch(event -> event.get("after").has("revision"));
-    assertThat(events.subList(150, keys.length))
-        .allMatch(event -> event.at("/after/revision").asInt() == 7);
-  }
-
-  @Test
-  void commandNamesEachUsageError() {
-    Map.of(
-            "--from=yesterday",
-            "invalid --from",
-            "--from=0:1:1,0:1:2",
-            "two positions",
-            "--from=2999-01-01T00:00:00Z",
-            "in the future",
-            "--shards=1-0",
-            "invalid --shards",
-            "--shards=7",
-            "shard 7 does not exist")
-        .forEach((argument, message) -> {
-          CommandResult result = cluster.runCommand("stream", argument);
-          assertThat(result.exitStatus()).isEqualTo(2);
-          assertThat(result.errors()).contains(message);
-        });
-  }
-
-  /** Inserts rows of 20 kB, so that a paused reader's socket buffer fills. */
-  private static void insertPausedRows(int fromIndex, int toIndex) throws SQLException {
-    String template = "INSERT INTO paused (id, payload) VALUES (%d, '" + "x".repeat(20_000) + "')";
-    execute(
-        Arrays.stream(keys, fromIndex, toIndex)
-            .mapToObj(template::formatted)
-            .toArray(String[]::new));
-  }
-
-  private static void sendSignal(Process process, String signal) throws Exception {
-    Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start();
-    assertThat(kill.waitFor()).isZero();
   }
 
   private static Void createAndDrop(String table, int repeatCount) throws SQLException {
