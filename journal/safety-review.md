@@ -76,7 +76,7 @@ data loss.
 | A 0.1.0 server exits when it downloads a checkpoint with former column names. | Rename, prune on upgraded peers, then start an empty 0.1.0 replica. Restarted from the new release, it recovers. | In the changelog. There is no downgrade. |
 | The new `rollout start` reports `connection closed` on a 0.1.0 router. | Run. | In the changelog. |
 | DDL pacing is a step, not proportional to the load. | `ADD INDEX` on 300,000 rows took 0.6 s at 0 and 1 queries/s, 1.2 s at 5, and 18 to 19 s at 20 and 200; one or two runs each. | Open, and documented. Scaling the pause with the query rate would remove it. |
-| No document gave the upgrade procedure. | | Added to the operations manual, with `benchmarks/rolling-upgrade.sh`. |
+| No document gave the upgrade procedure. | | Added to the operations manual, with a script that 0.3.0 removed: its node protocol differs, so it is upgraded by a full stop. |
 
 ### Suspicions that were wrong
 
