@@ -179,8 +179,7 @@ final class EvidenceTest {
     replicas.forEach(
         replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(90_000)));
     try {
-      String id =
-          startWithLagLimit("ALTER TABLE paced ADD a INT");
+      String id = startWithLagLimit("ALTER TABLE paced ADD a INT");
       TestCluster.waitUntil(
           "the step is held",
           () ->
@@ -194,8 +193,7 @@ final class EvidenceTest {
       assertThat(run("schema", "show", "--table", "paced", "--shard", "1")).doesNotContain("`a`");
       run("rollout", "resume", id, "--max-replica-lag", "5m", "--wait");
 
-      String next =
-          startWithLagLimit("ALTER TABLE paced ADD b INT");
+      String next = startWithLagLimit("ALTER TABLE paced ADD b INT");
       TestCluster.waitUntil(
           "the step is held", () -> run("rollout", "show", next).contains("held on shard 1"));
       cluster.getControl().call(replicas.getFirst(), new ControlRequest.SetApplyDelay(0));
@@ -236,6 +234,7 @@ final class EvidenceTest {
   }
 
   private static String startWithLagLimit(String sql) {
-    return run("rollout", "start", "--duration", "0s", "--max-replica-lag", "30s", "--sql", sql).strip();
+    return run("rollout", "start", "--duration", "0s", "--max-replica-lag", "30s", "--sql", sql)
+        .strip();
   }
 }

@@ -3,49 +3,19 @@ package io.schemalog.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.schemalog.catalog.SchemaChange;
-import io.schemalog.catalog.TableVersion;
-import io.schemalog.protocol.admin.HistoryPages;
 import io.schemalog.protocol.admin.Rollout;
-import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
-import io.schemalog.protocol.admin.ShardProgress;
-import io.schemalog.protocol.admin.ShardProgress.State;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.sql.ddl.DdlResolver;
-import io.schemalog.sql.ddl.DdlRules;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Reverts of paused and finished rollouts. */
 final class RolloutRevertTest extends RolloutFixture {
@@ -126,5 +96,4 @@ final class RolloutRevertTest extends RolloutFixture {
     assertThat(listColumns("left_side")).containsOnly("id,l");
     assertThat(countVersions("left_side")).containsOnly(3);
   }
-
 }

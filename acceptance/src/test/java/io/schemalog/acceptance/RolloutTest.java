@@ -7,24 +7,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableVersion;
-import io.schemalog.protocol.admin.HistoryPages;
 import io.schemalog.protocol.admin.Rollout;
-import io.schemalog.protocol.admin.RolloutClient;
-import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
-import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.admin.ShardProgress.State;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -42,8 +36,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -127,7 +119,8 @@ final class RolloutTest extends RolloutFixture {
         "CREATE TABLE queued (id INT PRIMARY KEY, promo INT)",
         "CREATE TABLE unrelated (id INT PRIMARY KEY)");
     String drop = startCanary("ALTER TABLE queued DROP promo");
-    String add = rollouts.startRollout("ALTER TABLE queued ADD promo TEXT", Duration.ZERO, false).id();
+    String add =
+        rollouts.startRollout("ALTER TABLE queued ADD promo TEXT", Duration.ZERO, false).id();
 
     assertThat(
             waitFor(
@@ -331,5 +324,4 @@ final class RolloutTest extends RolloutFixture {
     assertThat(result.errors()).contains("not run: 1 SET");
     assertThat(cluster.queryRows("orders:2", "SHOW TABLES LIKE 'many%'")).hasSize(600);
   }
-
 }

@@ -14,6 +14,13 @@ interface Database {
 
   /** Runs each line of {@code script} here and on {@code reference}, ignoring the order of rows. */
   default void assertSameOutcomes(String script, Database reference) {
-    SoftAssertions.assertSoftly(softly -> script.lines().forEach(sql -> softly.assertThat(execute(sql).sortRows()).as(sql).isEqualTo(reference.execute(sql).sortRows())));
+    SoftAssertions.assertSoftly(softly ->
+        script
+            .lines()
+            .forEach(sql ->
+                softly
+                    .assertThat(execute(sql).sortRows())
+                    .as(sql)
+                    .isEqualTo(reference.execute(sql).sortRows())));
   }
 }

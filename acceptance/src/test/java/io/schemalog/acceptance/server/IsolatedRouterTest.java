@@ -91,14 +91,12 @@ class IsolatedRouterTest {
   @Test
   void concurrentAttemptsOfOneStartCreateOneRollout() {
     RouterRequest request =
-        new RouterRequest.RepeatableStart(
-            7,
-            new RouterRequest.StartRollout(
-                "CREATE TABLE IF NOT EXISTS parcel (id INT PRIMARY KEY)",
-                Duration.ZERO,
-                0,
-                false,
-                false));
+        new RouterRequest.StartRollout(
+            "CREATE TABLE IF NOT EXISTS parcel (id INT PRIMARY KEY)",
+            Duration.ZERO,
+            0,
+            false,
+            false);
     try (NettyEventLoop loop =
         NettyEventLoop.start(cluster.getDirectory(), Credential.ADMIN, "test")) {
       RpcClient<RouterRequest, RouterResponse> rpc = new RpcClient<>(loop, RouterRequest.PROTOCOL);

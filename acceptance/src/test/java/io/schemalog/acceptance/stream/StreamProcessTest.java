@@ -1,35 +1,17 @@
 package io.schemalog.acceptance.stream;
 
-import static io.schemalog.acceptance.stream.StreamReads.createOptions;
 import static io.schemalog.acceptance.stream.StreamReads.getEnd;
-import static io.schemalog.acceptance.stream.StreamReads.getRows;
-import static io.schemalog.acceptance.stream.StreamReads.open;
 import static io.schemalog.acceptance.stream.StreamReads.parseJsonLines;
-import static io.schemalog.acceptance.stream.StreamReads.pollUntil;
-import static io.schemalog.acceptance.stream.StreamReads.readAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.catalog.LogPosition;
-import io.schemalog.launcher.FileTrees;
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.control.ControlRequest;
-import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.stream.ChangeEvent;
-import io.schemalog.stream.ChangeEvent.SchemaChanged;
-import io.schemalog.stream.ChangeStreamReader;
-import io.schemalog.stream.Checkpoint;
-import io.schemalog.stream.ReaderOptions;
-import io.schemalog.stream.StartPoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -37,12 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -165,7 +141,8 @@ class StreamProcessTest {
   /** Inserts rows of 20 kB, so that a paused reader's socket buffer fills. */
   private static void insertPausedRows(int fromIndex, int toIndex) throws SQLException {
     String template = "INSERT INTO paused (id, payload) VALUES (%d, '" + "x".repeat(20_000) + "')";
-    cluster.execute("orders:0", 
+    cluster.execute(
+        "orders:0",
         Arrays.stream(keys, fromIndex, toIndex)
             .mapToObj(template::formatted)
             .toArray(String[]::new));
@@ -175,5 +152,4 @@ class StreamProcessTest {
     Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start();
     assertThat(kill.waitFor()).isZero();
   }
-
 }

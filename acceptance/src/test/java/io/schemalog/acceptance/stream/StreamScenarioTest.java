@@ -9,7 +9,6 @@ import static io.schemalog.acceptance.stream.StreamReads.pollUntil;
 import static io.schemalog.acceptance.stream.StreamReads.readAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
@@ -30,9 +29,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

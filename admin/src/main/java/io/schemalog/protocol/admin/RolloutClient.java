@@ -8,7 +8,6 @@ import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -33,7 +32,6 @@ public final class RolloutClient {
 
   private final RpcClient<RouterRequest, RouterResponse> rpc;
   private final int routerCount;
-  private final SecureRandom requestIds = new SecureRandom();
   private volatile int preferredRouter;
 
   public RolloutClient(EventLoop loop, ClusterConfig config) {
@@ -71,11 +69,8 @@ public final class RolloutClient {
   public RouterResponse.Rollouts sendCommand(RouterRequest request) {
     NodeName router = getRouter();
     try {
-      return request instanceof RouterRequest.StartRollout start
-          ? callWithFailover(
-              router,
-              new RouterRequest.RepeatableStart(requestIds.nextLong(), start),
-              COMMAND_TIMEOUT)
+      return request instanceof RouterRequest.StartRollout
+          ? callWithFailover(router, request, COMMAND_TIMEOUT)
           : awaitRollouts(rpc.call(router, request, COMMAND_TIMEOUT));
     } catch (UncheckedIOException e) {
       throw new RolloutException(

@@ -6,6 +6,7 @@ import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.Service;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,6 @@ public sealed interface RouterRequest {
               (request, writer) -> writer.writeString(request.id()),
               reader -> new CancelRollout(reader.readString()))
           .add(8, RevertRollout.class, RevertRollout::encode, RevertRollout::decode)
-          .add(9, RepeatableStart.class, RepeatableStart::encode, RepeatableStart::decode)
           .add(10, PreviewRevert.class, PreviewRevert::encode, PreviewRevert::decode)
           .add(11, CompleteRollout.class, CompleteRollout::encode, CompleteRollout::decode)
           .add(
@@ -59,6 +59,8 @@ public sealed interface RouterRequest {
   /**
    * Checks a script of DDL statements and, unless {@code dryRun}, starts or queues it.
    *
+   * @param requestId creates at most one rollout, however many routers receive it. The other
+   *     constructors choose a random one.
    * @param duration the time over which the shards are spread; zero changes all at once
    * @param pauseAfter the number of canary shards, or 0
    * @param keepOldNames whether renamed columns keep their old names until {@link CompleteRollout}
@@ -66,6 +68,7 @@ public sealed interface RouterRequest {
    * @param shards the shards to change, or none for all
    */
   record StartRollout(
+      long requestId,
       String script,
       Duration duration,
       int pauseAfter,
@@ -75,6 +78,8 @@ public sealed interface RouterRequest {
       @Nullable Duration maxReplicaLag,
       List<Integer> shards)
       implements RouterRequest {
+    private static final SecureRandom REQUEST_IDS = new SecureRandom();
+
     public StartRollout(
         String script, Duration duration, int pauseAfter, boolean allowBreaking, boolean dryRun) {
       this(script, duration, pauseAfter, allowBreaking, dryRun, false);
@@ -90,7 +95,29 @@ public sealed interface RouterRequest {
       this(script, duration, pauseAfter, allowBreaking, dryRun, keepOldNames, null, List.of());
     }
 
+    public StartRollout(
+        String script,
+        Duration duration,
+        int pauseAfter,
+        boolean allowBreaking,
+        boolean dryRun,
+        boolean keepOldNames,
+        @Nullable Duration maxReplicaLag,
+        List<Integer> shards) {
+      this(
+          REQUEST_IDS.nextLong(),
+          script,
+          duration,
+          pauseAfter,
+          allowBreaking,
+          dryRun,
+          keepOldNames,
+          maxReplicaLag,
+          shards);
+    }
+
     private void encode(ByteWriter writer) {
+      writer.writeLong(requestId);
       writer.writeString(script);
       writer.writeVarLong(duration.toMillis());
       writer.writeVarInt(pauseAfter);
@@ -103,6 +130,7 @@ public sealed interface RouterRequest {
 
     private static StartRollout decode(ByteReader reader) {
       return new StartRollout(
+          reader.readLong(),
           reader.readString(),
           Duration.ofMillis(reader.readVarLong()),
           reader.readVarInt(),
@@ -111,18 +139,6 @@ public sealed interface RouterRequest {
           reader.readBoolean(),
           RolloutPace.decodeOptional(reader),
           reader.readList(ByteReader::readVarInt));
-    }
-  }
-
-  /** A start that creates at most one rollout, however many routers receive {@code requestId}. */
-  record RepeatableStart(long requestId, StartRollout start) implements RouterRequest {
-    private void encode(ByteWriter writer) {
-      writer.writeLong(requestId);
-      start.encode(writer);
-    }
-
-    private static RepeatableStart decode(ByteReader reader) {
-      return new RepeatableStart(reader.readLong(), StartRollout.decode(reader));
     }
   }
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** What operators and sessions can do to rollouts. Every method blocks. */
 final class RolloutCommands {
@@ -35,7 +34,7 @@ final class RolloutCommands {
     this.shardCount = context.shardCount();
   }
 
-  RouterResponse.Rollouts start(RouterRequest.StartRollout request, @Nullable Long requestId) {
+  RouterResponse.Rollouts start(RouterRequest.StartRollout request) {
     MigrationScript script = MigrationScript.parse(request.script());
     List<ScriptStatement> ddl = script.requireOnlyTableDdl();
     if (ddl.isEmpty()) {
@@ -77,7 +76,7 @@ final class RolloutCommands {
         controller.submit(
             plan,
             (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql(),
-            requestId);
+            request.requestId());
     notes.addAll(submitted.notes());
     return new RouterResponse.Rollouts(submitted.rollouts(), notes);
   }

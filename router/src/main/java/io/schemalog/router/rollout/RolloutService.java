@@ -145,9 +145,7 @@ public final class RolloutService implements SchemaChangeService {
   private RouterResponse handleCommand(RouterRequest request) {
     try {
       return switch (request) {
-        case RouterRequest.StartRollout start -> commands.start(start, null);
-        case RouterRequest.RepeatableStart repeatable ->
-            commands.start(repeatable.start(), repeatable.requestId());
+        case RouterRequest.StartRollout start -> commands.start(start);
         case RouterRequest.ListRollouts _ -> new RouterResponse.Rollouts(store.list(), List.of());
         case RouterRequest.GetRollout get -> describe(store.get(get.id()).rollout());
         case RouterRequest.PauseRollout pause -> describe(commands.pause(pause.id()));

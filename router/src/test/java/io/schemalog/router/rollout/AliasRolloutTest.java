@@ -175,8 +175,7 @@ class AliasRolloutTest {
       Router router, String script, Duration duration, int pauseAfter) {
     return router
         .commands()
-        .start(
-            new RouterRequest.StartRollout(script, duration, pauseAfter, false, false, true), null)
+        .start(new RouterRequest.StartRollout(script, duration, pauseAfter, false, false, true))
         .rollouts()
         .getFirst()
         .id();

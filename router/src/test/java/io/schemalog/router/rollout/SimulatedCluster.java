@@ -24,7 +24,7 @@ final class SimulatedCluster {
       SeededScheduler.SimulatedProcess process, RolloutStore store, RolloutCommands commands) {
     String startRollout(String script, Duration duration, int pauseAfter) {
       return commands
-          .start(new RouterRequest.StartRollout(script, duration, pauseAfter, true, false), null)
+          .start(new RouterRequest.StartRollout(script, duration, pauseAfter, true, false))
           .rollouts()
           .getFirst()
           .id();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Changes a run's tables, one change at a time, and records what is reported as saved. */
 public final class SchemaDriver {
@@ -65,7 +66,7 @@ public final class SchemaDriver {
 
   /** Removes the old names that rollout {@code id} has kept. */
   void completeRename(String id) {
-    awaitRollout(sendUntilStarted(new RouterRequest.CompleteRollout(id, false)), _ -> {});
+    awaitRollout(sendUntilStarted(() -> new RouterRequest.CompleteRollout(id, false)), _ -> {});
   }
 
   String awaitRollout(String id, Consumer<Rollout> progressListener) {
@@ -141,11 +142,12 @@ public final class SchemaDriver {
   }
 
   private String startRollout(String script, Duration duration, boolean keepOldNames) {
-    return sendUntilStarted(
+    return sendUntilStarted(() ->
         new RouterRequest.StartRollout(script, duration, 0, !keepOldNames, false, keepOldNames));
   }
 
-  private String sendUntilStarted(RouterRequest request) {
+  /** Each attempt is a new request, since the same one would get a rejected rollout again. */
+  private String sendUntilStarted(Supplier<RouterRequest> requestFactory) {
     Deadline deadline = Deadline.after(START_TIMEOUT);
     boolean mayHaveStarted = false;
     while (true) {
@@ -160,7 +162,8 @@ public final class SchemaDriver {
                 : Optional.empty();
         String id =
             started
-                .orElseGet(() -> run.getRollouts().sendCommand(request).rollouts().getFirst())
+                .orElseGet(
+                    () -> run.getRollouts().sendCommand(requestFactory.get()).rollouts().getFirst())
                 .id();
         knownRolloutIds.add(id);
         return id;
