@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Measures a cluster's capacity, and then what it serves at half of that rate, at twice that rate
-# and at half again. Clients do not retry error 9004. The servers are pinned to SERVER_CORES, the
+# and at half again. Only the last clients retry 9004. The servers are pinned to SERVER_CORES, the
 # router to ROUTER_CORES and the generator to GENERATOR_CORES, which selects the bottleneck.
 #
-# Capacity is the rate of answers while 768 connections to primaries are always busy. Longer
-# queues make larger batches, so if a surge is served at over 100%, set CAPACITY to what was served.
+# Capacity is the highest rate of answers while the offered rate rises by a quarter at a time from
+# FIRST_RATE, until a tenth of it is not served. CAPACITY overrides that measurement.
 #
 # Usage: benchmarks/overload.sh [OPTION OF 'cluster up']...
 set -euo pipefail
@@ -49,8 +49,20 @@ run_load --rate 20000 --warm-up "${WARM_UP:-65s}" --duration 1s >/dev/null
 pin_processes ServerMain "$server_cores"
 pin_processes RouterMain "$router_cores"
 
-capacity=${CAPACITY:-$(run_load --rate "${SATURATING_RATE:-80000}" --connections 768 --warm-up 0s \
-  --duration 6s | print_median 1 3 7)}
+print_errors() { grep -E '^(failed|violations|client errors)' "$work/report" | tr -s ' \n' ' '; }
+
+# Prints the rate of answers at offered rate $1. Further arguments are options of 'bench run'.
+measure_served_rate() { run_load --rate "$@" --warm-up 2s --duration 5s | print_median 1 2 5; }
+
+capacity=${CAPACITY:-0}
+if ((capacity == 0)); then
+  for ((rate = ${FIRST_RATE:-30000}; ; rate += rate / 4)); do
+    served=$(measure_served_rate "$rate" --connections "$connections" --no-overload-retry)
+    echo "offered $rate, served $served; $(print_errors)"
+    capacity=$((served > capacity ? served : capacity))
+    ((served * 10 >= rate * 9)) || break
+  done
+fi
 echo "capacity: $capacity answers/s"
 for _ in $(seq "$rounds"); do
   run_load --rate $((capacity / 2)) --surge 4 --connections "$connections" --no-overload-retry \
@@ -59,7 +71,11 @@ for _ in $(seq "$rounds"); do
   echo "at twice the capacity: $(($(print_median 1 "${surge[@]}" <"$work/seconds") * 100 / capacity))% of it," \
     "p50 $(print_median 2 "${surge[@]}" <"$work/seconds") ms," \
     "p99 $(print_median 3 "${surge[@]}" <"$work/seconds") ms;" \
-    "$(grep -E '^(failed|violations|client errors)' "$work/report" | tr -s ' \n' ' ')"
+    "$(print_errors)"
   echo "  thousand answers / p99 in ms, from 2 s before the surge:" \
     "$(awk -v first=$((phase_seconds - 1)) 'NR >= first { printf "%.0f/%.0f ", $1 / 1000, $3 }' "$work/seconds")"
+done
+for connection_count in 768 "$connections"; do
+  served=$(measure_served_rate $((2 * capacity)) --connections "$connection_count")
+  echo "retrying on $connection_count connections: $((served * 100 / capacity))% of capacity; $(print_errors)"
 done
