@@ -55,7 +55,7 @@ final class ArchitectureTest {
   @Test
   void protocolPackagesDependOnlyOnLowerModules() {
     List<String> packagesByModule =
-        List.of("cluster", "transport|datagram|rpc", "change|control|query|stream", "admin");
+        List.of("cluster", "transport|datagram|rpc", "change|control|query|stream", "admin|backup");
     for (int index = 1; index < packagesByModule.size(); index++) {
       noClasses()
           .that()

@@ -2,6 +2,8 @@ package io.schemalog.cli;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.cli.backup.BackupCommand;
+import io.schemalog.cli.backup.RestoreCommand;
 import io.schemalog.cli.bench.BenchCommand;
 import io.schemalog.cli.bench.DemoCommand;
 import io.schemalog.cli.cluster.ClusterCommand;
@@ -35,7 +37,7 @@ import picocli.CommandLine.TypeConversionException;
     name = "schemalog",
     description = "A position-versioned schema tracker for a sharded database.",
     footer = "%nExample:%n  schemalog demo",
-    version = "schemalog 0.3.0",
+    versionProvider = VersionProvider.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false)
@@ -52,6 +54,8 @@ public final class Main {
           HistoryCommand.class,
           SchemaCommand.class,
           PruneCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           StreamCommand.class,
           ReaderCommand.class,
           BenchCommand.class);

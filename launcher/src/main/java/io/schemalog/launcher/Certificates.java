@@ -13,13 +13,18 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
@@ -35,7 +40,8 @@ final class Certificates {
   private Certificates() {}
 
   /** The authority's key is not kept, so nothing else can ever be signed in its name. */
-  static void generate(Path directory, ClusterConfig config) throws IOException {
+  static void generate(Path directory, ClusterConfig config, List<String> extraHosts)
+      throws IOException {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(256);
@@ -45,23 +51,46 @@ final class Certificates {
           new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
       X500Name authorityName = new X500Name("CN=Schemalog " + config.clusterId());
       GeneralName[] hosts =
-          config.nodes().stream()
-              .map(node -> node.address().host())
+          Stream.concat(
+                  config.nodes().stream().map(node -> node.address().host()), extraHosts.stream())
               .distinct()
               .map(host ->
                   new GeneralName(
                       IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
               .toArray(GeneralName[]::new);
+      // Strict verification, the default from Python 3.13, requires the key identifiers.
+      JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
       writePem(
           ClusterDirectory.getAuthorityCertificateFile(directory),
           createBuilder(authorityName, authorityName, authorityKeys)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+              .addExtension(
+                  Extension.subjectKeyIdentifier,
+                  false,
+                  extensions.createSubjectKeyIdentifier(authorityKeys.getPublic()))
               .build(signer));
       writePem(
           ClusterDirectory.getNodeCertificateFile(directory),
           createBuilder(authorityName, new X500Name("CN=Schemalog node"), nodeKeys)
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts))
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(
+                  Extension.extendedKeyUsage,
+                  false,
+                  new ExtendedKeyUsage(
+                      new KeyPurposeId[] {
+                        KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
+                      }))
+              .addExtension(
+                  Extension.subjectKeyIdentifier,
+                  false,
+                  extensions.createSubjectKeyIdentifier(nodeKeys.getPublic()))
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  extensions.createAuthorityKeyIdentifier(authorityKeys.getPublic()))
               .build(signer));
       writePem(
           ClusterDirectory.getNodeKeyFile(directory),

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** Writes the files of a cluster directory. */
@@ -25,6 +26,22 @@ public final class ClusterInitializer {
 
   /** Creates a cluster in {@code path}, which must not hold one. Starts nothing. */
   public static ClusterDirectory create(Path path, ClusterLayout layout) {
+    ClusterDirectory cluster =
+        createWithoutData(path, layout.createConfig(UUID.randomUUID().toString()), Map.of());
+    try {
+      for (NodeConfig server : cluster.config().servers()) {
+        // Without its marker, a server waits to recover from peers that have no log either.
+        PrivateFiles.write(cluster.getCreationMarker(server.name()), "");
+      }
+      return cluster;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot create a cluster in " + cluster.path() + ": " + e, e);
+    }
+  }
+
+  /** Writes all files but the servers' data. Generates the secrets that {@code secrets} lacks. */
+  public static ClusterDirectory createWithoutData(
+      Path path, ClusterConfig config, Map<Credential, String> secrets) {
     Path directory = path.toAbsolutePath();
     if (Files.exists(directory) && !Files.isDirectory(directory)) {
       throw new LaunchException(directory + " is not a directory");
@@ -36,24 +53,19 @@ public final class ClusterInitializer {
             existing + " already exists; a new cluster needs a directory of its own");
       }
     }
-    ClusterConfig config = layout.createConfig(UUID.randomUUID().toString());
     try {
       for (Credential credential : Credential.values()) {
         byte[] secret = new byte[16];
         RANDOM.nextBytes(secret);
         PrivateFiles.write(
             ClusterDirectory.getSecretFile(directory, credential),
-            HexFormat.of().formatHex(secret) + "\n");
+            secrets.getOrDefault(credential, HexFormat.of().formatHex(secret)) + "\n");
       }
       if (config.usesTls()) {
-        Certificates.generate(directory, config);
+        Certificates.generate(directory, config, List.of());
       }
       PrivateFiles.write(ClusterDirectory.getClusterFile(directory), ClusterFile.format(config));
       ClusterDirectory cluster = ClusterDirectory.open(directory);
-      for (NodeConfig server : config.servers()) {
-        // Without its marker, a server waits to recover from peers that have no log either.
-        PrivateFiles.write(cluster.getCreationMarker(server.name()), "");
-      }
       writeClientOptions(cluster);
       return cluster;
     } catch (IOException e) {
@@ -72,13 +84,24 @@ public final class ClusterInitializer {
     try {
       if (config.usesTls()
           && Files.notExists(ClusterDirectory.getAuthorityCertificateFile(cluster.path()))) {
-        Certificates.generate(cluster.path(), config);
+        Certificates.generate(cluster.path(), config, List.of());
       }
       PrivateFiles.write(file, text);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }
     return ClusterDirectory.open(cluster.path());
+  }
+
+  /** Replaces the authority and the nodes' certificate, which also names {@code extraHosts}. */
+  public static void reissueCertificates(ClusterDirectory cluster, List<String> extraHosts) {
+    extraHosts.forEach(Address::requireValidHost);
+    try {
+      Certificates.generate(cluster.path(), cluster.config(), extraHosts);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot write certificates in " + cluster.path() + ": " + e, e);
+    }
   }
 
   /** Throws if nodes would refuse {@code config}, as when two of them use one port. */

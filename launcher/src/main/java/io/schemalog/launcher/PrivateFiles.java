@@ -11,11 +11,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Writes files that only their owner can read. */
-final class PrivateFiles {
+public final class PrivateFiles {
   private PrivateFiles() {}
 
   /** Replaces {@code file} atomically and durably. */
-  static void write(Path file, String content) throws IOException {
+  public static void write(Path file, String content) throws IOException {
     Path directory = createDirectories(requireNonNull(file.getParent()));
     Path temporary = Files.createTempFile(directory, ".writing", null);
     Files.writeString(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
@@ -23,7 +23,7 @@ final class PrivateFiles {
     DurableDirectories.syncDirectory(directory);
   }
 
-  static Path createDirectories(Path directory) throws IOException {
+  public static Path createDirectories(Path directory) throws IOException {
     DurableDirectories.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
+import io.schemalog.protocol.backup.BackupRequest;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
@@ -102,6 +103,7 @@ final class DatabaseServer {
             .add(StreamMessage.PROTOCOL, machine.streams()::newHandler);
     datagrams.register(services, QueryMessage.PROTOCOL, machine.queries()::newConnectionHandler);
     ControlRequest.PROTOCOL.register(services, machine.control());
+    BackupRequest.PROTOCOL.register(services, replica.createBackupService());
 
     MetricRegistry metrics = new MetricRegistry();
     ServerMetrics.register(metrics, context, machine);

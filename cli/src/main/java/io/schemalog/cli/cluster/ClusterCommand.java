@@ -27,13 +27,13 @@ import picocli.CommandLine.Parameters;
 
 /**
  * {@code cluster init}, {@code up}, {@code wait}, {@code start}, {@code stop}, {@code restart},
- * {@code down} and {@code replace}.
+ * {@code down}, {@code replace} and {@code reissue-certificates}.
  */
 @Command(
     name = "cluster",
     description = "Creates, starts, stops and repairs a cluster.",
     footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2",
-    subcommands = ReplaceCommand.class)
+    subcommands = {ReplaceCommand.class, ReissueCommand.class})
 public final class ClusterCommand {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
 

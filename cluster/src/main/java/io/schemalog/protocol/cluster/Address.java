@@ -9,11 +9,15 @@ public record Address(String host, int port) {
   private static final Pattern LOOPBACK = Pattern.compile("localhost|::1|127(\\.\\d{1,3}){3}");
 
   public Address {
-    if (!HOST.matcher(host).matches()) {
-      throw new IllegalArgumentException("'" + host + "' is not a host name or IP address");
-    }
+    requireValidHost(host);
     if (port < 1 || port > 65535) {
       throw new IllegalArgumentException("port " + port + " is outside 1..65535");
+    }
+  }
+
+  public static void requireValidHost(String host) {
+    if (!HOST.matcher(host).matches()) {
+      throw new IllegalArgumentException("'" + host + "' is not a host name or IP address");
     }
   }
 

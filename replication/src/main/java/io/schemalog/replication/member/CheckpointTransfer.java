@@ -7,6 +7,7 @@ import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.storage.CheckpointStore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,19 +87,28 @@ final class CheckpointTransfer {
 
   /** Stays silent until it has a checkpoint that is late enough; the receiver asks again. */
   void onRequest(int sender, CheckpointRequest request) {
-    checkpointer.requestCheckpoint(request.minimumIndex());
     if (serving[sender]) {
       return;
     }
     serving[sender] = true;
+    serveRequest(
+        request,
+        chunk -> {
+          serving[sender] = false;
+          if (chunk != null) {
+            peers.send(sender, chunk);
+          }
+        });
+  }
+
+  /**
+   * Passes null to {@code receiver}, and writes a checkpoint, if none is late enough and intact.
+   */
+  void serveRequest(CheckpointRequest request, Consumer<@Nullable CheckpointChunk> receiver) {
+    checkpointer.requestCheckpoint(request.minimumIndex());
     checkpointer.accessStore(store -> {
       CheckpointChunk chunk = readChunk(store, request);
-      return () -> {
-        serving[sender] = false;
-        if (chunk != null) {
-          peers.send(sender, chunk);
-        }
-      };
+      return () -> receiver.accept(chunk);
     });
   }
 

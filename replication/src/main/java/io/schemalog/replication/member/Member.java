@@ -22,6 +22,7 @@ import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,15 @@ public final class Member implements ReplicatedLog {
         dispatch(envelope);
       }
     });
+  }
+
+  /**
+   * Reads a range of the checkpoint file for a backup. {@code receiver} runs on the event loop, and
+   * gets null until there is an intact checkpoint that covers the request's minimum index.
+   */
+  public void readCheckpoint(
+      CheckpointRequest request, Consumer<@Nullable CheckpointChunk> receiver) {
+    runtime.handleInput(() -> transfer.serveRequest(request, receiver));
   }
 
   public void onPeerConnected(int peer) {

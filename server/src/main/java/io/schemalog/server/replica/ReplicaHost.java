@@ -2,9 +2,12 @@ package io.schemalog.server.replica;
 
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
+import io.schemalog.protocol.backup.BackupRequest;
+import io.schemalog.protocol.backup.BackupResponse;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.Protocol;
@@ -18,6 +21,7 @@ import io.schemalog.replication.member.MemberEnvironment;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.storage.LocalDisk;
+import io.schemalog.replication.storage.MemberFile;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -70,6 +74,21 @@ public final class ReplicaHost {
   /** Returns a log's id. The cluster id is random, and each shard's log is created only once. */
   public static long computeLogId(ClusterConfig cluster, int shard) {
     return (long) cluster.clusterId().hashCode() << Integer.SIZE | shard;
+  }
+
+  /**
+   * Makes a copy of the shard's files the data directory of server {@code name}, in {@code term}.
+   */
+  public static void adoptCopy(
+      ClusterConfig cluster, NodeName name, Path dataDirectory, long term) {
+    MemberConfig config = createMemberConfig(cluster, name);
+    try (LocalDisk copy = new LocalDisk(dataDirectory)) {
+      new MemberFile(copy, config.logId(), config.member(), config.generations()).saveTerm(term);
+    }
+  }
+
+  public RpcProtocol.Handler<BackupRequest, BackupResponse> createBackupService() {
+    return new BackupService(member, loop, backgroundExecutor);
   }
 
   public ReplicatedLog log() {

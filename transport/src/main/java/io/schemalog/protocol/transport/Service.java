@@ -14,7 +14,8 @@ public enum Service {
   ROLLOUT(Credential.NODE, Credential.ADMIN),
 
   /** Offered by a packed process at the address of each of its servers, running or not. */
-  PROCESS(Credential.NODE, Credential.ADMIN);
+  PROCESS(Credential.NODE, Credential.ADMIN),
+  BACKUP(Credential.ADMIN);
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
   private final Set<Credential> credentials;
