@@ -16,6 +16,10 @@ lowest latency for 1.5 s (`ConcurrencyLimiter`).
 - **An absolute latency threshold** shed 20,996 statements in a simulation of a 150 ms network at half of capacity.
   Subtracting the lowest latency fixed that. A network that becomes slow is recognized only when the limit has halved
   the throughput, so it still costs a short episode.
+- **The router's limiter at first counted every statement.** When one shard's writes were most of a router's traffic and
+  queued, it shed up to 45% of the other shard's reads in a second, although they took 4 ms. The test had given the healthy shard
+  the larger share. A statement that joins a queue of 32 or more, or a limited one, now counts for that queue only. A saturated
+  router is still limited: by the queues' limiters if they are long, since their latency includes its queue, and otherwise by its own.
 - **Cold JVMs** are exempt for a minute of traffic. Overload in that minute is handled as before.
 
 ## Measurements

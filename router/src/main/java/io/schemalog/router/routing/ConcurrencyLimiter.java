@@ -59,6 +59,11 @@ final class ConcurrencyLimiter {
     return full;
   }
 
+  /** Returns whether the queue is long enough to be limited, or already is. */
+  boolean hasBacklog() {
+    return unfinishedCount >= MIN_LIMIT || limit != UNLIMITED;
+  }
+
   void onStarted() {
     unfinishedCount++;
   }

@@ -191,7 +191,7 @@ public final class QueryRouter {
     return lastAnyShard;
   }
 
-  /** Returns the limiter of all of this loop's statements. */
+  /** Returns the limiter of the loop's own queue. */
   ConcurrencyLimiter getLimiter() {
     return limiter;
   }

@@ -23,6 +23,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private final ResultReservation reservation;
   private boolean viewsRefreshed;
   private boolean admitted;
+  private boolean countedByLoopLimiter;
 
   /** Null unless the statement was admitted to one shard. */
   private @Nullable ConcurrencyLimiter shardLimiter;
@@ -168,7 +169,12 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     }
     admitted = true;
     shardLimiter = limiter;
-    router.getLimiter().onStarted();
+    // A backlog is left to its own limiter. Otherwise one busy shard would look like a saturated
+    // router, and the statements of all other shards would be shed.
+    countedByLoopLimiter = limiter == null || !limiter.hasBacklog();
+    if (countedByLoopLimiter) {
+      router.getLimiter().onStarted();
+    }
     if (limiter != null) {
       limiter.onStarted();
     }
@@ -230,7 +236,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     reservation.release();
     long nowNanos = context.loop().nanoTime();
     context.metrics().countQuery(query.kind(), nowNanos - startNanos);
-    if (admitted) {
+    if (countedByLoopLimiter) {
       router.getLimiter().onFinished(startNanos, nowNanos);
     }
     if (shardLimiter != null) {

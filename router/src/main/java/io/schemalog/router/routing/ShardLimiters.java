@@ -4,7 +4,8 @@ package io.schemalog.router.routing;
  * One loop's limiters for one shard. Its three kinds of statement wait in different queues: a
  * saturated log does not delay reads, nor a saturated primary its replicas.
  *
- * @param all the limiter of the whole loop, which sees the router's own queue
+ * @param all the limiter of the whole loop, which sees the router's own queue. It does not count
+ *     the statements that join a backlog of the other three
  */
 record ShardLimiters(
     ConcurrencyLimiter all,

@@ -9,6 +9,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,36 @@ final class OverloadRoutingTest {
     assertThat(fixture.execute(OTHER_SHARD, UPDATE)).isNotDone();
     assertThat(fixture.execute(PRIMARY, "SELECT a FROM item WHERE id = 1")).isNotDone();
     assertThat(fixture.execute(REPLICA, "SELECT a FROM item WHERE id = 1")).isNotDone();
+  }
+
+  @Test
+  void aQueueWithMostOfTheTrafficShedsNothingOfAnother() {
+    for (int round = 0; round < 500; round++) {
+      for (int count = 0; count < 10; count++) {
+        fixture.execute(PRIMARY, UPDATE);
+      }
+      assertThat(fixture.execute(OTHER_SHARD, UPDATE)).as("round %d", round).isNotDone();
+      answerWrite(fixture.getServer(1, 0));
+      for (int count = 0; count < 4; count++) {
+        answerWrite(primary);
+      }
+      fixture.loop.runFor(Duration.ofMillis(20));
+    }
+  }
+
+  @Test
+  void shortQueuesThatAreAllSlowAreShedTogether() {
+    List<String> statements = List.of(UPDATE, "SELECT a FROM item WHERE id = 1");
+    for (int count = 0; count < 20; count++) {
+      statements.forEach(statement -> fixture.execute(OTHER_SHARD, statement));
+    }
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    for (int round = 0; round < 1_500 && !outcome.isDone(); round++) {
+      fixture.loop.runFor(Duration.ofMillis(2));
+      answerWrite(fixture.getServer(1, 0));
+      outcome = fixture.execute(OTHER_SHARD, statements.get(round % 2));
+    }
+    assertFailed(outcome, SqlError.OVERLOADED);
   }
 
   @Test
