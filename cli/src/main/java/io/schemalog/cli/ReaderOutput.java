@@ -1,5 +1,6 @@
 package io.schemalog.cli;
 
+import io.schemalog.protocol.cluster.ShardRanges;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.control.ReaderProgress;

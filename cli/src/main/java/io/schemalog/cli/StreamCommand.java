@@ -1,5 +1,6 @@
 package io.schemalog.cli;
 
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.rpc.Deadline;

@@ -2,6 +2,7 @@ package io.schemalog.router;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.router.web.ShardMonitor;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
@@ -70,6 +71,7 @@ final class Router {
     NettyEventLoop controlLoop = createLoop(directory, name, "control");
     SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.shardCount());
     SchemaTimestamps timestamps = recordTimestamps(tracker.view());
+    ShardMonitor shardMonitor = new ShardMonitor(tracker.view(), InstantSource.system());
     tracker.start();
     RouterUsage usage =
         new RouterUsage(Runtime.getRuntime().maxMemory(), getQueryThreadCount(config));
@@ -130,7 +132,7 @@ final class Router {
                     ? health.findProblem()
                     : Optional.of("the router is stopping"));
     monitoring.addTextRoute(SchemaTimestamps.HTTP_PATH, timestamps::formatLines);
-    new StatusPage(controlLoop, rollouts).register(monitoring);
+    new StatusPage(name, controlLoop, shardMonitor, rollouts).register(monitoring);
     monitoring.listen(controlLoop, name);
 
     ServiceRegistry services = new ServiceRegistry();

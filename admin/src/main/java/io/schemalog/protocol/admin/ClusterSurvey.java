@@ -124,15 +124,22 @@ public record ClusterSurvey(
         .toList();
   }
 
-  /**
-   * Groups the shards whose definitions of {@code table} are all equivalent, in the order of their
-   * first shards. A variant has the definition of its first shard.
-   */
+  /** Applies {@link #groupShards} to the definitions of {@code table}. */
   public List<Variant> listVariants(String table) {
+    NavigableMap<Integer, Optional<TableDefinition>> definitions = new TreeMap<>();
+    tablesByShard.forEach((shard, tables) -> definitions.put(shard, Optional.ofNullable(tables.get(table))));
+    return groupShards(definitions);
+  }
+
+  /**
+   * Groups the shards whose {@code definitions} are all equivalent, in the order of their first
+   * shards. A variant has the definition of its first shard.
+   */
+  public static List<Variant> groupShards(NavigableMap<Integer, Optional<TableDefinition>> definitions) {
     Map<Optional<TableDefinition>, List<Integer>> shardsByDefinition = new LinkedHashMap<>();
-    tablesByShard.forEach((shard, tables) ->
+    definitions.forEach((shard, definition) ->
         shardsByDefinition
-            .computeIfAbsent(Optional.ofNullable(tables.get(table)), _ -> new ArrayList<>())
+            .computeIfAbsent(definition, _ -> new ArrayList<>())
             .add(shard));
     return groupEquivalent(shardsByDefinition.keySet()).stream()
         .map(group ->
@@ -146,7 +153,7 @@ public record ClusterSurvey(
   }
 
   /** Equivalence is not transitive, so a definition joins a group only if it fits every member. */
-  private static List<List<Optional<TableDefinition>>> groupEquivalent(
+  public static List<List<Optional<TableDefinition>>> groupEquivalent(
       Collection<Optional<TableDefinition>> definitions) {
     List<List<Optional<TableDefinition>>> groups = new ArrayList<>();
     for (Optional<TableDefinition> definition : definitions) {

@@ -1,11 +1,11 @@
 package io.schemalog.cli.cluster;
 
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.JsonOutput;
 import io.schemalog.cli.ReaderOutput;
-import io.schemalog.cli.ShardRanges;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.cluster.ClusterConfig;

@@ -3,13 +3,13 @@ package io.schemalog.cli.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.protocol.cluster.ShardRanges;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.JsonOutput;
 import io.schemalog.cli.ProgressReporter;
-import io.schemalog.cli.ShardRanges;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.admin.RolloutException;

@@ -1,5 +1,6 @@
 package io.schemalog.cli.schema;
 
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
@@ -7,7 +8,6 @@ import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.SchemaReplayCommand;
-import io.schemalog.cli.ShardRanges;
 import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterConfig;

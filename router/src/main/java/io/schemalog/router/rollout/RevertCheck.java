@@ -1,5 +1,6 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.Rollout;
@@ -144,13 +145,6 @@ final class RevertCheck {
   }
 
   private static String formatShards(BitSet shards) {
-    StringJoiner ranges =
-        new StringJoiner(",", shards.cardinality() > 1 ? "shards " : "shard ", "");
-    for (int first = shards.nextSetBit(0); first >= 0; ) {
-      int end = shards.nextClearBit(first);
-      ranges.add(end == first + 1 ? String.valueOf(first) : first + "-" + (end - 1));
-      first = shards.nextSetBit(end);
-    }
-    return ranges.toString();
+    return (shards.cardinality() > 1 ? "shards " : "shard ") + ShardRanges.format(shards.stream().boxed().toList());
   }
 }

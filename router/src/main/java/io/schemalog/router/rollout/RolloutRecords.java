@@ -2,6 +2,7 @@ package io.schemalog.router.rollout;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.control.SystemRecord;
 import java.util.function.BiFunction;
@@ -19,6 +20,18 @@ final class RolloutRecords {
     writer.writeVarInt(FORMAT_VERSION);
     content.accept(writer);
     return writer.toByteArray();
+  }
+
+  /** Appends the time, which is only displayed, and which format 1 lacks. */
+  static byte[] encodeState(Rollout rollout) {
+    return encode(writer -> {
+      rollout.encode(writer);
+      writer.writeLong(System.currentTimeMillis());
+    });
+  }
+
+  static TimedRollout decodeState(SystemRecord record) {
+    return decode(record, reader -> new TimedRollout(Rollout.decode(reader), reader.remaining() > 0 ? reader.readLong() : null));
   }
 
   static <T> T decode(SystemRecord record, Function<ByteReader, T> decoder) {

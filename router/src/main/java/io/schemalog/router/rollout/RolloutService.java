@@ -95,8 +95,13 @@ public final class RolloutService implements SchemaChangeService {
   }
 
   /** Returns the unfinished and the recent rollouts, oldest first. Blocks. */
-  public List<Rollout> listRollouts() {
-    return store.list();
+  public List<TimedRollout> listRollouts() {
+    return store.listTimed();
+  }
+
+  /** Throws a {@link RolloutException} if no rollout has this {@code id}. Blocks. */
+  public RolloutContent getContent(String id) {
+    return RolloutContent.of(store.getSpec(id));
   }
 
   @Override

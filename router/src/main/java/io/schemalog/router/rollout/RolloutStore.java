@@ -118,7 +118,7 @@ final class RolloutStore {
         Rollout rollout = factory.apply(id);
         List<RecordUpdate> updates = new ArrayList<>();
         updates.add(createUpdate(Kind.SPEC, id, specValue));
-        updates.add(createUpdate(Kind.STATE, id, encode(rollout::encode)));
+        updates.add(createUpdate(Kind.STATE, id, RolloutRecords.encodeState(rollout)));
         updates.add(createUpdate(Kind.ACTIVE, id, queueValue));
         if (revertedId != null) {
           requireNotReverted(revertedId);
@@ -207,7 +207,7 @@ final class RolloutStore {
   }
 
   private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> updates) {
-    byte[] value = encode(rollout::encode);
+    byte[] value = RolloutRecords.encodeState(rollout);
     ControlResponse response =
         write(getKey(Kind.STATE, rollout.id()), expected.version(), value, updates);
     if (response instanceof ControlResponse.RecordWritten written) {
@@ -276,9 +276,13 @@ final class RolloutStore {
 
   /** Returns all rollouts, oldest first. */
   List<Rollout> list() {
+    return listTimed().stream().map(TimedRollout::rollout).toList();
+  }
+
+  List<TimedRollout> listTimed() {
     return readRecords(getPrefix(Kind.STATE)).stream()
-        .map(record -> decode(record, Rollout::decode))
-        .sorted(Comparator.comparingLong(rollout -> Long.parseLong(rollout.id().substring(1))))
+        .map(RolloutRecords::decodeState)
+        .sorted(Comparator.comparingLong(timed -> Long.parseLong(timed.rollout().id().substring(1))))
         .toList();
   }
 

@@ -1,84 +1,60 @@
 package io.schemalog.router.web;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.monitoring.HttpContent;
 import io.schemalog.monitoring.MonitoringServer;
-import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.router.rollout.RolloutService;
-import java.io.IOException;
-import java.io.InputStream;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The page's files and the JSON that it polls. Requests run on virtual threads, off every loop. */
+/**
+ * The page's files and the JSON that it polls. Requests run on a few threads of their own, so that
+ * no number of browsers can occupy the loops, or the virtual threads that drive rollouts.
+ */
 public final class StatusPage {
+  private static final int THREAD_COUNT = 4;
+
+  private final Executor threads = Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofPlatform().name("page-", 0).daemon().factory());
+  private final NodeName router;
   private final NettyEventLoop loop;
   private final RolloutService rollouts;
-  private @Nullable PageData data;
+  private final ShardMonitor shardMonitor;
+  private @Nullable StatusReporter reporter;
 
-  public StatusPage(NettyEventLoop controlLoop, RolloutService rollouts) {
+  public StatusPage(NodeName router, NettyEventLoop controlLoop, ShardMonitor shardMonitor, RolloutService rollouts) {
+    this.router = router;
     this.loop = controlLoop;
     this.rollouts = rollouts;
+    this.shardMonitor = shardMonitor;
   }
 
   public void register(MonitoringServer server) {
-    addFile(server, "/", "index.html", "text/html");
-    addFile(server, "/page.css", "page.css", "text/css");
-    addFile(server, "/page.js", "page.js", "text/javascript");
-    addJson(
+    addRoute(server, "/", _ -> PageFiles.readFile("index.html"));
+    PageFiles.NAMES.forEach(name -> addRoute(server, "/" + name, _ -> PageFiles.readFile(name)));
+    addRoute(
         server,
-        "/api/overview",
-        parameters -> getData().describeCluster(parameters.getOrDefault("table", "")));
-    addJson(server, "/api/rollouts", _ -> PageData.describeRollouts(rollouts.listRollouts()));
-    addJson(
-        server,
-        "/api/history",
-        parameters ->
-            getData()
-                .describeHistory(
-                    Integer.parseInt(parameters.getOrDefault("shard", "0")),
-                    parameters.getOrDefault("table", "")));
-  }
-
-  /** Created on first use, so that a router whose page nobody opens pays nothing for it. */
-  private synchronized PageData getData() {
-    if (data == null) {
-      data = new PageData(new ControlClient(loop), loop.getDirectory().config());
-    }
-    return data;
-  }
-
-  private static void addJson(
-      MonitoringServer server, String path, Function<Map<String, String>, Object> content) {
-    server.addRoute(
-        path,
-        parameters ->
-            CompletableFuture.supplyAsync(
-                () ->
-                    new HttpContent(
-                        200,
-                        "application/json",
-                        content.apply(parameters).toString().getBytes(UTF_8)),
-                Thread::startVirtualThread));
-  }
-
-  private static void addFile(
-      MonitoringServer server, String path, String resource, String mediaType) {
-    server.addRoute(
-        path,
-        _ -> {
-          try (InputStream content =
-              requireNonNull(StatusPage.class.getResourceAsStream(resource))) {
-            return CompletableFuture.completedFuture(
-                new HttpContent(200, mediaType + "; charset=utf-8", content.readAllBytes()));
-          } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-          }
+        "/api/status",
+        parameters -> {
+          Selection selection = Selection.parse(parameters, loop.getDirectory().config().shardCount());
+          return new HttpContent(200, "application/json", ReportJson.encodeReport(getReporter().createReport(selection)));
         });
+  }
+
+  /** Created on first use, so that a router whose page nobody opens sends nothing for it. */
+  private synchronized StatusReporter getReporter() {
+    if (reporter == null) {
+      reporter = new StatusReporter(router, loop, shardMonitor, rollouts, InstantSource.system());
+    }
+    return reporter;
+  }
+
+  private void addRoute(MonitoringServer server, String path, Function<Map<String, String>, HttpContent> handler) {
+    server.addRoute(path, parameters -> CompletableFuture.supplyAsync(() -> handler.apply(parameters), threads));
   }
 }

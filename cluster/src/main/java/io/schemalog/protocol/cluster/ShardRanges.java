@@ -1,4 +1,4 @@
-package io.schemalog.cli;
+package io.schemalog.protocol.cluster;
 
 import java.util.ArrayList;
 import java.util.List;

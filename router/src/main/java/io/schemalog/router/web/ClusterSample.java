@@ -1,0 +1,67 @@
+package io.schemalog.router.web;
+
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.router.web.Sampler.Sample;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** What router {@code observer} knows about the cluster at {@code timeMillis}. */
+record ClusterSample(
+    NodeName observer,
+    long timeMillis,
+    ClusterConfig config,
+    List<ShardMonitor.Shard> shards,
+    Sample<List<RouterMonitor.Router>> routers,
+    Sample<SchemaMonitor.Schemas> schemas,
+    Sample<RolloutMonitor.Rollouts> rollouts,
+    Sample<ReaderMonitor.Readers> readers) {
+  /** Returns the problems, worst first. An outdated sample gives none but that it is outdated. */
+  List<Problem> findProblems() {
+    NodeProblems nodes = new NodeProblems(config, observer);
+    List<Problem> problems = new ArrayList<>(nodes.findShardProblems(shards));
+    List<RouterMonitor.Router> currentRouters = routers.findCurrentValue();
+    if (currentRouters != null) {
+      problems.addAll(nodes.findRouterProblems(currentRouters, shards.stream().allMatch(ShardMonitor.Shard::hasPrimary)));
+    }
+    RolloutMonitor.Rollouts currentRollouts = rollouts.findCurrentValue();
+    SchemaMonitor.Schemas currentSchemas = schemas.findCurrentValue();
+    if (currentRollouts != null) {
+      problems.addAll(RolloutProblems.findRolloutProblems(currentRollouts));
+      if (currentSchemas != null) {
+        problems.addAll(RolloutProblems.findSchemaProblems(currentSchemas, currentRollouts, timeMillis));
+      }
+    }
+    ReaderMonitor.Readers currentReaders = readers.findCurrentValue();
+    if (currentReaders != null) {
+      problems.addAll(ReaderProblems.findReaderProblems(currentReaders.readers()));
+    }
+    addUnknown(problems, "routers", routers);
+    addUnknown(problems, "tables", schemas);
+    addUnknown(problems, "rollouts", rollouts);
+    addUnknown(problems, "stream readers", readers);
+    problems.sort(Comparator.comparing(Problem::severity));
+    return problems;
+  }
+
+  /** Returns whether an empty list of problems means that there is none. */
+  boolean isComplete() {
+    return routers.isCurrent() && schemas.isCurrent() && rollouts.isCurrent() && readers.isCurrent();
+  }
+
+  private static void addUnknown(List<Problem> problems, String subject, Sample<?> sample) {
+    if (sample.error() != null) {
+      problems.add(
+          new Problem(
+              "unknown-" + subject,
+              Problem.Severity.WARNING,
+              "The state of " + subject + " is unknown",
+              null,
+              List.of("Reason: " + sample.error() + "."),
+              List.of(),
+              Map.of()));
+    }
+  }
+}

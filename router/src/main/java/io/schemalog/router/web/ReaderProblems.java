@@ -1,0 +1,60 @@
+package io.schemalog.router.web;
+
+import static io.schemalog.router.web.Problem.formatShards;
+
+import io.schemalog.router.web.Problem.Severity;
+import io.schemalog.router.web.Problem.Step;
+import io.schemalog.router.web.ReaderMonitor.Reader;
+import io.schemalog.router.web.ReaderMonitor.ReaderState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Finds stream readers that do not keep up, or that can no longer resume. */
+final class ReaderProblems {
+  private ReaderProblems() {}
+
+  static List<Problem> findReaderProblems(List<Reader> readers) {
+    return readers.stream()
+        .filter(reader -> reader.state() != ReaderState.READING || !reader.prunedShards().isEmpty() || !reader.atRiskShards().isEmpty())
+        .map(ReaderProblems::describeReader)
+        .toList();
+  }
+
+  private static Problem describeReader(Reader reader) {
+    List<String> details = new ArrayList<>();
+    List<Step> steps = new ArrayList<>(List.of(Step.of("See its lag and the changes that it has not passed", "reader", "list")));
+    String state =
+        switch (reader.state()) {
+          case STALLED -> {
+            details.add("It is connected, but takes no events: its process is paused, or its consumer is blocked.");
+            yield "is stalled";
+          }
+          case EXITED -> {
+            details.add("Start its consumer again; it resumes from its own checkpoint.");
+            steps.add(Step.of("If it is retired", "reader", "forget", "--", reader.name()));
+            yield "has exited";
+          }
+          case LAGGING -> {
+            details.add("Its consumer is " + reader.lagMillis() / 1000 + " s behind.");
+            yield "lags";
+          }
+          case READING -> "is near or past the end of retention";
+        };
+    if (!reader.atRiskShards().isEmpty()) {
+      details.add("Its position is about to be pruned on " + formatShards(reader.atRiskShards()) + ".");
+    }
+    boolean isPruned = !reader.prunedShards().isEmpty();
+    if (isPruned) {
+      details.add("Its position is pruned on " + formatShards(reader.prunedShards()) + ": it cannot resume there, and needs a snapshot.");
+    }
+    return new Problem(
+        "reader-" + reader.name(),
+        isPruned ? Severity.CRITICAL : Severity.WARNING,
+        "Reader " + reader.name() + " " + state,
+        reader.since(),
+        details,
+        steps,
+        Map.of());
+  }
+}

@@ -1,0 +1,79 @@
+package io.schemalog.router.web;
+
+import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.admin.ClusterSurvey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * How a set of distinct catalogs differs. Immutable.
+ *
+ * @param versionCounts for every table, the number of its definitions that are not equivalent; its
+ *     absence counts as one
+ * @param aliasRollouts the ids of the rollouts whose old column names still exist
+ */
+record SchemaComparison(
+    Set<Catalog> catalogs, NavigableMap<String, Integer> versionCounts, SortedSet<String> aliasRollouts) {
+  record Table(String name, int versionCount) {}
+
+  /** {@code catalogs} must iterate in the order of their first shards, as {@code status} compares. */
+  static SchemaComparison compareCatalogs(Set<Catalog> catalogs) {
+    NavigableMap<String, Integer> versionCounts = new TreeMap<>();
+    SortedSet<String> aliasRollouts = new TreeSet<>();
+    // Many tables share their definitions, and the test of equivalence is slow.
+    Map<Set<Optional<TableDefinition>>, Integer> knownCounts = new HashMap<>();
+    for (String table : listNames(catalogs)) {
+      Set<Optional<TableDefinition>> definitions = new LinkedHashSet<>();
+      catalogs.forEach(catalog -> definitions.add(Optional.ofNullable(catalog.find(table))));
+      versionCounts.put(table, knownCounts.computeIfAbsent(definitions, _ -> ClusterSurvey.groupEquivalent(definitions).size()));
+      definitions.forEach(definition -> definition.ifPresent(found -> addAliasRollouts(found, aliasRollouts)));
+    }
+    return new SchemaComparison(catalogs, versionCounts, aliasRollouts);
+  }
+
+  List<String> listDifferingTables() {
+    return versionCounts.entrySet().stream().filter(entry -> entry.getValue() > 1).map(Map.Entry::getKey).toList();
+  }
+
+  /** Returns the tables with {@code part} in their names, in any case; those that differ first. */
+  List<Table> searchTables(String part) {
+    String lowerCasePart = part.strip().toLowerCase(Locale.ROOT);
+    List<Table> differing = new ArrayList<>();
+    List<Table> uniform = new ArrayList<>();
+    versionCounts.forEach((name, versionCount) -> {
+      if (name.toLowerCase(Locale.ROOT).contains(lowerCasePart)) {
+        (versionCount > 1 ? differing : uniform).add(new Table(name, versionCount));
+      }
+    });
+    differing.addAll(uniform);
+    return differing;
+  }
+
+  private static Set<String> listNames(Set<Catalog> catalogs) {
+    Set<String> names = new LinkedHashSet<>();
+    catalogs.forEach(catalog -> catalog.forEach((name, _) -> names.add(name)));
+    return names;
+  }
+
+  private static void addAliasRollouts(TableDefinition definition, Set<String> rolloutIds) {
+    if (definition.hasAliases()) {
+      for (Column column : definition.columns()) {
+        if (column.alias() != null) {
+          rolloutIds.add(column.alias().rolloutId());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.schemalog.router.web;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a browser asks to see: the parameters of the page's address.
+ *
+ * @param search a part of a table name, or empty for all tables
+ * @param expandedLists the names of the lists to send in full
+ */
+record Selection(
+    @Nullable String table,
+    int shard,
+    @Nullable String rollout,
+    String search,
+    Set<String> expandedLists) {
+  private static final int COLLAPSED_LENGTH = 8;
+
+  /** A list with all its {@code count} items, or only the first of them. */
+  record Listing<T>(String name, int count, List<T> items) {}
+
+  /** Throws an {@link IllegalArgumentException} unless {@code shard} is below {@code shardCount}. */
+  static Selection parse(Map<String, String> parameters, int shardCount) {
+    String shard = parameters.getOrDefault("shard", "0");
+    if (!shard.matches("[0-9]{1,6}") || Integer.parseInt(shard) >= shardCount) {
+      throw new IllegalArgumentException(
+          "shard '" + shard + "' does not exist: expected 0 to " + (shardCount - 1));
+    }
+    return new Selection(
+        parameters.get("table"),
+        Integer.parseInt(shard),
+        parameters.get("rollout"),
+        parameters.getOrDefault("search", ""),
+        Set.copyOf(List.of(parameters.getOrDefault("all", "").split(",", -1))));
+  }
+
+  <T> Listing<T> createListing(String name, List<T> items) {
+    int length = expandedLists.contains(name) ? items.size() : Math.min(items.size(), COLLAPSED_LENGTH);
+    return new Listing<>(name, items.size(), items.subList(0, length));
+  }
+}

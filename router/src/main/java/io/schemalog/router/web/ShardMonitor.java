@@ -1,0 +1,104 @@
+package io.schemalog.router.web;
+
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.tracker.ClusterView;
+import io.schemalog.tracker.ServerStatus;
+import io.schemalog.tracker.ShardStatus;
+import io.schemalog.tracker.ShardView;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The states of shards and servers, from the heartbeats that the router receives anyway. It sends
+ * nothing. It follows the view from the router's start, so that a page opened during an incident
+ * knows when that began. Written by the control loop; read by any thread.
+ */
+public final class ShardMonitor {
+  enum ServerState {
+    DOWN,
+    RECOVERING,
+    REPLICA,
+    PRIMARY
+  }
+
+  /** {@code lagMillis} is null unless the server is a replica. */
+  record Server(NodeName name, ServerState state, Since since, @Nullable Long lagMillis) {
+    boolean isServing() {
+      return state == ServerState.REPLICA || state == ServerState.PRIMARY;
+    }
+
+    boolean lagsBy(long millis) {
+      return lagMillis != null && lagMillis >= millis;
+    }
+  }
+
+  /**
+   * One shard at one moment.
+   *
+   * @param since when it gained or lost its primary
+   * @param currentView null unless the view is known to have every saved change
+   */
+  record Shard(int number, boolean hasPrimary, Since since, List<Server> servers, @Nullable ShardView currentView) {}
+
+  private final ClusterView view;
+  private final InstantSource clock;
+
+  /** Each shard at its last change of state. Only the states and their times are read. */
+  private final AtomicReferenceArray<@Nullable Shard> transitions;
+
+  /** Must be called before the view's subscriber starts. */
+  public ShardMonitor(ClusterView view, InstantSource clock) {
+    this.view = view;
+    this.clock = clock;
+    transitions = new AtomicReferenceArray<>(view.getShardCount());
+    IntStream.range(0, view.getShardCount()).forEach(this::recordTransition);
+    view.addListener(this::recordTransition);
+  }
+
+  List<Shard> listShards() {
+    return IntStream.range(0, view.getShardCount())
+        .mapToObj(number -> describeShard(number, view.isConnected(number) ? view.getShardView(number) : null))
+        .toList();
+  }
+
+  private void recordTransition(int number) {
+    transitions.set(number, describeShard(number, null));
+  }
+
+  private Shard describeShard(int number, @Nullable ShardView currentView) {
+    Shard previous = transitions.get(number);
+    ShardStatus status = view.getShardStatus(number);
+    long nowMillis = clock.millis();
+    List<Server> servers = new ArrayList<>();
+    for (ServerStatus server : status.servers()) {
+      ServerState state = toState(server);
+      Server before = previous == null ? null : previous.servers().get(servers.size());
+      // A server's first heartbeat does not tell for how long it has had its role.
+      boolean isFirstContact = before == null || (before.state() == ServerState.DOWN && !before.since().isExact());
+      servers.add(
+          new Server(
+              server.node(),
+              state,
+              before != null && before.state() == state ? before.since() : new Since(nowMillis, !isFirstContact),
+              state == ServerState.REPLICA ? server.lagMillis() : null));
+    }
+    boolean hasPrimary = status.primary() != null;
+    Since since = previous != null && previous.hasPrimary() == hasPrimary ? previous.since() : new Since(nowMillis, previous != null);
+    return new Shard(number, hasPrimary, since, servers, currentView);
+  }
+
+  private static ServerState toState(ServerStatus server) {
+    if (!server.reachable()) {
+      return ServerState.DOWN;
+    }
+    return switch (server.role()) {
+      case RECOVERING -> ServerState.RECOVERING;
+      case REPLICA -> ServerState.REPLICA;
+      case PRIMARY -> ServerState.PRIMARY;
+    };
+  }
+}

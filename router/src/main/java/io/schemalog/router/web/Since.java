@@ -1,0 +1,16 @@
+package io.schemalog.router.web;
+
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a state began.
+ *
+ * @param isExact false if the state already held when it was first observed, at {@code timeMillis}
+ */
+record Since(long timeMillis, boolean isExact) {
+  static @Nullable Since findEarliest(Stream<Since> times) {
+    return times.min(Comparator.comparingLong(Since::timeMillis)).orElse(null);
+  }
+}

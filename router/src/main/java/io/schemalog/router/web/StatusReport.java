@@ -1,0 +1,54 @@
+package io.schemalog.router.web;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.router.web.Sampler.Sample;
+import io.schemalog.router.web.Selection.Listing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one refresh of the page shows. It is sent as JSON with names in snake case, and
+ * is private to the page. Sets of shards are strings such as {@code 0-17,20}.
+ *
+ * @param isComplete false while a source is loading or unknown, so that problems may be missing
+ * @param table null if none is selected and none is known
+ * @param rollout null if none is selected
+ */
+record StatusReport(
+    NodeName router,
+    long timeMillis,
+    boolean isComplete,
+    Listing<Problem> problems,
+    Shards shards,
+    Servers servers,
+    Sample<Routers> routers,
+    Sample<Tables> tables,
+    Sample<Rollouts> rollouts,
+    Sample<Readers> readers,
+    TableVersions.@Nullable Table table,
+    @Nullable Sample<History> history,
+    @Nullable SelectedRollout rollout) {
+  record Shards(int count, int availableCount, String unavailable, int selected, List<ShardMonitor.Server> selectedServers) {}
+
+  /** {@code abnormal} has the servers that are down, recovering or lagging. */
+  record Servers(int count, int upCount, Listing<ShardMonitor.Server> abnormal) {}
+
+  /** {@code alternatives} are some other routers that are up, for when this one stops answering. */
+  record Routers(int upCount, Listing<RouterMonitor.Router> list, List<RouterMonitor.Router> alternatives) {}
+
+  record Tables(int comparedShardCount, int count, int differingCount, Listing<SchemaComparison.Table> matches) {}
+
+  record Rollouts(int unfinishedCount, Listing<RolloutMonitor.Summary> list) {}
+
+  record Readers(int readingCount, String unknownShards, Listing<ReaderMonitor.Reader> list) {}
+
+  /** The changes of the selected table on the selected shard, newest first. */
+  record History(NodeName server, boolean isFromPrimary, @Nullable LogPosition lastEvicted, Listing<HistoryItem> changes) {}
+
+  /** {@code summary} is null if the rollouts are unknown, or none has this {@code id}. */
+  record SelectedRollout(String id, RolloutMonitor.@Nullable Summary summary, @Nullable Sample<Content> content) {}
+
+  record Content(@Nullable String revertedId, Listing<String> statements, Listing<String> tables) {}
+}

@@ -1,0 +1,143 @@
+package io.schemalog.router.web;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.router.rollout.RolloutContent;
+import io.schemalog.router.rollout.RolloutService;
+import io.schemalog.router.web.Sampler.Sample;
+import io.schemalog.router.web.ShardMonitor.Server;
+import io.schemalog.router.web.ShardMonitor.Shard;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts a {@link ClusterSample} to what one browser has selected. Thread-safe. */
+final class StatusReporter {
+  private static final long LISTED_LAG_MILLIS = 1_000;
+  private static final int MAX_ALTERNATIVE_ROUTERS = 3;
+  private static final int MAX_SELECTED_ROLLOUTS = 8;
+  private static final Duration CONTENT_INTERVAL = Duration.ofSeconds(5);
+
+  private final ClusterSampler clusterSampler;
+  private final RolloutMonitor rolloutMonitor;
+  private final HistoryReader historyReader;
+  private final TableVersions tableVersions;
+  private final Cache<String, Sampler<RolloutContent>> contentSamplers = Caffeine.newBuilder().maximumSize(MAX_SELECTED_ROLLOUTS).build();
+
+  StatusReporter(NodeName router, NettyEventLoop loop, ShardMonitor shardMonitor, RolloutService rollouts, InstantSource clock) {
+    ControlClient control = new ControlClient(loop);
+    rolloutMonitor = new RolloutMonitor(rollouts);
+    clusterSampler = new ClusterSampler(router, loop, control, shardMonitor, rolloutMonitor, clock);
+    historyReader = new HistoryReader(control);
+    tableVersions = new TableVersions(shardMonitor, historyReader);
+  }
+
+  /** Blocks for at most {@link Sampler#MAX_WAIT} each for the cluster, rollout, table and history. */
+  StatusReport createReport(Selection selection) {
+    ClusterSample cluster = clusterSampler.sampleCluster();
+    StatusReport.SelectedRollout rollout = selection.rollout() == null ? null : describeRollout(selection.rollout(), cluster, selection);
+    String table = selectTable(selection, rollout, cluster);
+    Shard shard = cluster.shards().get(selection.shard());
+    return new StatusReport(
+        cluster.observer(),
+        cluster.timeMillis(),
+        cluster.isComplete(),
+        selection.createListing("problems", cluster.findProblems()),
+        describeShards(cluster.shards(), shard),
+        describeServers(cluster.shards(), selection),
+        cluster.routers().map(routers -> describeRouters(routers, cluster.observer(), selection)),
+        cluster.schemas().map(schemas -> describeTables(schemas, selection)),
+        cluster.rollouts().map(rollouts -> describeRollouts(rollouts, selection)),
+        cluster.readers().map(readers -> describeReaders(readers, selection)),
+        table == null ? null : tableVersions.describeTable(table, cluster.shards(), shard.number()),
+        table == null ? null : historyReader.sampleHistory(shard, table).map(history -> describeHistory(history, selection)),
+        rollout);
+  }
+
+  /** Defaults to the first table of the selected rollout, or else to the first that differs. */
+  private static @Nullable String selectTable(Selection selection, StatusReport.@Nullable SelectedRollout rollout, ClusterSample cluster) {
+    if (selection.table() != null) {
+      return selection.table();
+    }
+    StatusReport.Content content = rollout == null || rollout.content() == null ? null : rollout.content().value();
+    if (content != null && content.tables().count() > 0) {
+      return content.tables().items().getFirst();
+    }
+    SchemaMonitor.Schemas schemas = cluster.schemas().value();
+    return schemas == null ? null : schemas.comparison().searchTables("").stream().findFirst().map(SchemaComparison.Table::name).orElse(null);
+  }
+
+  private StatusReport.SelectedRollout describeRollout(String id, ClusterSample cluster, Selection selection) {
+    RolloutMonitor.Rollouts rollouts = cluster.rollouts().value();
+    RolloutMonitor.Summary summary =
+        rollouts == null ? null : rollouts.summaries().stream().filter(rollout -> rollout.id().equals(id)).findFirst().orElse(null);
+    if (summary == null) {
+      return new StatusReport.SelectedRollout(id, null, null);
+    }
+    Sample<RolloutContent> content =
+        contentSamplers.get(id, _ -> new Sampler<>(() -> rolloutMonitor.readContent(id), CONTENT_INTERVAL, System::nanoTime)).getSample();
+    return new StatusReport.SelectedRollout(
+        id,
+        summary,
+        content.map(found ->
+            new StatusReport.Content(
+                found.revertedId(),
+                selection.createListing("statements", found.statements()),
+                selection.createListing("rollout-tables", found.tables()))));
+  }
+
+  private static StatusReport.Shards describeShards(List<Shard> shards, Shard selected) {
+    List<Integer> unavailable = shards.stream().filter(shard -> !shard.hasPrimary()).map(Shard::number).toList();
+    return new StatusReport.Shards(shards.size(), shards.size() - unavailable.size(), ShardRanges.format(unavailable), selected.number(), selected.servers());
+  }
+
+  private static StatusReport.Servers describeServers(List<Shard> shards, Selection selection) {
+    List<Server> servers = shards.stream().flatMap(shard -> shard.servers().stream()).toList();
+    List<Server> abnormal =
+        servers.stream()
+            .filter(server -> !server.isServing() || server.lagsBy(LISTED_LAG_MILLIS))
+            .sorted(Comparator.comparing(Server::state))
+            .toList();
+    int upCount = (int) servers.stream().filter(server -> server.state() != ShardMonitor.ServerState.DOWN).count();
+    return new StatusReport.Servers(servers.size(), upCount, selection.createListing("servers", abnormal));
+  }
+
+  private static StatusReport.Routers describeRouters(List<RouterMonitor.Router> routers, NodeName observer, Selection selection) {
+    List<RouterMonitor.Router> up = routers.stream().filter(router -> router.state() != RouterMonitor.RouterState.DOWN).toList();
+    return new StatusReport.Routers(
+        up.size(),
+        selection.createListing("routers", routers.stream().sorted(Comparator.comparing(RouterMonitor.Router::state)).toList()),
+        up.stream().filter(router -> !router.name().equals(observer)).limit(MAX_ALTERNATIVE_ROUTERS).toList());
+  }
+
+  private static StatusReport.Tables describeTables(SchemaMonitor.Schemas schemas, Selection selection) {
+    return new StatusReport.Tables(
+        schemas.comparedShardCount(),
+        schemas.comparison().versionCounts().size(),
+        schemas.differingTables().size(),
+        selection.createListing("tables", schemas.comparison().searchTables(selection.search())));
+  }
+
+  private static StatusReport.Rollouts describeRollouts(RolloutMonitor.Rollouts rollouts, Selection selection) {
+    return new StatusReport.Rollouts(
+        (int) rollouts.summaries().stream().filter(rollout -> !rollout.status().isFinal()).count(),
+        selection.createListing("rollouts", rollouts.summaries()));
+  }
+
+  private static StatusReport.Readers describeReaders(ReaderMonitor.Readers readers, Selection selection) {
+    return new StatusReport.Readers(
+        (int) readers.readers().stream().filter(reader -> reader.state() == ReaderMonitor.ReaderState.READING).count(),
+        ShardRanges.format(readers.unknownShards()),
+        selection.createListing("readers", readers.readers()));
+  }
+
+  private static StatusReport.History describeHistory(HistoryReader.History history, Selection selection) {
+    return new StatusReport.History(history.server(), history.isFromPrimary(), history.lastEvicted(), selection.createListing("history", history.items().reversed()));
+  }
+}

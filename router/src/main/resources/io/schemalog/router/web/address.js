@@ -1,0 +1,38 @@
+// The selection lives only in the address's fragment, so every view can be shared and reloaded.
+
+/** Returns the selection. The query string counts too, for links to earlier releases' pages. */
+export function getSelection() {
+  return new URLSearchParams(location.hash ? location.hash.slice(1) : location.search);
+}
+
+/** Returns the address of the selection with `changes`, in which null removes a parameter. */
+export function createAddress(changes) {
+  const selection = getSelection();
+  for (const [name, value] of Object.entries(changes)) {
+    if (value === null || value === "") {
+      selection.delete(name);
+    } else {
+      selection.set(name, value);
+    }
+  }
+  // An empty fragment would scroll to the top.
+  return `#${selection.size > 0 ? selection : "shard=0"}`;
+}
+
+/** Applies `changes` without an entry in the browser's history. */
+export function replaceSelection(changes) {
+  location.replace(createAddress(changes));
+}
+
+export function isExpanded(listName) {
+  return listExpanded().includes(listName);
+}
+
+export function toggleExpanded(listName) {
+  const others = listExpanded().filter((name) => name !== listName);
+  replaceSelection({ all: (isExpanded(listName) ? others : [...others, listName]).join(",") });
+}
+
+function listExpanded() {
+  return getSelection().get("all")?.split(",") ?? [];
+}

@@ -1,0 +1,64 @@
+import { getSelection } from "./address.js";
+import { Badge, Line, Listing, Sampled, Section, SelectionLink, Since } from "./components.js";
+import { formatLag } from "./format.js";
+import { h } from "./preact.js";
+
+const LAGGING_MILLIS = 1000;
+const TONES = { down: "critical", recovering: "warning", degraded: "warning" };
+
+export function Servers({ report }) {
+  return h(
+    Section,
+    { id: "servers", title: "Servers that are down, recovering or lagging" },
+    h(Listing, {
+      listing: report.servers.abnormal,
+      emptyText: `None of ${report.servers.count}.`,
+      getKey: (server) => server.name,
+      renderItem: (server) => h(ServerLine, { server, report }),
+    }),
+  );
+}
+
+export function ServerLine({ server, report }) {
+  const [shard] = server.name.match(/\d+/);
+  const isLagging = server.lag_millis >= LAGGING_MILLIS;
+  return h(
+    Line,
+    null,
+    h(SelectionLink, { changes: { shard }, target: "shard" }, server.name),
+    h(Badge, { tone: isLagging ? "warning" : (TONES[server.state] ?? "good") }, server.state),
+    server.lag_millis === null
+      ? h(Since, { since: server.since, report })
+      : h("span", null, `lag ${formatLag(server.lag_millis)}`),
+  );
+}
+
+export function Routers({ report }) {
+  return h(
+    Section,
+    { id: "routers", title: "Routers" },
+    h(Sampled, {
+      sample: report.routers,
+      renderValue: (routers) =>
+        h(Listing, {
+          listing: routers.list,
+          getKey: (router) => router.name,
+          renderItem: (router) => h(Router, { router, report }),
+        }),
+    }),
+  );
+}
+
+function Router({ router, report }) {
+  return [
+    h(
+      Line,
+      null,
+      h("a", { href: `${router.page_url}#${getSelection()}` }, router.name),
+      h(Badge, { tone: TONES[router.state] ?? "good" }, router.state),
+      router.state !== "up" && h(Since, { since: router.since, report }),
+      router.name === report.router && h("span", { class: "since" }, "serves this page"),
+    ),
+    router.problem && h("p", null, router.problem),
+  ];
+}

@@ -1,0 +1,78 @@
+const REFRESH_MILLIS = 2000;
+const TIMEOUT_MILLIS = 5000;
+const STALE_MILLIS = 5000;
+
+/** Fetches the report of the current selection, one request at a time, and knows its age. */
+export class Poller {
+  /** The last report, or null. */
+  report = null;
+
+  /** Why the last request failed, or null. */
+  error = null;
+
+  /** Whether the router refused the selection. */
+  isRefused = false;
+
+  #getSelection;
+  #onChange;
+  #requestTimes = null;
+  #controller = null;
+  #timer = null;
+
+  constructor(getSelection, onChange) {
+    this.#getSelection = getSelection;
+    this.#onChange = onChange;
+  }
+
+  /** Counts from the request. The wall clock may be set back, and the other stops in suspend. */
+  getAgeMillis() {
+    const { wall, monotonic } = this.#requestTimes;
+    return Math.max(Date.now() - wall, performance.now() - monotonic);
+  }
+
+  isStale() {
+    return this.error !== null || (this.report !== null && this.getAgeMillis() > STALE_MILLIS);
+  }
+
+  /** Abandons the running request, and starts another. A hidden tab does not poll. */
+  async refresh() {
+    clearTimeout(this.#timer);
+    this.#controller?.abort();
+    if (document.hidden && this.report !== null) {
+      return;
+    }
+    const controller = new AbortController();
+    this.#controller = controller;
+    const requestTimes = { wall: Date.now(), monotonic: performance.now() };
+    const result = await fetchReport(this.#getSelection(), controller.signal);
+    if (controller.signal.aborted) {
+      return;
+    }
+    this.error = result.error ?? null;
+    this.isRefused = result.isRefused ?? false;
+    if (result.report) {
+      this.report = result.report;
+      this.#requestTimes = requestTimes;
+    }
+    this.#timer = setTimeout(() => this.refresh(), REFRESH_MILLIS);
+    this.#onChange();
+  }
+}
+
+async function fetchReport(selection, abortSignal) {
+  // A relative URL would inherit a password in the address, which fetch refuses.
+  const url = new URL(`api/status?${selection}`, location.origin + location.pathname);
+  const timeoutSignal = AbortSignal.timeout(TIMEOUT_MILLIS);
+  try {
+    const response = await fetch(url, { signal: AbortSignal.any([abortSignal, timeoutSignal]) });
+    return response.ok
+      ? { report: await response.json() }
+      : { error: (await response.text()).trim(), isRefused: response.status === 400 };
+  } catch {
+    return {
+      error: timeoutSignal.aborted
+        ? `the router did not answer within ${TIMEOUT_MILLIS / 1000} s`
+        : "the router cannot be reached",
+    };
+  }
+}
