@@ -34,7 +34,7 @@ start_cluster() {
 
 # Measures build $1 at rate $2 for $3 seconds, during its next rollout.
 measure_rate() {
-  local name=$1 rate=$2 seconds=$3 start=$((EPOCHSECONDS + 4)) warm_up_seconds=3
+  local name=$1 rate=$2 seconds=$3 start=$((EPOCHSECONDS + 4)) warm_up_seconds=$((3 + $3 / 8))
   local schedule=(--start-at "$start" --warm-up "${warm_up_seconds}s" --duration "${seconds}s")
   local rollout_index=$((rollout_counts[$name]++))
   rm -f "$work/$name"-*.json
