@@ -29,6 +29,7 @@ public enum ExternalTool {
   NODE_MYSQL2("", "node", "--eval", "require('mysql2')"),
   OPENSSL("OpenSSL", "openssl", "version"),
   PHP("", "php", "--ri", "pdo_mysql"),
+  PROMTOOL("", "promtool", "--version"),
   PYMYSQL("", "python3", "-c", "import pymysql"),
   RAILS("", "ruby", "-ractive_record", "-rmysql2", "-e", "1"),
   SEQUELIZE("", "node", "--eval", "require('sequelize'); require('mysql2')"),

@@ -1,8 +1,8 @@
 package io.schemalog.cli;
 
-import io.schemalog.protocol.cluster.ShardRanges;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.schemalog.protocol.admin.ReaderSurvey;
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderProgress;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.schemalog.cli;
 
-import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;

@@ -2,7 +2,6 @@ package io.schemalog.router;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.schemalog.router.web.ShardMonitor;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
@@ -27,6 +26,7 @@ import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.usage.RouterUsage;
+import io.schemalog.router.web.ShardMonitor;
 import io.schemalog.router.web.StatusPage;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.QueryParser;
@@ -124,6 +124,8 @@ final class Router {
     registry.addGauge("router_connections", "Open client connections.", mysql::getConnectionCount);
     registry.addGauge("router_cached_plans", "Plans in the cache.", plans::countPlans);
     health.register(registry);
+    rollouts.getMetrics().register(registry);
+    new DriftMetrics(tracker.view(), rollouts.getMetrics()::listChangingTables).start(registry);
     MonitoringServer monitoring =
         new MonitoringServer(
             registry,

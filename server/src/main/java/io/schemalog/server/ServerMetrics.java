@@ -1,12 +1,15 @@
 package io.schemalog.server;
 
 import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.query.QueryService;
 import io.schemalog.server.state.ShardState;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The metrics of one server. Their callbacks run on its event loop. */
 final class ServerMetrics {
@@ -75,5 +78,21 @@ final class ServerMetrics {
         "outcome",
         () -> queries.counters().getResponseCounts());
     machine.streams().registerMetrics(registry, machine.readers()::getExitedLagSeconds);
+    registry.addGauge(
+        "stream_reader_connected",
+        "Whether the named reader is connected to this server.",
+        "reader",
+        () -> mapReaders(machine, reader -> reader.isConnected() ? 1 : 0));
+    registry.addGauge(
+        "stream_reader_index",
+        "The last entry that the named reader's consumer has taken.",
+        "reader",
+        () -> mapReaders(machine, ReaderRecord::index));
+  }
+
+  private static Map<String, Number> mapReaders(
+      ShardStateMachine machine, Function<ReaderRecord, Number> mapper) {
+    return machine.readers().listNamed().stream()
+        .collect(Collectors.toMap(ReaderRecord::name, mapper));
   }
 }

@@ -43,11 +43,18 @@ final class Browser implements AutoCloseable {
     }
     // Each test cluster has its own certificate authority. SecurityTest verifies the chain.
     options.setAcceptInsecureCerts(true);
-    driver = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(findProgram("chromedriver").toFile()).build(), options);
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver").toFile())
+                .build(),
+            options);
     setWidth(DESKTOP_WIDTH);
   }
 
-  /** Loads {@code url} in a new document, also if only its fragment differs from the current one. */
+  /**
+   * Loads {@code url} in a new document, also if only its fragment differs from the current one.
+   */
   void openPage(String url) {
     driver.get("about:blank");
     driver.get(url);
@@ -73,11 +80,14 @@ final class Browser implements AutoCloseable {
 
   /** Returns the rendered text of each match, with every run of white space as one space. */
   List<String> listTexts(String selector) {
-    return listStrings("return [...document.querySelectorAll(arguments[0])].map((node) => node.innerText.replace(/\\s+/g, ' ').trim())", selector);
+    return listStrings(
+        "return [...document.querySelectorAll(arguments[0])].map((node) => node.innerText.replace(/\\s+/g, ' ').trim())",
+        selector);
   }
 
   List<String> listStrings(String script, Object... arguments) {
-    return ((List<?>) requireNonNull(runScript(script, arguments))).stream().map(String::valueOf).toList();
+    return ((List<?>) requireNonNull(runScript(script, arguments)))
+        .stream().map(String::valueOf).toList();
   }
 
   String getText(String selector) {
@@ -87,20 +97,29 @@ final class Browser implements AutoCloseable {
   /** Waits until the matches of {@code selector} contain all of {@code expected} at once. */
   void waitForText(String selector, String... expected) {
     try {
-      TestCluster.waitUntil(selector + " has " + List.of(expected), () -> Stream.of(expected).allMatch(getText(selector)::contains));
+      TestCluster.waitUntil(
+          selector + " has " + List.of(expected),
+          () -> Stream.of(expected).allMatch(getText(selector)::contains));
     } catch (AssertionError e) {
       throw new AssertionError(e.getMessage() + "; the page shows:\n" + getText("body"), e);
     }
   }
 
   void waitForCount(String selector, int count) {
-    TestCluster.waitUntil(selector + " has " + count + " matches", () -> listTexts(selector).size() == count);
+    TestCluster.waitUntil(
+        selector + " has " + count + " matches", () -> listTexts(selector).size() == count);
   }
 
   /** Waits until the page has received {@code count} more reports. */
   void waitForRefreshes(int count) {
     runScript("performance.clearResourceTimings()");
-    TestCluster.waitUntil("the page has refreshed " + count + " times", () -> listStrings("return performance.getEntriesByType('resource').filter((entry) => entry.responseStatus === 200).map((entry) => entry.name)").size() >= count);
+    TestCluster.waitUntil(
+        "the page has refreshed " + count + " times",
+        () ->
+            listStrings(
+                        "return performance.getEntriesByType('resource').filter((entry) => entry.responseStatus === 200).map((entry) => entry.name)")
+                    .size()
+                >= count);
   }
 
   void click(String selector) {
@@ -123,7 +142,8 @@ final class Browser implements AutoCloseable {
   }
 
   boolean hasFocus(String selector) {
-    return Boolean.TRUE.equals(runScript("return document.activeElement.matches(arguments[0])", selector));
+    return Boolean.TRUE.equals(
+        runScript("return document.activeElement.matches(arguments[0])", selector));
   }
 
   /** Returns the text that lies beyond the window's right edge, or the page's if it scrolls. */

@@ -38,11 +38,19 @@ final class IncidentTest extends PageFixture {
     browser.waitForText("#verdict", HEALTHY);
     cluster.getNodes().pause(ROUTER);
     try {
-      browser.waitForText("header", "Stale", "Last updated", "did not answer within 5 s", "Open this view on router1");
+      browser.waitForText(
+          "header",
+          "Stale",
+          "Last updated",
+          "did not answer within 5 s",
+          "Open this view on router1");
       assertThat(browser.getText("header")).doesNotContain("Live", HEALTHY);
       assertThat(String.valueOf(browser.runScript("return document.title"))).startsWith("Stale");
-      assertThat(browser.runScript("return getComputedStyle(document.querySelector('main')).filter")).isEqualTo("grayscale(1)");
-      assertThat(browser.listStrings("return [document.querySelector('#stale-notice a').hash]")).containsExactly("#table=invoice&shard=1");
+      assertThat(
+              browser.runScript("return getComputedStyle(document.querySelector('main')).filter"))
+          .isEqualTo("grayscale(1)");
+      assertThat(browser.listStrings("return [document.querySelector('#stale-notice a').hash]"))
+          .containsExactly("#table=invoice&shard=1");
       assertFitsPhone();
     } finally {
       cluster.getNodes().resume(ROUTER);
@@ -56,7 +64,11 @@ final class IncidentTest extends PageFixture {
     cluster.getNodes().kill(ROUTER);
     browser.waitForText("header", "Stale", "the router cannot be reached");
     openPage(1, "");
-    browser.waitForText(selectProblem("routers-down"), "1 router is down: router0", "since", "schemalog cluster start router0");
+    browser.waitForText(
+        selectProblem("routers-down"),
+        "1 router is down: router0",
+        "since",
+        "schemalog cluster start router0");
     browser.waitForText("#summary-routers", "1 of 2");
   }
 
@@ -68,12 +80,17 @@ final class IncidentTest extends PageFixture {
     servers.forEach(cluster.getNodes()::pause);
     try {
       browser.waitForText("#verdict", "1 of 3 shards cannot serve");
-      browser.waitForText(selectProblem("unavailable-shards"), "since", "Down: shard0-a, shard0-b, shard0-c", "schemalog cluster up");
+      browser.waitForText(
+          selectProblem("unavailable-shards"),
+          "since",
+          "Down: shard0-a, shard0-b, shard0-c",
+          "schemalog cluster up");
       browser.waitForText("#readers", "Unknown on shard 0");
       browser.waitForText("#summary-tables", "unknown", "1 shard not compared");
       // The page abandons a request after 5 s, so these answers did not wait for shard 0.
       browser.waitForRefreshes(3);
-      assertThat(browser.getText("#rollouts")).contains("Outdated, from", "shard 0, which stores them, has no primary");
+      assertThat(browser.getText("#rollouts"))
+          .contains("Outdated, from", "shard 0, which stores them, has no primary");
       assertThat(browser.getText("#summary-rollouts")).contains("unknown");
       assertThat(browser.getText("#history")).startsWith("Unknown");
       assertThat(browser.listTexts(".cell")).containsExactly("0 ✕", "1 r1", "2 r1");
@@ -89,8 +106,16 @@ final class IncidentTest extends PageFixture {
   void everythingIsUnknownWithoutServersAndAllAreListed() {
     openPage(0, "");
     browser.waitForText("#verdict", HEALTHY);
-    cluster.getDirectory().config().servers().stream().map(NodeConfig::name).forEach(cluster.getNodes()::kill);
-    browser.waitForText("#summary", "Shards serving ✕0 of 3", "Servers up ▲0 of 9", "Tables that differ unknown 3 shards", "Unfinished rollouts unknown", "Readers keeping up unknown");
+    cluster.getDirectory().config().servers().stream()
+        .map(NodeConfig::name)
+        .forEach(cluster.getNodes()::kill);
+    browser.waitForText(
+        "#summary",
+        "Shards serving ✕0 of 3",
+        "Servers up ▲0 of 9",
+        "Tables that differ unknown 3 shards",
+        "Unfinished rollouts unknown",
+        "Readers keeping up unknown");
     assertThat(browser.getText("#verdict")).contains("3 of 3 shards cannot serve");
     assertThat(browser.getText("#problems")).contains("router0 reaches no server");
     assertThat(browser.getText("#tables")).contains("Unknown").doesNotContain("There is no table");
@@ -108,10 +133,12 @@ final class IncidentTest extends PageFixture {
     browser.openPage("about:blank");
     cluster.getNodes().kill(replica);
     long killedMillis = System.currentTimeMillis();
-    TestCluster.waitUntil("3 s have passed", () -> System.currentTimeMillis() - killedMillis > 3_000);
+    TestCluster.waitUntil(
+        "3 s have passed", () -> System.currentTimeMillis() - killedMillis > 3_000);
     openPage(0, "");
     browser.waitForText(selectProblem("servers-down"), "1 server is down: " + replica);
-    assertThat(browser.getText(selectProblem("servers-down") + " .since")).matches("since .* UTC \\(\\d+ s\\)");
+    assertThat(browser.getText(selectProblem("servers-down") + " .since"))
+        .matches("since .* UTC \\(\\d+ s\\)");
     assertThat(browser.getText("#summary-versions")).contains("3 of 3");
 
     runSuggestedCommand("servers-down", "cluster start " + replica);
@@ -121,21 +148,42 @@ final class IncidentTest extends PageFixture {
   @Test
   void laggingReplicasAndTheRolloutThatTheyHoldAreNamed() throws SQLException {
     List<NodeName> replicas = cluster.findReplicas(2);
-    replicas.forEach(replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(90_000)));
+    replicas.forEach(
+        replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(90_000)));
     try {
       // A delayed replica lags only once there is something to apply.
-      cluster.execute("orders", "INSERT INTO invoice VALUES (" + ShardKeys.findKeys(SHARD_COUNT, 2, 1)[0] + ")");
+      cluster.execute(
+          "orders",
+          "INSERT INTO invoice VALUES (" + ShardKeys.findKeys(SHARD_COUNT, 2, 1)[0] + ")");
       String id =
-          cluster.runCommand("rollout", "start", "--duration", "0s", "--max-replica-lag", "30s", "--sql", "CREATE TABLE held (id INT PRIMARY KEY)").requireSuccess().strip();
+          cluster
+              .runCommand(
+                  "rollout",
+                  "start",
+                  "--duration",
+                  "0s",
+                  "--max-replica-lag",
+                  "30s",
+                  "--sql",
+                  "CREATE TABLE held (id INT PRIMARY KEY)")
+              .requireSuccess()
+              .strip();
       openPage(0, "");
-      browser.waitForText(selectProblem("rollout-" + id), "is held by replica lag", "On shard 2: no replica is within");
-      browser.waitForText(selectProblem("servers-lagging"), "2 replicas lag: " + replicas.getFirst());
-      assertThat(browser.listTexts("#servers li")).hasSize(2).allMatch(row -> row.contains("replica lag"));
+      browser.waitForText(
+          selectProblem("rollout-" + id),
+          "is held by replica lag",
+          "On shard 2: no replica is within");
+      browser.waitForText(
+          selectProblem("servers-lagging"), "2 replicas lag: " + replicas.getFirst());
+      assertThat(browser.listTexts("#servers li"))
+          .hasSize(2)
+          .allMatch(row -> row.contains("replica lag"));
       assertFitsPhone();
       runSuggestedCommand("rollout-" + id, "rollout resume");
       browser.waitForCount(selectProblem("rollout-" + id), 0);
     } finally {
-      replicas.forEach(replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(0)));
+      replicas.forEach(
+          replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(0)));
     }
   }
 

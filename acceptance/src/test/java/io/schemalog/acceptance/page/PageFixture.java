@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
-import io.schemalog.launcher.JavaCommand;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
@@ -53,17 +53,24 @@ abstract class PageFixture {
   }
 
   String createUrl(int router, String password, String selection) {
-    return "https://monitor:" + URLEncoder.encode(password, UTF_8) + "@" + cluster.getDirectory().config().getNode(NodeName.router(router)).httpAddress() + "/" + selection;
+    return "https://monitor:"
+        + URLEncoder.encode(password, UTF_8)
+        + "@"
+        + cluster.getDirectory().config().getNode(NodeName.router(router)).httpAddress()
+        + "/"
+        + selection;
   }
 
   void openPage(int router, String selection) {
-    browser.openPage(createUrl(router, cluster.getDirectory().getSecret(Credential.MONITOR), selection));
+    browser.openPage(
+        createUrl(router, cluster.getDirectory().getSecret(Credential.MONITOR), selection));
     browser.waitForText("#age", "Live", NodeName.router(router).toString());
   }
 
   /** Runs an unpaced rollout until it stops, and returns its id. */
   String runRollout(String sql, String... options) {
-    List<String> arguments = new ArrayList<>(List.of("rollout", "start", "--duration", "0s", "--wait", "--sql", sql));
+    List<String> arguments =
+        new ArrayList<>(List.of("rollout", "start", "--duration", "0s", "--wait", "--sql", sql));
     arguments.addAll(List.of(options));
     String id = cluster.runCommand(arguments.toArray(String[]::new)).output().strip();
     assertThat(id).matches("r\\d+");
@@ -73,14 +80,20 @@ abstract class PageFixture {
   /** Runs the command of problem {@code key} that has {@code part}, as a user would paste it. */
   void runSuggestedCommand(String key, String part) {
     String command =
-        browser.listTexts(selectProblem(key) + " dd code").stream().filter(text -> text.contains(part)).findFirst().orElseThrow();
+        browser.listTexts(selectProblem(key) + " dd code").stream()
+            .filter(text -> text.contains(part))
+            .findFirst()
+            .orElseThrow();
     String script =
         """
         directory=$1
         program=("${@:2}")
         schemalog() { "${program[@]}" "$1" "$2" --cluster "$directory" "${@:3}"; }
         """;
-    List<String> shell = new ArrayList<>(List.of("bash", "-c", script + command, "bash", cluster.getDirectory().path().toString()));
+    List<String> shell =
+        new ArrayList<>(
+            List.of(
+                "bash", "-c", script + command, "bash", cluster.getDirectory().path().toString()));
     shell.addAll(JavaCommand.createSchemalogCommand());
     CommandResult.run(shell).requireSuccess();
   }

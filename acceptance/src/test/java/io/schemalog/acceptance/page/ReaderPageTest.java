@@ -38,7 +38,8 @@ final class ReaderPageTest extends PageFixture {
       reader.destroyForcibly().waitFor();
     }
     String id = runRollout("ALTER TABLE entry ADD amount INT");
-    browser.waitForText("#readers", NAME, "exited", "since", "Has not passed " + id + " on shards 0-2");
+    browser.waitForText(
+        "#readers", NAME, "exited", "since", "Has not passed " + id + " on shards 0-2");
     assertThat(browser.getText("#verdict")).contains("Reader " + NAME + " has exited");
     assertThat(browser.listTexts("i")).isEmpty();
 
@@ -47,6 +48,7 @@ final class ReaderPageTest extends PageFixture {
   }
 
   private static void sendSignal(Process process, String signal) {
-    CommandResult.run(List.of("bash", "-c", "kill -" + signal + " " + process.pid())).requireSuccess();
+    CommandResult.run(List.of("bash", "-c", "kill -" + signal + " " + process.pid()))
+        .requireSuccess();
   }
 }

@@ -20,12 +20,15 @@ final class SchemaPageTest extends PageFixture {
   @Test
   void failedRolloutNamesEveryShardAndStaysAheadOfLaterOnes() throws SQLException {
     String column = MARKUP + "x".repeat(50);
-    cluster.execute("orders", "CREATE TABLE coupon (id INT PRIMARY KEY, `" + column + "` VARCHAR(9))");
+    cluster.execute(
+        "orders", "CREATE TABLE coupon (id INT PRIMARY KEY, `" + column + "` VARCHAR(9))");
     cluster.execute(
         "orders",
         "INSERT INTO coupon VALUES (" + ShardKeys.findKeys(SHARD_COUNT, 0, 1)[0] + ", 'too long')",
         "INSERT INTO coupon VALUES (" + ShardKeys.findKeys(SHARD_COUNT, 2, 1)[0] + ", NULL)");
-    String id = runRollout("ALTER TABLE coupon MODIFY `" + column + "` VARCHAR(2) NOT NULL", "--allow-breaking");
+    String id =
+        runRollout(
+            "ALTER TABLE coupon MODIFY `" + column + "` VARCHAR(2) NOT NULL", "--allow-breaking");
     // The first failure can stop an unpaced rollout before it has reached the other shards.
     while (cluster.getRollouts().getRollout(id).countShards(ShardProgress.State.QUEUED) > 0) {
       cluster.runCommand("rollout", "resume", id, "--wait");
@@ -35,13 +38,19 @@ final class SchemaPageTest extends PageFixture {
     }
     openPage(0, "");
     String problem = selectProblem("rollout-" + id) + ".critical";
-    browser.waitForText(problem, "failed on 2 shards", "since", "On shard 0: Data too long for column '" + column, "On shard 2: ");
+    browser.waitForText(
+        problem,
+        "failed on 2 shards",
+        "since",
+        "On shard 0: Data too long for column '" + column,
+        "On shard 2: ");
     assertThat(browser.getText("#verdict")).contains("Rollout " + id + " failed");
     assertThat(browser.listTexts("#rollouts li").getFirst()).startsWith(id + " ✕failed");
     assertThat(browser.listTexts("img")).isEmpty();
 
     browser.click(problem + " a");
-    browser.waitForText("#rollout", "failed shard 0", "saved shard 1", "failed shard 2", "VARCHAR(2) NOT NULL");
+    browser.waitForText(
+        "#rollout", "failed shard 0", "saved shard 1", "failed shard 2", "VARCHAR(2) NOT NULL");
     browser.waitForText("#versions h2", "coupon");
     assertFitsPhone();
     browser.click("#toggle-rollouts");
@@ -68,7 +77,10 @@ final class SchemaPageTest extends PageFixture {
     assertThat(newColor).isNotEqualTo(oldColor);
     assertThat(listCellColors()).containsExactly(newColor, oldColor, oldColor);
     assertThat(browser.getText("#legend")).contains("+ column `" + MARKUP + "`");
-    browser.waitForText(selectProblem("rollout-" + alterId), "is paused at 1 of 3 shards", "rollout resume " + alterId);
+    browser.waitForText(
+        selectProblem("rollout-" + alterId),
+        "is paused at 1 of 3 shards",
+        "rollout resume " + alterId);
     assertThat(browser.listTexts(selectProblem("drift") + ", img")).isEmpty();
 
     runSuggestedCommand("rollout-" + alterId, "rollout resume");
@@ -77,7 +89,9 @@ final class SchemaPageTest extends PageFixture {
     openPage(1, "#table=item");
     browser.waitForText("#grid", "0 " + alterId);
 
-    cluster.runCommand("rollout", "revert", alterId, "--duration", "0s", "--allow-breaking", "--wait").requireSuccess();
+    cluster
+        .runCommand("rollout", "revert", alterId, "--duration", "0s", "--allow-breaking", "--wait")
+        .requireSuccess();
     openPage(0, "#table=item");
     browser.waitForText("#grid", "0 " + createId + " 1 " + createId + " 2 " + createId);
     assertThat(listCellColors()).containsOnly(oldColor);
@@ -87,19 +101,29 @@ final class SchemaPageTest extends PageFixture {
   void historyHasAllDdlAfterPruneAndDriftIsReported() throws SQLException {
     cluster.execute("orders", "CREATE TABLE audit (id INT PRIMARY KEY)");
     for (int index = 0; index < 10; index++) {
-      cluster.execute("orders:1", "ALTER TABLE audit ADD c" + index + " INT COMMENT '" + MARKUP + "'");
+      cluster.execute(
+          "orders:1", "ALTER TABLE audit ADD c" + index + " INT COMMENT '" + MARKUP + "'");
     }
     String lastId = runRollout("CREATE TABLE after_audit (id INT PRIMARY KEY)");
-    String position = requireNonNull(cluster.getRollouts().getRollout(lastId).shards().get(1).position()).toString();
+    String position =
+        requireNonNull(cluster.getRollouts().getRollout(lastId).shards().get(1).position())
+            .toString();
     cluster.runCommand("prune", "--through", position).requireSuccess();
 
     openPage(0, "?table=audit&shard=1");
-    browser.waitForText("#history", "ALTER TABLE audit ADD c9 INT COMMENT '" + MARKUP + "'", " UTC DDL on this shard");
+    browser.waitForText(
+        "#history",
+        "ALTER TABLE audit ADD c9 INT COMMENT '" + MARKUP + "'",
+        " UTC DDL on this shard");
     browser.click("#toggle-history");
     browser.waitForCount("#history li", 11);
     assertThat(browser.listTexts("#history li").getLast()).contains("CREATE TABLE audit");
     browser.waitForText("#grid", "1 s1.10");
-    browser.waitForText(selectProblem("drift"), "1 table differs between shards outside any rollout", "audit", "schemalog schema diff");
+    browser.waitForText(
+        selectProblem("drift"),
+        "1 table differs between shards outside any rollout",
+        "audit",
+        "schemalog schema diff");
     assertThat(browser.listTexts("img")).isEmpty();
     cluster.execute("orders", "DROP TABLE audit");
     browser.waitForText("#legend", "no such table on 3 shards");
@@ -124,7 +148,8 @@ final class SchemaPageTest extends PageFixture {
     browser.runScript("getSelection().selectAllChildren(document.querySelector('#history pre'))");
     browser.waitForRefreshes(2);
     assertThat(browser.hasFocus(".cell:nth-child(3)[aria-checked=true]")).isTrue();
-    assertThat(browser.runScript("return getSelection().toString()")).isEqualTo(browser.getText("#history pre"));
+    assertThat(browser.runScript("return getSelection().toString()"))
+        .isEqualTo(browser.getText("#history pre"));
 
     String address = browser.getAddress();
     browser.tabTo("#history a");
@@ -159,7 +184,10 @@ final class SchemaPageTest extends PageFixture {
     runRollout("CREATE TABLE customer (id INT PRIMARY KEY, mail TEXT)");
     String id = runRollout("ALTER TABLE customer RENAME COLUMN mail TO email", "--keep-old-names");
     openPage(0, "");
-    browser.waitForText(selectProblem("aliases-" + id), "keeps old column names", "schemalog rollout complete " + id);
+    browser.waitForText(
+        selectProblem("aliases-" + id),
+        "keeps old column names",
+        "schemalog rollout complete " + id);
     cluster.runCommand("rollout", "complete", id).requireSuccess();
     browser.waitForCount(selectProblem("aliases-" + id), 0);
   }
@@ -167,14 +195,20 @@ final class SchemaPageTest extends PageFixture {
   @Test
   void addressWithUnknownNamesSaysSo() {
     openPage(0, "#table=nothing&rollout=r99999");
-    browser.waitForText("main", "no such table on 3 shards", "has never had this table", "There is no such rollout");
+    browser.waitForText(
+        "main",
+        "no such table on 3 shards",
+        "has never had this table",
+        "There is no such rollout");
     browser.runScript("location.hash = 'shard=3'");
-    browser.waitForText("header", "This address is not valid", "shard '3' does not exist: expected 0 to 2");
+    browser.waitForText(
+        "header", "This address is not valid", "shard '3' does not exist: expected 0 to 2");
     browser.click("#stale-notice a");
     browser.waitForText("#age", "Live");
   }
 
   private List<String> listCellColors() {
-    return browser.listStrings("return [...document.querySelectorAll('.cell')].map((cell) => getComputedStyle(cell).backgroundColor)");
+    return browser.listStrings(
+        "return [...document.querySelectorAll('.cell')].map((cell) => getComputedStyle(cell).backgroundColor)");
   }
 }

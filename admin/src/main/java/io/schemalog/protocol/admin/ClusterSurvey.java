@@ -127,7 +127,8 @@ public record ClusterSurvey(
   /** Applies {@link #groupShards} to the definitions of {@code table}. */
   public List<Variant> listVariants(String table) {
     NavigableMap<Integer, Optional<TableDefinition>> definitions = new TreeMap<>();
-    tablesByShard.forEach((shard, tables) -> definitions.put(shard, Optional.ofNullable(tables.get(table))));
+    tablesByShard.forEach(
+        (shard, tables) -> definitions.put(shard, Optional.ofNullable(tables.get(table))));
     return groupShards(definitions);
   }
 
@@ -135,12 +136,11 @@ public record ClusterSurvey(
    * Groups the shards whose {@code definitions} are all equivalent, in the order of their first
    * shards. A variant has the definition of its first shard.
    */
-  public static List<Variant> groupShards(NavigableMap<Integer, Optional<TableDefinition>> definitions) {
+  public static List<Variant> groupShards(
+      NavigableMap<Integer, Optional<TableDefinition>> definitions) {
     Map<Optional<TableDefinition>, List<Integer>> shardsByDefinition = new LinkedHashMap<>();
     definitions.forEach((shard, definition) ->
-        shardsByDefinition
-            .computeIfAbsent(definition, _ -> new ArrayList<>())
-            .add(shard));
+        shardsByDefinition.computeIfAbsent(definition, _ -> new ArrayList<>()).add(shard));
     return groupEquivalent(shardsByDefinition.keySet()).stream()
         .map(group ->
             new Variant(

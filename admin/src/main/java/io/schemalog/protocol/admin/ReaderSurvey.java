@@ -66,11 +66,13 @@ public record ReaderSurvey(List<Reader> readers, List<Integer> unknownShards) {
    * Asks every server, since only the one that a reader is connected to has its latest position.
    */
   public static ReaderSurvey collect(ControlClient control, ClusterConfig config) {
-    return collect(control, config.shardCount(), config.servers().stream().map(NodeConfig::name).toList());
+    return collect(
+        control, config.shardCount(), config.servers().stream().map(NodeConfig::name).toList());
   }
 
   /** Asks only {@code servers}, for a caller that knows that the others are down. */
-  public static ReaderSurvey collect(ControlClient control, int shardCount, List<NodeName> servers) {
+  public static ReaderSurvey collect(
+      ControlClient control, int shardCount, List<NodeName> servers) {
     Map<NodeName, ControlResponse.Readers> responses = control.getReaders(servers);
     Map<String, NavigableMap<Integer, ReaderProgress>> shardsByName = new TreeMap<>();
     List<Integer> unknownShards = new ArrayList<>();

@@ -25,15 +25,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/**
- * {@code cluster init}, {@code up}, {@code wait}, {@code start}, {@code stop}, {@code restart},
- * {@code down}, {@code replace} and {@code reissue-certificates}.
- */
+/** {@code cluster} and its subcommands. */
 @Command(
     name = "cluster",
     description = "Creates, starts, stops and repairs a cluster.",
     footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2",
-    subcommands = {ReplaceCommand.class, ReissueCommand.class})
+    subcommands = {ReplaceCommand.class, ReissueCommand.class, TargetsCommand.class})
 public final class ClusterCommand {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
 

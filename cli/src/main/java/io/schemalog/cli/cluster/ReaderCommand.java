@@ -1,6 +1,5 @@
 package io.schemalog.cli.cluster;
 
-import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
@@ -9,6 +8,7 @@ import io.schemalog.cli.ReaderOutput;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ReaderRecord;

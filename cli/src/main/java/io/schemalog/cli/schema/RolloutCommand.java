@@ -3,7 +3,6 @@ package io.schemalog.cli.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.protocol.cluster.ShardRanges;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
@@ -17,6 +16,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;

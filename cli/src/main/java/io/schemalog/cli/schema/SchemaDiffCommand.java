@@ -1,6 +1,5 @@
 package io.schemalog.cli.schema;
 
-import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
@@ -12,6 +11,7 @@ import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.sql.ddl.SchemaReplay;
 import io.schemalog.sql.ddl.render.DefinitionDiff;

@@ -17,17 +17,22 @@ final class LeaseWatcher implements Runnable {
   /** Counting reads instead of time keeps an outage of shard 0 from expiring every lease. */
   private static final long EXPIRY_READ_COUNT = RolloutLease.EXPIRY.dividedBy(WATCH_INTERVAL);
 
-  private record Observation(long version, int unchangedReadCount) {}
+  private record Observation(RolloutStore.Stored stored, int unchangedReadCount) {}
 
   private final Scheduler scheduler;
   private final RolloutStore store;
+  private final RolloutMetrics metrics;
   private final Consumer<RolloutStore.Stored> expiryHandler;
   private final Map<String, Observation> observations = new HashMap<>();
 
   LeaseWatcher(
-      Scheduler scheduler, RolloutStore store, Consumer<RolloutStore.Stored> expiryHandler) {
+      Scheduler scheduler,
+      RolloutStore store,
+      RolloutMetrics metrics,
+      Consumer<RolloutStore.Stored> expiryHandler) {
     this.scheduler = scheduler;
     this.store = store;
+    this.metrics = metrics;
     this.expiryHandler = expiryHandler;
   }
 
@@ -40,19 +45,24 @@ final class LeaseWatcher implements Runnable {
   }
 
   private void checkLeases() {
-    List<String> activeIds = store.listQueue().stream().map(RolloutStore.QueueEntry::id).toList();
+    List<RolloutStore.QueueEntry> queue = store.listQueue();
+    List<String> activeIds = queue.stream().map(RolloutStore.QueueEntry::id).toList();
     observations.keySet().retainAll(activeIds);
     for (String id : activeIds) {
       runLoggingFailure("rollout " + id, () -> store.find(id).ifPresent(this::checkLease));
     }
+    metrics.setUnfinished(
+        queue, observations.values().stream().map(last -> last.stored().rollout()).toList());
   }
 
   private void checkLease(RolloutStore.Stored stored) {
     String id = stored.rollout().id();
     Observation last = observations.get(id);
     int unchangedReadCount =
-        last != null && last.version() == stored.version() ? last.unchangedReadCount() + 1 : 0;
-    observations.put(id, new Observation(stored.version(), unchangedReadCount));
+        last != null && last.stored().version() == stored.version()
+            ? last.unchangedReadCount() + 1
+            : 0;
+    observations.put(id, new Observation(stored, unchangedReadCount));
     if (unchangedReadCount >= EXPIRY_READ_COUNT && stored.rollout().status().needsDriver()) {
       expiryHandler.accept(stored);
     }

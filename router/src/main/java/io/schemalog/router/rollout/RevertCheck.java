@@ -1,10 +1,10 @@
 package io.schemalog.router.rollout;
 
-import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.Revert;
@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
 /** What reverting a rollout would do on each shard, and what prevents it. Changes nothing. */
@@ -145,6 +144,7 @@ final class RevertCheck {
   }
 
   private static String formatShards(BitSet shards) {
-    return (shards.cardinality() > 1 ? "shards " : "shard ") + ShardRanges.format(shards.stream().boxed().toList());
+    return (shards.cardinality() > 1 ? "shards " : "shard ")
+        + ShardRanges.format(shards.stream().boxed().toList());
   }
 }

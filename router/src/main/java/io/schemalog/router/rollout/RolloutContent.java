@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revertedId the rollout that it undoes, in which case it has no statements of its own
  */
-public record RolloutContent(List<String> statements, List<String> tables, @Nullable String revertedId) {
+public record RolloutContent(
+    List<String> statements, List<String> tables, @Nullable String revertedId) {
   static RolloutContent of(RolloutSpec spec) {
     return new RolloutContent(
-        spec.scripts().stream().flatMap(script -> script.statements().stream()).map(RolloutSpec.Statement::sql).toList(),
+        spec.scripts().stream()
+            .flatMap(script -> script.statements().stream())
+            .map(RolloutSpec.Statement::sql)
+            .toList(),
         spec.tables(),
         spec.revertedId());
   }

@@ -40,6 +40,7 @@ final class RolloutController {
   /** For the statements of this router's sessions, whether the client has disconnected. */
   private final Map<String, BooleanSupplier> disconnections = new ConcurrentHashMap<>();
 
+  private final RolloutMetrics metrics = new RolloutMetrics();
   private final AtomicLong createdCount = new AtomicLong();
 
   RolloutController(RolloutContext context, RolloutStore store, NodeName router) {
@@ -49,10 +50,14 @@ final class RolloutController {
     this.routerName = router.toString();
   }
 
+  RolloutMetrics getMetrics() {
+    return metrics;
+  }
+
   /** Starts to take over the rollouts that lose their driver. */
   void startWatchingLeases() {
     scheduler.startThread(
-        "rollout-leases", new LeaseWatcher(scheduler, store, this::handleExpiredLease));
+        "rollout-leases", new LeaseWatcher(scheduler, store, metrics, this::handleExpiredLease));
   }
 
   /**

@@ -31,7 +31,11 @@ final class RolloutRecords {
   }
 
   static TimedRollout decodeState(SystemRecord record) {
-    return decode(record, reader -> new TimedRollout(Rollout.decode(reader), reader.remaining() > 0 ? reader.readLong() : null));
+    return decode(
+        record,
+        reader ->
+            new TimedRollout(
+                Rollout.decode(reader), reader.remaining() > 0 ? reader.readLong() : null));
   }
 
   static <T> T decode(SystemRecord record, Function<ByteReader, T> decoder) {

@@ -89,6 +89,10 @@ public final class RolloutService implements SchemaChangeService {
         });
   }
 
+  public RolloutMetrics getMetrics() {
+    return controller.getMetrics();
+  }
+
   /** Starts to watch for rollouts that have lost their driver. */
   public void start() {
     controller.startWatchingLeases();

@@ -282,7 +282,8 @@ final class RolloutStore {
   List<TimedRollout> listTimed() {
     return readRecords(getPrefix(Kind.STATE)).stream()
         .map(RolloutRecords::decodeState)
-        .sorted(Comparator.comparingLong(timed -> Long.parseLong(timed.rollout().id().substring(1))))
+        .sorted(
+            Comparator.comparingLong(timed -> Long.parseLong(timed.rollout().id().substring(1))))
         .toList();
   }
 

@@ -3,6 +3,7 @@ package io.schemalog.router.routing;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
+import io.schemalog.monitoring.LatencyHistogram;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.plan.PlanKind;
 import java.util.EnumMap;
@@ -11,6 +12,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Counters that all the query loops of a router share. Thread-safe. */
 public final class RoutingMetrics {
@@ -26,29 +29,37 @@ public final class RoutingMetrics {
     DATAGRAM_LOST
   }
 
-  private final Map<PlanKind, LongAdder> queries = createCounters(PlanKind.class);
-  private final Map<Retry, LongAdder> retries = createCounters(Retry.class);
-  private final Map<SqlError, LongAdder> errors = createCounters(SqlError.class);
-  private final LongAdder queryNanos = new LongAdder();
+  private final Map<PlanKind, LatencyHistogram> queries =
+      createAll(PlanKind.class, LatencyHistogram::new);
+  private final Map<Retry, LongAdder> retries = createAll(Retry.class, LongAdder::new);
+  private final Map<SqlError, LongAdder> errors = createAll(SqlError.class, LongAdder::new);
 
   public void register(MetricRegistry registry) {
-    registry.addCounter("router_queries", "Queries finished.", "kind", () -> listSums(queries));
+    registry.addCounter(
+        "router_queries",
+        "Queries finished.",
+        "kind",
+        () -> mapByLabel(queries, LatencyHistogram::getCount));
+    registry.addHistogram(
+        "router_query_duration_seconds",
+        "Time from routing a query to its outcome.",
+        "kind",
+        mapByLabel(queries, histogram -> histogram));
     registry.addCounter(
         "router_query_seconds",
         "Time from routing queries to their outcomes.",
-        () -> queryNanos.sum() / 1e9);
+        () -> queries.values().stream().mapToDouble(LatencyHistogram::getSumSeconds).sum());
     registry.addCounter(
         "router_retries",
         "Attempts repeated inside the router.",
         "reason",
-        () -> listSums(retries));
+        () -> mapByLabel(retries, LongAdder::sum));
     registry.addCounter(
-        "router_errors", "Queries and commits that failed.", "error", () -> listSums(errors));
+        "router_errors", "Queries and commits that failed.", "error", this::listErrorCounts);
   }
 
   void countQuery(PlanKind kind, long nanos) {
-    requireNonNull(queries.get(kind)).increment();
-    queryNanos.add(nanos);
+    requireNonNull(queries.get(kind)).recordNanos(nanos);
   }
 
   void countRetry(Retry reason) {
@@ -59,18 +70,24 @@ public final class RoutingMetrics {
     requireNonNull(errors.get(error)).increment();
   }
 
-  private static <E extends Enum<E>> Map<E, LongAdder> createCounters(Class<E> type) {
-    Map<E, LongAdder> counters = new EnumMap<>(type);
-    EnumSet.allOf(type).forEach(key -> counters.put(key, new LongAdder()));
-    return counters;
+  /** Omits the errors that have not occurred, which are most. */
+  private Map<String, Long> listErrorCounts() {
+    Map<String, Long> counts = mapByLabel(errors, LongAdder::sum);
+    counts.values().removeIf(count -> count == 0);
+    return counts;
   }
 
-  private static Map<String, ? extends Number> listSums(
-      Map<? extends Enum<?>, LongAdder> counters) {
-    Map<String, Long> sums = new TreeMap<>();
-    counters.forEach(
-        (key, counter) -> sums.put(key.name().toLowerCase(Locale.ROOT), counter.sum()));
-    sums.values().removeIf(sum -> sum == 0);
-    return sums;
+  private static <E extends Enum<E>, V> Map<E, V> createAll(Class<E> type, Supplier<V> factory) {
+    Map<E, V> values = new EnumMap<>(type);
+    EnumSet.allOf(type).forEach(key -> values.put(key, factory.get()));
+    return values;
+  }
+
+  private static <V, R> Map<String, R> mapByLabel(
+      Map<? extends Enum<?>, V> values, Function<V, R> mapper) {
+    Map<String, R> results = new TreeMap<>();
+    values.forEach(
+        (key, value) -> results.put(key.name().toLowerCase(Locale.ROOT), mapper.apply(value)));
+    return results;
   }
 }

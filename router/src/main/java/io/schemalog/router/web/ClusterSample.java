@@ -24,14 +24,17 @@ record ClusterSample(
     List<Problem> problems = new ArrayList<>(nodes.findShardProblems(shards));
     List<RouterMonitor.Router> currentRouters = routers.findCurrentValue();
     if (currentRouters != null) {
-      problems.addAll(nodes.findRouterProblems(currentRouters, shards.stream().allMatch(ShardMonitor.Shard::hasPrimary)));
+      problems.addAll(
+          nodes.findRouterProblems(
+              currentRouters, shards.stream().allMatch(ShardMonitor.Shard::hasPrimary)));
     }
     RolloutMonitor.Rollouts currentRollouts = rollouts.findCurrentValue();
     SchemaMonitor.Schemas currentSchemas = schemas.findCurrentValue();
     if (currentRollouts != null) {
       problems.addAll(RolloutProblems.findRolloutProblems(currentRollouts));
       if (currentSchemas != null) {
-        problems.addAll(RolloutProblems.findSchemaProblems(currentSchemas, currentRollouts, timeMillis));
+        problems.addAll(
+            RolloutProblems.findSchemaProblems(currentSchemas, currentRollouts, timeMillis));
       }
     }
     ReaderMonitor.Readers currentReaders = readers.findCurrentValue();
@@ -48,7 +51,10 @@ record ClusterSample(
 
   /** Returns whether an empty list of problems means that there is none. */
   boolean isComplete() {
-    return routers.isCurrent() && schemas.isCurrent() && rollouts.isCurrent() && readers.isCurrent();
+    return routers.isCurrent()
+        && schemas.isCurrent()
+        && rollouts.isCurrent()
+        && readers.isCurrent();
   }
 
   private static void addUnknown(List<Problem> problems, String subject, Sample<?> sample) {

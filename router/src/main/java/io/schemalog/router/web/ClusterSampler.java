@@ -27,18 +27,39 @@ final class ClusterSampler {
   private final Sampler<RolloutMonitor.Rollouts> rollouts;
   private final Sampler<ReaderMonitor.Readers> readers;
 
-  ClusterSampler(NodeName observer, NettyEventLoop loop, ControlClient control, ShardMonitor shardMonitor, RolloutMonitor rolloutMonitor, InstantSource clock) {
+  ClusterSampler(
+      NodeName observer,
+      NettyEventLoop loop,
+      ControlClient control,
+      ShardMonitor shardMonitor,
+      RolloutMonitor rolloutMonitor,
+      InstantSource clock) {
     this.observer = observer;
     this.directory = loop.getDirectory();
     this.clock = clock;
     this.shardMonitor = shardMonitor;
-    RouterMonitor routerMonitor = new RouterMonitor(new RolloutClient(loop, directory.config()), clock);
+    RouterMonitor routerMonitor =
+        new RouterMonitor(new RolloutClient(loop, directory.config()), clock);
     SchemaMonitor schemaMonitor = new SchemaMonitor();
     ReaderMonitor readerMonitor = new ReaderMonitor();
-    routers = new Sampler<>(() -> routerMonitor.readRouters(loop.getDirectory().config()), ROUTER_INTERVAL, System::nanoTime);
-    schemas = new Sampler<>(() -> schemaMonitor.compareShards(shardMonitor.listShards(), clock.millis()), SCHEMA_INTERVAL, System::nanoTime);
+    routers =
+        new Sampler<>(
+            () -> routerMonitor.readRouters(loop.getDirectory().config()),
+            ROUTER_INTERVAL,
+            System::nanoTime);
+    schemas =
+        new Sampler<>(
+            () -> schemaMonitor.compareShards(shardMonitor.listShards(), clock.millis()),
+            SCHEMA_INTERVAL,
+            System::nanoTime);
     rollouts = new Sampler<>(rolloutMonitor::readRollouts, ROLLOUT_INTERVAL, System::nanoTime);
-    readers = new Sampler<>(() -> readerMonitor.classifyReaders(surveyReaders(control, shardMonitor.listShards()), clock.millis()), getReaderInterval(directory.config().shardCount()), System::nanoTime);
+    readers =
+        new Sampler<>(
+            () ->
+                readerMonitor.classifyReaders(
+                    surveyReaders(control, shardMonitor.listShards()), clock.millis()),
+            getReaderInterval(directory.config().shardCount()),
+            System::nanoTime);
   }
 
   /** Blocks for at most {@link Sampler#MAX_WAIT}, since the reads run concurrently. */
@@ -57,21 +78,25 @@ final class ClusterSampler {
         shards,
         routerSample,
         schemaSample,
-        shards.getFirst().hasPrimary() ? rolloutSample : rolloutSample.withError("shard 0, which stores them, has no primary"),
+        shards.getFirst().hasPrimary()
+            ? rolloutSample
+            : rolloutSample.withError("shard 0, which stores them, has no primary"),
         isAnyServerUp ? readerSample : readerSample.withError("no server answers"));
   }
 
   /**
-   * Each server sends a record for each reader, and decoding them is most of the page's garbage; see
-   * journal/status-page.md. The longest interval is below {@link StateTimes#MAX_GAP}.
+   * Each server sends a record for each reader, and decoding them is most of the page's garbage;
+   * see journal/status-page.md. The longest interval is below {@link StateTimes#MAX_GAP}.
    */
   private static Duration getReaderInterval(int shardCount) {
     return Duration.ofSeconds(Math.clamp(shardCount * 5L / 64, 5, 20));
   }
 
   /** Skips the servers that send no heartbeats, each of which would cost a timeout. */
-  private static ReaderSurvey surveyReaders(ControlClient control, List<ShardMonitor.Shard> shards) {
-    ReaderSurvey survey = ReaderSurvey.collect(control, shards.size(), listReachableServers(shards));
+  private static ReaderSurvey surveyReaders(
+      ControlClient control, List<ShardMonitor.Shard> shards) {
+    ReaderSurvey survey =
+        ReaderSurvey.collect(control, shards.size(), listReachableServers(shards));
     if (survey.unknownShards().size() == shards.size()) {
       throw new IllegalStateException("no server answers");
     }

@@ -26,13 +26,18 @@ final class HistoryReader {
    *
    * @param lastEvicted the latest change of any table that the shard no longer keeps
    */
-  record History(NodeName server, boolean isFromPrimary, List<HistoryItem> items, @Nullable LogPosition lastEvicted) {}
+  record History(
+      NodeName server,
+      boolean isFromPrimary,
+      List<HistoryItem> items,
+      @Nullable LogPosition lastEvicted) {}
 
   /** A change of the table gives a new key, so that it shows before the next interval. */
   private record Key(NodeName server, boolean isPrimary, String table, long changedIndex) {}
 
   private final ControlClient control;
-  private final Cache<Key, Sampler<History>> samplers = Caffeine.newBuilder().maximumSize(MAX_CACHED_HISTORIES).build();
+  private final Cache<Key, Sampler<History>> samplers =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_HISTORIES).build();
 
   HistoryReader(ControlClient control) {
     this.control = control;
@@ -44,9 +49,12 @@ final class HistoryReader {
     if (source == null) {
       return new Sample<>(null, 0, false, "no server of shard " + shard.number() + " is serving");
     }
-    long changedIndex = shard.currentView() == null ? 0 : shard.currentView().getLastChangedIndex(table);
+    long changedIndex =
+        shard.currentView() == null ? 0 : shard.currentView().getLastChangedIndex(table);
     return samplers
-        .get(new Key(source.name(), shard.hasPrimary(), table, changedIndex), _ -> new Sampler<>(() -> readHistory(shard, table), READ_INTERVAL, System::nanoTime))
+        .get(
+            new Key(source.name(), shard.hasPrimary(), table, changedIndex),
+            _ -> new Sampler<>(() -> readHistory(shard, table), READ_INTERVAL, System::nanoTime))
         .getSample();
   }
 
@@ -54,14 +62,17 @@ final class HistoryReader {
   History readHistory(ShardMonitor.Shard shard, String table) {
     ShardMonitor.Server source = requireNonNull(findSource(shard));
     List<HistoryItem> items = new ArrayList<>();
-    LogPosition lastEvicted = HistoryPages.forEachItem(control, shard.number(), source.name(), table, items::add);
+    LogPosition lastEvicted =
+        HistoryPages.forEachItem(control, shard.number(), source.name(), table, items::add);
     return new History(source.name(), shard.hasPrimary(), items, lastEvicted);
   }
 
   private static ShardMonitor.@Nullable Server findSource(ShardMonitor.Shard shard) {
     return shard.servers().stream()
         .filter(ShardMonitor.Server::isServing)
-        .max(Comparator.comparing(ShardMonitor.Server::state).thenComparing(server -> server.since().timeMillis()))
+        .max(
+            Comparator.comparing(ShardMonitor.Server::state)
+                .thenComparing(server -> server.since().timeMillis()))
         .orElse(null);
   }
 }

@@ -28,7 +28,9 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
 
   private static final int MAX_NAMED_NODES = 6;
   private static final Step CHECK_STATUS =
-      Step.of("If a process runs but does not answer, find its id, and check its machine and log", "status");
+      Step.of(
+          "If a process runs but does not answer, find its id, and check its machine and log",
+          "status");
 
   List<Problem> findShardProblems(List<Shard> shards) {
     List<Problem> problems = new ArrayList<>();
@@ -45,21 +47,31 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
               Severity.WARNING,
               observer + " has no current schema of " + formatRanges(outdated),
               null,
-              List.of("Their primaries send heartbeats, but have not confirmed this router's view in the last 10 s."),
+              List.of(
+                  "Their primaries send heartbeats, but have not confirmed this router's view in the last 10 s."),
               List.of(Step.of("Ask the servers directly", "status")),
               Map.of()));
     }
     List<Server> down = listServers(available, server -> server.state() == ServerState.DOWN);
     if (!down.isEmpty()) {
-      problems.add(describeServers("down", formatCount(down.size(), "server is", "servers are") + " down", down,
-          "A shard with a server down keeps serving, but stops if it loses another.",
-          listStartSteps(down.stream().map(Server::name).toList())));
+      problems.add(
+          describeServers(
+              "down",
+              formatCount(down.size(), "server is", "servers are") + " down",
+              down,
+              "A shard with a server down keeps serving, but stops if it loses another.",
+              listStartSteps(down.stream().map(Server::name).toList())));
     }
-    List<Server> recovering = listServers(available, server -> server.state() == ServerState.RECOVERING);
+    List<Server> recovering =
+        listServers(available, server -> server.state() == ServerState.RECOVERING);
     if (!recovering.isEmpty()) {
-      problems.add(describeServers("recovering", formatCount(recovering.size(), "server is", "servers are") + " recovering", recovering,
-          "A server votes and answers only once it has caught up. Stop no other server of its shard.",
-          List.of(Step.of("Follow the applied positions", "status"))));
+      problems.add(
+          describeServers(
+              "recovering",
+              formatCount(recovering.size(), "server is", "servers are") + " recovering",
+              recovering,
+              "A server votes and answers only once it has caught up. Stop no other server of its shard.",
+              List.of(Step.of("Follow the applied positions", "status"))));
     }
     List<Server> lagging = listServers(available, server -> server.lagsBy(LAGGING_MILLIS));
     if (!lagging.isEmpty()) {
@@ -70,7 +82,8 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
 
   List<Problem> findRouterProblems(List<Router> routers, boolean areAllShardsAvailable) {
     List<Problem> problems = new ArrayList<>();
-    List<Router> down = routers.stream().filter(router -> router.state() == RouterState.DOWN).toList();
+    List<Router> down =
+        routers.stream().filter(router -> router.state() == RouterState.DOWN).toList();
     if (!down.isEmpty()) {
       List<NodeName> names = down.stream().map(Router::name).toList();
       problems.add(
@@ -83,7 +96,11 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
               listStartSteps(names),
               Map.of()));
     }
-    List<Router> degraded = routers.stream().filter(router -> router.state() == RouterState.DEGRADED && !router.name().equals(observer)).toList();
+    List<Router> degraded =
+        routers.stream()
+            .filter(
+                router -> router.state() == RouterState.DEGRADED && !router.name().equals(observer))
+            .toList();
     // While a shard is down, every router is degraded for the same reason.
     if (!degraded.isEmpty() && areAllShardsAvailable) {
       problems.add(
@@ -100,27 +117,40 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
   }
 
   private Problem describeUnavailable(List<Shard> unavailable, List<Shard> shards) {
-    List<NodeName> down = listServers(unavailable, server -> server.state() == ServerState.DOWN).stream().map(Server::name).toList();
+    List<NodeName> down =
+        listServers(unavailable, server -> server.state() == ServerState.DOWN).stream()
+            .map(Server::name)
+            .toList();
     List<String> details = new ArrayList<>();
-    details.add("No primary on " + formatRanges(unavailable) + ": writes and primary reads fail there, and rollouts wait.");
+    details.add(
+        "No primary on "
+            + formatRanges(unavailable)
+            + ": writes and primary reads fail there, and rollouts wait.");
     if (down.size() == config.servers().size()) {
-      details.add(observer + " reaches no server. Either all are down, or this router is disconnected: compare with another router's page.");
+      details.add(
+          observer
+              + " reaches no server. Either all are down, or this router is disconnected: compare with another router's page.");
     } else if (down.isEmpty()) {
-      details.add("All their servers answer. They are electing a primary, or waiting for each other to recover.");
+      details.add(
+          "All their servers answer. They are electing a primary, or waiting for each other to recover.");
     } else {
       details.add("Down: " + formatNames(down) + ".");
     }
     return new Problem(
         "unavailable-shards",
         Severity.CRITICAL,
-        unavailable.size() + " of " + formatCount(shards.size(), "shard", "shards") + " cannot serve",
+        unavailable.size()
+            + " of "
+            + formatCount(shards.size(), "shard", "shards")
+            + " cannot serve",
         Since.findEarliest(unavailable.stream().map(Shard::since)),
         details,
         down.isEmpty() ? List.of(Step.of("Follow the roles", "status")) : listStartSteps(down),
         Map.of("shard", Integer.toString(unavailable.getFirst().number())));
   }
 
-  private static Problem describeServers(String key, String title, List<Server> servers, String detail, List<Step> steps) {
+  private static Problem describeServers(
+      String key, String title, List<Server> servers, String detail, List<Step> steps) {
     return new Problem(
         "servers-" + key,
         Severity.WARNING,
@@ -132,29 +162,50 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
   }
 
   private static Problem describeLagging(List<Server> lagging) {
-    Server slowest = lagging.stream().max(Comparator.comparingLong(server -> requireNonNull(server.lagMillis()))).orElseThrow();
+    Server slowest =
+        lagging.stream()
+            .max(Comparator.comparingLong(server -> requireNonNull(server.lagMillis())))
+            .orElseThrow();
     return new Problem(
         "servers-lagging",
         Severity.WARNING,
-        formatCount(lagging.size(), "replica lags", "replicas lag") + ": " + formatNames(lagging.stream().map(Server::name).toList()),
+        formatCount(lagging.size(), "replica lags", "replicas lag")
+            + ": "
+            + formatNames(lagging.stream().map(Server::name).toList()),
         null,
-        List.of("The largest lag is " + requireNonNull(slowest.lagMillis()) / 1000 + " s, on " + slowest.name() + "."),
+        List.of(
+            "The largest lag is "
+                + requireNonNull(slowest.lagMillis()) / 1000
+                + " s, on "
+                + slowest.name()
+                + "."),
         List.of(
             Step.of("Follow the applied positions", "status"),
-            Step.of("If it has an apply delay that is not intended", "replica", "delay", slowest.name().toString(), "0s")),
+            Step.of(
+                "If it has an apply delay that is not intended",
+                "replica",
+                "delay",
+                slowest.name().toString(),
+                "0s")),
         Map.of("shard", Integer.toString(slowest.name().shard())));
   }
 
   /** Gives one command for each machine. */
   private List<Step> listStartSteps(List<NodeName> nodes) {
     Map<String, List<NodeName>> nodesByHost =
-        nodes.stream().collect(Collectors.groupingBy(node -> config.getNode(node).address().host(), LinkedHashMap::new, Collectors.toList()));
+        nodes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> config.getNode(node).address().host(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     List<Step> steps = new ArrayList<>();
     nodesByHost.forEach((host, hosted) ->
         steps.add(
             hosted.size() == 1
                 ? Step.of("Start it, on " + host, "cluster", "start", hosted.getFirst().toString())
-                : Step.of("Start every stopped node, on " + host, "cluster", "up", "--host", host)));
+                : Step.of(
+                    "Start every stopped node, on " + host, "cluster", "up", "--host", host)));
     steps.add(CHECK_STATUS);
     return steps;
   }
@@ -169,7 +220,13 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
 
   /** The page's lists of servers and routers have the names that this omits. */
   private static String formatNames(List<NodeName> nodes) {
-    String names = nodes.stream().limit(MAX_NAMED_NODES).map(NodeName::toString).collect(Collectors.joining(", "));
-    return nodes.size() <= MAX_NAMED_NODES ? names : names + " and " + (nodes.size() - MAX_NAMED_NODES) + " more, listed below";
+    String names =
+        nodes.stream()
+            .limit(MAX_NAMED_NODES)
+            .map(NodeName::toString)
+            .collect(Collectors.joining(", "));
+    return nodes.size() <= MAX_NAMED_NODES
+        ? names
+        : names + " and " + (nodes.size() - MAX_NAMED_NODES) + " more, listed below";
   }
 }

@@ -33,7 +33,8 @@ final class PageFiles {
           "tables.js");
 
   private static final Map<String, String> MEDIA_TYPES =
-      Map.of("css", "text/css", "html", "text/html", "js", "text/javascript", "svg", "image/svg+xml");
+      Map.of(
+          "css", "text/css", "html", "text/html", "js", "text/javascript", "svg", "image/svg+xml");
 
   private PageFiles() {}
 
@@ -48,10 +49,13 @@ final class PageFiles {
 
   private static String findPreactResource() throws IOException {
     Properties artifact = new Properties();
-    try (InputStream content = openResource("/META-INF/maven/org.webjars.npm/preact/pom.properties")) {
+    try (InputStream content =
+        openResource("/META-INF/maven/org.webjars.npm/preact/pom.properties")) {
       artifact.load(content);
     }
-    return "/META-INF/resources/webjars/preact/" + artifact.getProperty("version") + "/dist/preact.module.js";
+    return "/META-INF/resources/webjars/preact/"
+        + artifact.getProperty("version")
+        + "/dist/preact.module.js";
   }
 
   private static InputStream openResource(String resource) {

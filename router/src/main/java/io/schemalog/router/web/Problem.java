@@ -29,11 +29,18 @@ record Problem(
 
   /** A shell command, and when to run it. */
   record Step(String purpose, String command) {
-    /** Quotes the {@code arguments} of {@code schemalog}, so that a name cannot become a command. */
+    /**
+     * Quotes the {@code arguments} of {@code schemalog}, so that a name cannot become a command.
+     */
     static Step of(String purpose, String... arguments) {
       StringBuilder command = new StringBuilder("schemalog");
       for (String argument : arguments) {
-        command.append(' ').append(argument.matches("[\\w.,:=/-]+") ? argument : "'" + argument.replace("'", "'\\''") + "'");
+        command
+            .append(' ')
+            .append(
+                argument.matches("[\\w.,:=/-]+")
+                    ? argument
+                    : "'" + argument.replace("'", "'\\''") + "'");
       }
       return new Step(purpose, command.toString());
     }

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Classifies stream readers by comparing successive surveys. */
 final class ReaderMonitor {
-  /** A reader is stalled once it has left events this old unpolled, and has not moved for as long. */
+  /**
+   * A reader is stalled once it has left events this old unpolled, and has not moved for as long.
+   */
   static final long STALL_MILLIS = 5_000;
 
   static final long LAGGING_MILLIS = 30_000;
@@ -57,11 +59,13 @@ final class ReaderMonitor {
   Readers classifyReaders(ReaderSurvey survey, long nowMillis) {
     Map<Subscription, Long> laggingIndexes = new HashMap<>();
     for (ReaderSurvey.Reader reader : survey.readers()) {
-      reader.shards().forEach((shard, progress) -> {
-        if (progress.lagMillis() > 0) {
-          laggingIndexes.put(new Subscription(reader.name(), shard), progress.record().index());
-        }
-      });
+      reader
+          .shards()
+          .forEach((shard, progress) -> {
+            if (progress.lagMillis() > 0) {
+              laggingIndexes.put(new Subscription(reader.name(), shard), progress.record().index());
+            }
+          });
     }
     Map<Subscription, Since> times = indexTimes.observeStates(laggingIndexes, nowMillis);
     return new Readers(
@@ -72,7 +76,8 @@ final class ReaderMonitor {
         survey.unknownShards());
   }
 
-  private static Reader classifyReader(ReaderSurvey.Reader reader, Map<Subscription, Since> indexTimes, long nowMillis) {
+  private static Reader classifyReader(
+      ReaderSurvey.Reader reader, Map<Subscription, Since> indexTimes, long nowMillis) {
     long lagMillis = reader.getMaxLagMillis();
     ReaderState state = lagMillis >= LAGGING_MILLIS ? ReaderState.LAGGING : ReaderState.READING;
     Since since = null;
@@ -87,7 +92,9 @@ final class ReaderMonitor {
       }
     }
     Map<String, String> unpassedChanges = new LinkedHashMap<>();
-    reader.getUnpassedChanges().forEach((change, shards) -> unpassedChanges.put(change, ShardRanges.format(shards)));
+    reader
+        .getUnpassedChanges()
+        .forEach((change, shards) -> unpassedChanges.put(change, ShardRanges.format(shards)));
     return new Reader(
         reader.name(),
         state,
@@ -101,16 +108,22 @@ final class ReaderMonitor {
   }
 
   /** Returns when the reader last advanced on a shard where it lags, or null if it lags on none. */
-  private static @Nullable Since findLastProgress(ReaderSurvey.Reader reader, Map<Subscription, Since> indexTimes) {
+  private static @Nullable Since findLastProgress(
+      ReaderSurvey.Reader reader, Map<Subscription, Since> indexTimes) {
     return reader.shards().entrySet().stream()
-        .filter(entry -> entry.getValue().record().isConnected() && entry.getValue().lagMillis() >= STALL_MILLIS)
-        .map(entry -> requireNonNull(indexTimes.get(new Subscription(reader.name(), entry.getKey()))))
+        .filter(entry ->
+            entry.getValue().record().isConnected() && entry.getValue().lagMillis() >= STALL_MILLIS)
+        .map(entry ->
+            requireNonNull(indexTimes.get(new Subscription(reader.name(), entry.getKey()))))
         .max(Comparator.comparingLong(Since::timeMillis))
         .orElse(null);
   }
 
   private static String formatShards(ReaderSurvey.Reader reader, Predicate<ReaderProgress> filter) {
     return ShardRanges.format(
-        reader.shards().entrySet().stream().filter(entry -> filter.test(entry.getValue())).map(Map.Entry::getKey).toList());
+        reader.shards().entrySet().stream()
+            .filter(entry -> filter.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList());
   }
 }

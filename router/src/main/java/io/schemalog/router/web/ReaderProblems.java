@@ -16,18 +16,25 @@ final class ReaderProblems {
 
   static List<Problem> findReaderProblems(List<Reader> readers) {
     return readers.stream()
-        .filter(reader -> reader.state() != ReaderState.READING || !reader.prunedShards().isEmpty() || !reader.atRiskShards().isEmpty())
+        .filter(reader ->
+            reader.state() != ReaderState.READING
+                || !reader.prunedShards().isEmpty()
+                || !reader.atRiskShards().isEmpty())
         .map(ReaderProblems::describeReader)
         .toList();
   }
 
   private static Problem describeReader(Reader reader) {
     List<String> details = new ArrayList<>();
-    List<Step> steps = new ArrayList<>(List.of(Step.of("See its lag and the changes that it has not passed", "reader", "list")));
+    List<Step> steps =
+        new ArrayList<>(
+            List.of(
+                Step.of("See its lag and the changes that it has not passed", "reader", "list")));
     String state =
         switch (reader.state()) {
           case STALLED -> {
-            details.add("It is connected, but takes no events: its process is paused, or its consumer is blocked.");
+            details.add(
+                "It is connected, but takes no events: its process is paused, or its consumer is blocked.");
             yield "is stalled";
           }
           case EXITED -> {
@@ -42,11 +49,15 @@ final class ReaderProblems {
           case READING -> "is near or past the end of retention";
         };
     if (!reader.atRiskShards().isEmpty()) {
-      details.add("Its position is about to be pruned on " + formatShards(reader.atRiskShards()) + ".");
+      details.add(
+          "Its position is about to be pruned on " + formatShards(reader.atRiskShards()) + ".");
     }
     boolean isPruned = !reader.prunedShards().isEmpty();
     if (isPruned) {
-      details.add("Its position is pruned on " + formatShards(reader.prunedShards()) + ": it cannot resume there, and needs a snapshot.");
+      details.add(
+          "Its position is pruned on "
+              + formatShards(reader.prunedShards())
+              + ": it cannot resume there, and needs a snapshot.");
     }
     return new Problem(
         "reader-" + reader.name(),

@@ -65,7 +65,8 @@ final class RolloutMonitor {
   private final Cache<String, RolloutContent> contents =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_CHARACTERS)
-          .<String, RolloutContent>weigher((_, content) -> 100 + content.statements().stream().mapToInt(String::length).sum())
+          .<String, RolloutContent>weigher(
+              (_, content) -> 100 + content.statements().stream().mapToInt(String::length).sum())
           .build();
 
   RolloutMonitor(RolloutService service) {
@@ -102,12 +103,18 @@ final class RolloutMonitor {
     Rollout rollout = timed.rollout();
     Map<GroupKey, List<Integer>> shardsByKey = new LinkedHashMap<>();
     for (ShardProgress progress : rollout.shards()) {
-      GroupKey key = new GroupKey(progress.isHeld() ? "held" : progress.state().getLabel(), progress.reason());
+      GroupKey key =
+          new GroupKey(progress.isHeld() ? "held" : progress.state().getLabel(), progress.reason());
       shardsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(progress.shard());
     }
     List<ShardGroup> groups = new ArrayList<>();
     shardsByKey.forEach((key, shards) ->
-        groups.add(new ShardGroup(key.state(), key.reason(), shards.size(), ShardRanges.format(shards.stream().sorted().toList()))));
+        groups.add(
+            new ShardGroup(
+                key.state(),
+                key.reason(),
+                shards.size(),
+                ShardRanges.format(shards.stream().sorted().toList()))));
     return new Summary(
         rollout.id(),
         rollout.status(),

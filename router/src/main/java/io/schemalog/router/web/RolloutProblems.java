@@ -41,7 +41,9 @@ final class RolloutProblems {
     List<Problem> problems = new ArrayList<>();
     findDrift(schemas, rollouts, nowMillis).ifPresent(problems::add);
     for (String id : schemas.comparison().aliasRollouts()) {
-      if (rollouts.summaries().stream().noneMatch(rollout -> rollout.id().equals(id) && rollout.status() != RolloutStatus.DONE)) {
+      if (rollouts.summaries().stream()
+          .noneMatch(
+              rollout -> rollout.id().equals(id) && rollout.status() != RolloutStatus.DONE)) {
         problems.add(
             new Problem(
                 "aliases-" + id,
@@ -61,7 +63,9 @@ final class RolloutProblems {
   private static Optional<Problem> findDrift(Schemas schemas, Rollouts rollouts, long nowMillis) {
     TreeMap<String, Since> drifted = new TreeMap<>(schemas.differingTables());
     drifted.keySet().removeAll(rollouts.changingTables());
-    drifted.values().removeIf(since -> since.isExact() && nowMillis - since.timeMillis() < DRIFT_DELAY_MILLIS);
+    drifted
+        .values()
+        .removeIf(since -> since.isExact() && nowMillis - since.timeMillis() < DRIFT_DELAY_MILLIS);
     if (drifted.isEmpty()) {
       return Optional.empty();
     }
@@ -69,7 +73,8 @@ final class RolloutProblems {
         new Problem(
             "drift",
             Severity.WARNING,
-            formatCount(drifted.size(), "table differs", "tables differ") + " between shards outside any rollout",
+            formatCount(drifted.size(), "table differs", "tables differ")
+                + " between shards outside any rollout",
             Since.findEarliest(drifted.values().stream()),
             List.of((drifted.size() == 1 ? "Table: " : "The first is ") + drifted.firstKey()),
             List.of(
@@ -91,7 +96,12 @@ final class RolloutProblems {
         "failed" + (failedCount == 0 ? "" : " on " + formatCount(failedCount, "shard", "shards")),
         details,
         List.of(
-            Step.of("Remove the cause on those shards, then continue", "rollout", "resume", id, "--wait"),
+            Step.of(
+                "Remove the cause on those shards, then continue",
+                "rollout",
+                "resume",
+                id,
+                "--wait"),
             Step.of("Or see what a revert would undo", "rollout", "revert", id, "--dry-run"),
             Step.of("Or stop, and leave the shards as they are", "rollout", "cancel", id)));
   }
@@ -100,11 +110,19 @@ final class RolloutProblems {
     return createProblem(
         rollout,
         Severity.NOTICE,
-        "is paused at " + rollout.countShards("saved") + " of " + formatCount(rollout.countShards(), "shard", "shards"),
+        "is paused at "
+            + rollout.countShards("saved")
+            + " of "
+            + formatCount(rollout.countShards(), "shard", "shards"),
         List.of(rollout.summary(), "Later changes of its tables wait for it."),
         List.of(
             Step.of("Continue", "rollout", "resume", rollout.id()),
-            Step.of("Or see what a revert would undo", "rollout", "revert", rollout.id(), "--dry-run")));
+            Step.of(
+                "Or see what a revert would undo",
+                "rollout",
+                "revert",
+                rollout.id(),
+                "--dry-run")));
   }
 
   private static Problem describeHeld(Summary rollout) {
@@ -114,7 +132,14 @@ final class RolloutProblems {
         "Rollout " + rollout.id() + " is held by replica lag",
         null,
         listReasons(rollout, "held"),
-        List.of(Step.of("It continues once a replica catches up. Or raise the limit", "rollout", "resume", rollout.id(), "--max-replica-lag", "5m")),
+        List.of(
+            Step.of(
+                "It continues once a replica catches up. Or raise the limit",
+                "rollout",
+                "resume",
+                rollout.id(),
+                "--max-replica-lag",
+                "5m")),
         Map.of("rollout", rollout.id()));
   }
 
@@ -126,7 +151,15 @@ final class RolloutProblems {
     return lines;
   }
 
-  private static Problem createProblem(Summary rollout, Severity severity, String state, List<String> details, List<Step> steps) {
-    return new Problem("rollout-" + rollout.id(), severity, "Rollout " + rollout.id() + " " + state, rollout.updated(), details, steps, Map.of("rollout", rollout.id()));
+  private static Problem createProblem(
+      Summary rollout, Severity severity, String state, List<String> details, List<Step> steps) {
+    return new Problem(
+        "rollout-" + rollout.id(),
+        severity,
+        "Rollout " + rollout.id() + " " + state,
+        rollout.updated(),
+        details,
+        steps,
+        Map.of("rollout", rollout.id()));
   }
 }

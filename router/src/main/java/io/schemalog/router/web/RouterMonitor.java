@@ -22,7 +22,8 @@ final class RouterMonitor {
   }
 
   /** {@code pageUrl} is that of its own status page; {@code problem} says why it is degraded. */
-  record Router(NodeName name, RouterState state, Since since, String pageUrl, @Nullable String problem) {}
+  record Router(
+      NodeName name, RouterState state, Since since, String pageUrl, @Nullable String problem) {}
 
   private final RolloutClient client;
   private final InstantSource clock;
@@ -47,7 +48,9 @@ final class RouterMonitor {
               name,
               toState(status),
               requireNonNull(times.get(name)),
-              (config.usesTls() ? "https://" : "http://") + config.getNode(name).httpAddress() + "/",
+              (config.usesTls() ? "https://" : "http://")
+                  + config.getNode(name).httpAddress()
+                  + "/",
               status == null ? null : status.problem());
         })
         .toList();

@@ -63,7 +63,10 @@ final class Sampler<T> {
     if (read == null || (read.isDone() && getAge(readStartNanos).compareTo(interval) >= 0)) {
       long startNanos = nanoClock.getAsLong();
       readStartNanos = startNanos;
-      read = CompletableFuture.runAsync(() -> readSource(startNanos), Thread.ofPlatform().name("page-sampler").daemon()::start);
+      read =
+          CompletableFuture.runAsync(
+              () -> readSource(startNanos),
+              Thread.ofPlatform().name("page-sampler").daemon()::start);
     }
     return read;
   }
@@ -85,7 +88,9 @@ final class Sampler<T> {
         error == null && isOverdue ? "no answer within " + READ_TIMEOUT.toSeconds() + " s" : error;
     Duration age = value == null ? Duration.ZERO : getAge(valueNanos);
     boolean isCurrent =
-        value != null && reason == null && age.compareTo(interval.plus(READ_TIMEOUT.multipliedBy(2))) <= 0;
+        value != null
+            && reason == null
+            && age.compareTo(interval.plus(READ_TIMEOUT.multipliedBy(2))) <= 0;
     return new Sample<>(value, age.toMillis(), isCurrent, reason);
   }
 

@@ -25,10 +25,14 @@ import java.util.TreeSet;
  * @param aliasRollouts the ids of the rollouts whose old column names still exist
  */
 record SchemaComparison(
-    Set<Catalog> catalogs, NavigableMap<String, Integer> versionCounts, SortedSet<String> aliasRollouts) {
+    Set<Catalog> catalogs,
+    NavigableMap<String, Integer> versionCounts,
+    SortedSet<String> aliasRollouts) {
   record Table(String name, int versionCount) {}
 
-  /** {@code catalogs} must iterate in the order of their first shards, as {@code status} compares. */
+  /**
+   * {@code catalogs} must iterate in the order of their first shards, as {@code status} compares.
+   */
   static SchemaComparison compareCatalogs(Set<Catalog> catalogs) {
     NavigableMap<String, Integer> versionCounts = new TreeMap<>();
     SortedSet<String> aliasRollouts = new TreeSet<>();
@@ -37,14 +41,21 @@ record SchemaComparison(
     for (String table : listNames(catalogs)) {
       Set<Optional<TableDefinition>> definitions = new LinkedHashSet<>();
       catalogs.forEach(catalog -> definitions.add(Optional.ofNullable(catalog.find(table))));
-      versionCounts.put(table, knownCounts.computeIfAbsent(definitions, _ -> ClusterSurvey.groupEquivalent(definitions).size()));
-      definitions.forEach(definition -> definition.ifPresent(found -> addAliasRollouts(found, aliasRollouts)));
+      versionCounts.put(
+          table,
+          knownCounts.computeIfAbsent(
+              definitions, _ -> ClusterSurvey.groupEquivalent(definitions).size()));
+      definitions.forEach(
+          definition -> definition.ifPresent(found -> addAliasRollouts(found, aliasRollouts)));
     }
     return new SchemaComparison(catalogs, versionCounts, aliasRollouts);
   }
 
   List<String> listDifferingTables() {
-    return versionCounts.entrySet().stream().filter(entry -> entry.getValue() > 1).map(Map.Entry::getKey).toList();
+    return versionCounts.entrySet().stream()
+        .filter(entry -> entry.getValue() > 1)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the tables with {@code part} in their names, in any case; those that differ first. */

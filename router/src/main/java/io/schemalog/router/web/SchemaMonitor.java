@@ -15,7 +15,8 @@ final class SchemaMonitor {
    *
    * @param differingTables since when each has differed between those shards
    */
-  record Schemas(int comparedShardCount, SchemaComparison comparison, Map<String, Since> differingTables) {}
+  record Schemas(
+      int comparedShardCount, SchemaComparison comparison, Map<String, Since> differingTables) {}
 
   private final StateTimes<String, Boolean> differenceTimes = new StateTimes<>();
   private @Nullable SchemaComparison comparison;
@@ -34,6 +35,7 @@ final class SchemaMonitor {
     }
     Map<String, Boolean> differing = new HashMap<>();
     comparison.listDifferingTables().forEach(table -> differing.put(table, true));
-    return new Schemas(comparedShardCount, comparison, differenceTimes.observeStates(differing, nowMillis));
+    return new Schemas(
+        comparedShardCount, comparison, differenceTimes.observeStates(differing, nowMillis));
   }
 }

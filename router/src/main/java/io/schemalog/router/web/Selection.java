@@ -22,7 +22,9 @@ record Selection(
   /** A list with all its {@code count} items, or only the first of them. */
   record Listing<T>(String name, int count, List<T> items) {}
 
-  /** Throws an {@link IllegalArgumentException} unless {@code shard} is below {@code shardCount}. */
+  /**
+   * Throws an {@link IllegalArgumentException} unless {@code shard} is below {@code shardCount}.
+   */
   static Selection parse(Map<String, String> parameters, int shardCount) {
     String shard = parameters.getOrDefault("shard", "0");
     if (!shard.matches("[0-9]{1,6}") || Integer.parseInt(shard) >= shardCount) {
@@ -38,7 +40,8 @@ record Selection(
   }
 
   <T> Listing<T> createListing(String name, List<T> items) {
-    int length = expandedLists.contains(name) ? items.size() : Math.min(items.size(), COLLAPSED_LENGTH);
+    int length =
+        expandedLists.contains(name) ? items.size() : Math.min(items.size(), COLLAPSED_LENGTH);
     return new Listing<>(name, items.size(), items.subList(0, length));
   }
 }

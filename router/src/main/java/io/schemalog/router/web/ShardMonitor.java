@@ -42,7 +42,12 @@ public final class ShardMonitor {
    * @param since when it gained or lost its primary
    * @param currentView null unless the view is known to have every saved change
    */
-  record Shard(int number, boolean hasPrimary, Since since, List<Server> servers, @Nullable ShardView currentView) {}
+  record Shard(
+      int number,
+      boolean hasPrimary,
+      Since since,
+      List<Server> servers,
+      @Nullable ShardView currentView) {}
 
   private final ClusterView view;
   private final InstantSource clock;
@@ -61,7 +66,8 @@ public final class ShardMonitor {
 
   List<Shard> listShards() {
     return IntStream.range(0, view.getShardCount())
-        .mapToObj(number -> describeShard(number, view.isConnected(number) ? view.getShardView(number) : null))
+        .mapToObj(number ->
+            describeShard(number, view.isConnected(number) ? view.getShardView(number) : null))
         .toList();
   }
 
@@ -78,16 +84,22 @@ public final class ShardMonitor {
       ServerState state = toState(server);
       Server before = previous == null ? null : previous.servers().get(servers.size());
       // A server's first heartbeat does not tell for how long it has had its role.
-      boolean isFirstContact = before == null || (before.state() == ServerState.DOWN && !before.since().isExact());
+      boolean isFirstContact =
+          before == null || (before.state() == ServerState.DOWN && !before.since().isExact());
       servers.add(
           new Server(
               server.node(),
               state,
-              before != null && before.state() == state ? before.since() : new Since(nowMillis, !isFirstContact),
+              before != null && before.state() == state
+                  ? before.since()
+                  : new Since(nowMillis, !isFirstContact),
               state == ServerState.REPLICA ? server.lagMillis() : null));
     }
     boolean hasPrimary = status.primary() != null;
-    Since since = previous != null && previous.hasPrimary() == hasPrimary ? previous.since() : new Since(nowMillis, previous != null);
+    Since since =
+        previous != null && previous.hasPrimary() == hasPrimary
+            ? previous.since()
+            : new Since(nowMillis, previous != null);
     return new Shard(number, hasPrimary, since, servers, currentView);
   }
 

@@ -20,14 +20,20 @@ import org.jspecify.annotations.Nullable;
 public final class StatusPage {
   private static final int THREAD_COUNT = 4;
 
-  private final Executor threads = Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofPlatform().name("page-", 0).daemon().factory());
+  private final Executor threads =
+      Executors.newFixedThreadPool(
+          THREAD_COUNT, Thread.ofPlatform().name("page-", 0).daemon().factory());
   private final NodeName router;
   private final NettyEventLoop loop;
   private final RolloutService rollouts;
   private final ShardMonitor shardMonitor;
   private @Nullable StatusReporter reporter;
 
-  public StatusPage(NodeName router, NettyEventLoop controlLoop, ShardMonitor shardMonitor, RolloutService rollouts) {
+  public StatusPage(
+      NodeName router,
+      NettyEventLoop controlLoop,
+      ShardMonitor shardMonitor,
+      RolloutService rollouts) {
     this.router = router;
     this.loop = controlLoop;
     this.rollouts = rollouts;
@@ -41,8 +47,12 @@ public final class StatusPage {
         server,
         "/api/status",
         parameters -> {
-          Selection selection = Selection.parse(parameters, loop.getDirectory().config().shardCount());
-          return new HttpContent(200, "application/json", ReportJson.encodeReport(getReporter().createReport(selection)));
+          Selection selection =
+              Selection.parse(parameters, loop.getDirectory().config().shardCount());
+          return new HttpContent(
+              200,
+              "application/json",
+              ReportJson.encodeReport(getReporter().createReport(selection)));
         });
   }
 
@@ -54,7 +64,10 @@ public final class StatusPage {
     return reporter;
   }
 
-  private void addRoute(MonitoringServer server, String path, Function<Map<String, String>, HttpContent> handler) {
-    server.addRoute(path, parameters -> CompletableFuture.supplyAsync(() -> handler.apply(parameters), threads));
+  private void addRoute(
+      MonitoringServer server, String path, Function<Map<String, String>, HttpContent> handler) {
+    server.addRoute(
+        path,
+        parameters -> CompletableFuture.supplyAsync(() -> handler.apply(parameters), threads));
   }
 }

@@ -30,25 +30,40 @@ record StatusReport(
     TableVersions.@Nullable Table table,
     @Nullable Sample<History> history,
     @Nullable SelectedRollout rollout) {
-  record Shards(int count, int availableCount, String unavailable, int selected, List<ShardMonitor.Server> selectedServers) {}
+  record Shards(
+      int count,
+      int availableCount,
+      String unavailable,
+      int selected,
+      List<ShardMonitor.Server> selectedServers) {}
 
   /** {@code abnormal} has the servers that are down, recovering or lagging. */
   record Servers(int count, int upCount, Listing<ShardMonitor.Server> abnormal) {}
 
   /** {@code alternatives} are some other routers that are up, for when this one stops answering. */
-  record Routers(int upCount, Listing<RouterMonitor.Router> list, List<RouterMonitor.Router> alternatives) {}
+  record Routers(
+      int upCount, Listing<RouterMonitor.Router> list, List<RouterMonitor.Router> alternatives) {}
 
-  record Tables(int comparedShardCount, int count, int differingCount, Listing<SchemaComparison.Table> matches) {}
+  record Tables(
+      int comparedShardCount,
+      int count,
+      int differingCount,
+      Listing<SchemaComparison.Table> matches) {}
 
   record Rollouts(int unfinishedCount, Listing<RolloutMonitor.Summary> list) {}
 
   record Readers(int readingCount, String unknownShards, Listing<ReaderMonitor.Reader> list) {}
 
   /** The changes of the selected table on the selected shard, newest first. */
-  record History(NodeName server, boolean isFromPrimary, @Nullable LogPosition lastEvicted, Listing<HistoryItem> changes) {}
+  record History(
+      NodeName server,
+      boolean isFromPrimary,
+      @Nullable LogPosition lastEvicted,
+      Listing<HistoryItem> changes) {}
 
   /** {@code summary} is null if the rollouts are unknown, or none has this {@code id}. */
-  record SelectedRollout(String id, RolloutMonitor.@Nullable Summary summary, @Nullable Sample<Content> content) {}
+  record SelectedRollout(
+      String id, RolloutMonitor.@Nullable Summary summary, @Nullable Sample<Content> content) {}
 
   record Content(@Nullable String revertedId, Listing<String> statements, Listing<String> tables) {}
 }

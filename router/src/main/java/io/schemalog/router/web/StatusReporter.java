@@ -28,9 +28,15 @@ final class StatusReporter {
   private final RolloutMonitor rolloutMonitor;
   private final HistoryReader historyReader;
   private final TableVersions tableVersions;
-  private final Cache<String, Sampler<RolloutContent>> contentSamplers = Caffeine.newBuilder().maximumSize(MAX_SELECTED_ROLLOUTS).build();
+  private final Cache<String, Sampler<RolloutContent>> contentSamplers =
+      Caffeine.newBuilder().maximumSize(MAX_SELECTED_ROLLOUTS).build();
 
-  StatusReporter(NodeName router, NettyEventLoop loop, ShardMonitor shardMonitor, RolloutService rollouts, InstantSource clock) {
+  StatusReporter(
+      NodeName router,
+      NettyEventLoop loop,
+      ShardMonitor shardMonitor,
+      RolloutService rollouts,
+      InstantSource clock) {
     ControlClient control = new ControlClient(loop);
     rolloutMonitor = new RolloutMonitor(rollouts);
     clusterSampler = new ClusterSampler(router, loop, control, shardMonitor, rolloutMonitor, clock);
@@ -38,10 +44,15 @@ final class StatusReporter {
     tableVersions = new TableVersions(shardMonitor, historyReader);
   }
 
-  /** Blocks for at most {@link Sampler#MAX_WAIT} each for the cluster, rollout, table and history. */
+  /**
+   * Blocks for at most {@link Sampler#MAX_WAIT} each for the cluster, rollout, table and history.
+   */
   StatusReport createReport(Selection selection) {
     ClusterSample cluster = clusterSampler.sampleCluster();
-    StatusReport.SelectedRollout rollout = selection.rollout() == null ? null : describeRollout(selection.rollout(), cluster, selection);
+    StatusReport.SelectedRollout rollout =
+        selection.rollout() == null
+            ? null
+            : describeRollout(selection.rollout(), cluster, selection);
     String table = selectTable(selection, rollout, cluster);
     Shard shard = cluster.shards().get(selection.shard());
     return new StatusReport(
@@ -56,32 +67,55 @@ final class StatusReporter {
         cluster.rollouts().map(rollouts -> describeRollouts(rollouts, selection)),
         cluster.readers().map(readers -> describeReaders(readers, selection)),
         table == null ? null : tableVersions.describeTable(table, cluster.shards(), shard.number()),
-        table == null ? null : historyReader.sampleHistory(shard, table).map(history -> describeHistory(history, selection)),
+        table == null
+            ? null
+            : historyReader
+                .sampleHistory(shard, table)
+                .map(history -> describeHistory(history, selection)),
         rollout);
   }
 
   /** Defaults to the first table of the selected rollout, or else to the first that differs. */
-  private static @Nullable String selectTable(Selection selection, StatusReport.@Nullable SelectedRollout rollout, ClusterSample cluster) {
+  private static @Nullable String selectTable(
+      Selection selection, StatusReport.@Nullable SelectedRollout rollout, ClusterSample cluster) {
     if (selection.table() != null) {
       return selection.table();
     }
-    StatusReport.Content content = rollout == null || rollout.content() == null ? null : rollout.content().value();
+    StatusReport.Content content =
+        rollout == null || rollout.content() == null ? null : rollout.content().value();
     if (content != null && content.tables().count() > 0) {
       return content.tables().items().getFirst();
     }
     SchemaMonitor.Schemas schemas = cluster.schemas().value();
-    return schemas == null ? null : schemas.comparison().searchTables("").stream().findFirst().map(SchemaComparison.Table::name).orElse(null);
+    return schemas == null
+        ? null
+        : schemas.comparison().searchTables("").stream()
+            .findFirst()
+            .map(SchemaComparison.Table::name)
+            .orElse(null);
   }
 
-  private StatusReport.SelectedRollout describeRollout(String id, ClusterSample cluster, Selection selection) {
+  private StatusReport.SelectedRollout describeRollout(
+      String id, ClusterSample cluster, Selection selection) {
     RolloutMonitor.Rollouts rollouts = cluster.rollouts().value();
     RolloutMonitor.Summary summary =
-        rollouts == null ? null : rollouts.summaries().stream().filter(rollout -> rollout.id().equals(id)).findFirst().orElse(null);
+        rollouts == null
+            ? null
+            : rollouts.summaries().stream()
+                .filter(rollout -> rollout.id().equals(id))
+                .findFirst()
+                .orElse(null);
     if (summary == null) {
       return new StatusReport.SelectedRollout(id, null, null);
     }
     Sample<RolloutContent> content =
-        contentSamplers.get(id, _ -> new Sampler<>(() -> rolloutMonitor.readContent(id), CONTENT_INTERVAL, System::nanoTime)).getSample();
+        contentSamplers
+            .get(
+                id,
+                _ ->
+                    new Sampler<>(
+                        () -> rolloutMonitor.readContent(id), CONTENT_INTERVAL, System::nanoTime))
+            .getSample();
     return new StatusReport.SelectedRollout(
         id,
         summary,
@@ -93,8 +127,14 @@ final class StatusReporter {
   }
 
   private static StatusReport.Shards describeShards(List<Shard> shards, Shard selected) {
-    List<Integer> unavailable = shards.stream().filter(shard -> !shard.hasPrimary()).map(Shard::number).toList();
-    return new StatusReport.Shards(shards.size(), shards.size() - unavailable.size(), ShardRanges.format(unavailable), selected.number(), selected.servers());
+    List<Integer> unavailable =
+        shards.stream().filter(shard -> !shard.hasPrimary()).map(Shard::number).toList();
+    return new StatusReport.Shards(
+        shards.size(),
+        shards.size() - unavailable.size(),
+        ShardRanges.format(unavailable),
+        selected.number(),
+        selected.servers());
   }
 
   private static StatusReport.Servers describeServers(List<Shard> shards, Selection selection) {
@@ -104,19 +144,34 @@ final class StatusReporter {
             .filter(server -> !server.isServing() || server.lagsBy(LISTED_LAG_MILLIS))
             .sorted(Comparator.comparing(Server::state))
             .toList();
-    int upCount = (int) servers.stream().filter(server -> server.state() != ShardMonitor.ServerState.DOWN).count();
-    return new StatusReport.Servers(servers.size(), upCount, selection.createListing("servers", abnormal));
+    int upCount =
+        (int)
+            servers.stream()
+                .filter(server -> server.state() != ShardMonitor.ServerState.DOWN)
+                .count();
+    return new StatusReport.Servers(
+        servers.size(), upCount, selection.createListing("servers", abnormal));
   }
 
-  private static StatusReport.Routers describeRouters(List<RouterMonitor.Router> routers, NodeName observer, Selection selection) {
-    List<RouterMonitor.Router> up = routers.stream().filter(router -> router.state() != RouterMonitor.RouterState.DOWN).toList();
+  private static StatusReport.Routers describeRouters(
+      List<RouterMonitor.Router> routers, NodeName observer, Selection selection) {
+    List<RouterMonitor.Router> up =
+        routers.stream()
+            .filter(router -> router.state() != RouterMonitor.RouterState.DOWN)
+            .toList();
     return new StatusReport.Routers(
         up.size(),
-        selection.createListing("routers", routers.stream().sorted(Comparator.comparing(RouterMonitor.Router::state)).toList()),
-        up.stream().filter(router -> !router.name().equals(observer)).limit(MAX_ALTERNATIVE_ROUTERS).toList());
+        selection.createListing(
+            "routers",
+            routers.stream().sorted(Comparator.comparing(RouterMonitor.Router::state)).toList()),
+        up.stream()
+            .filter(router -> !router.name().equals(observer))
+            .limit(MAX_ALTERNATIVE_ROUTERS)
+            .toList());
   }
 
-  private static StatusReport.Tables describeTables(SchemaMonitor.Schemas schemas, Selection selection) {
+  private static StatusReport.Tables describeTables(
+      SchemaMonitor.Schemas schemas, Selection selection) {
     return new StatusReport.Tables(
         schemas.comparedShardCount(),
         schemas.comparison().versionCounts().size(),
@@ -124,20 +179,30 @@ final class StatusReporter {
         selection.createListing("tables", schemas.comparison().searchTables(selection.search())));
   }
 
-  private static StatusReport.Rollouts describeRollouts(RolloutMonitor.Rollouts rollouts, Selection selection) {
+  private static StatusReport.Rollouts describeRollouts(
+      RolloutMonitor.Rollouts rollouts, Selection selection) {
     return new StatusReport.Rollouts(
         (int) rollouts.summaries().stream().filter(rollout -> !rollout.status().isFinal()).count(),
         selection.createListing("rollouts", rollouts.summaries()));
   }
 
-  private static StatusReport.Readers describeReaders(ReaderMonitor.Readers readers, Selection selection) {
+  private static StatusReport.Readers describeReaders(
+      ReaderMonitor.Readers readers, Selection selection) {
     return new StatusReport.Readers(
-        (int) readers.readers().stream().filter(reader -> reader.state() == ReaderMonitor.ReaderState.READING).count(),
+        (int)
+            readers.readers().stream()
+                .filter(reader -> reader.state() == ReaderMonitor.ReaderState.READING)
+                .count(),
         ShardRanges.format(readers.unknownShards()),
         selection.createListing("readers", readers.readers()));
   }
 
-  private static StatusReport.History describeHistory(HistoryReader.History history, Selection selection) {
-    return new StatusReport.History(history.server(), history.isFromPrimary(), history.lastEvicted(), selection.createListing("history", history.items().reversed()));
+  private static StatusReport.History describeHistory(
+      HistoryReader.History history, Selection selection) {
+    return new StatusReport.History(
+        history.server(),
+        history.isFromPrimary(),
+        history.lastEvicted(),
+        selection.createListing("history", history.items().reversed()));
   }
 }

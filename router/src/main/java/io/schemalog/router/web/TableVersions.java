@@ -45,8 +45,10 @@ final class TableVersions {
 
   private final ShardMonitor shardMonitor;
   private final HistoryReader historyReader;
-  private final Cache<String, VersionLabels> labelsByTable = Caffeine.newBuilder().maximumSize(MAX_LABELLED_TABLES).build();
-  private final Cache<String, Sampler<VersionLabels>> labelSamplers = Caffeine.newBuilder().maximumSize(MAX_LABELLED_TABLES).build();
+  private final Cache<String, VersionLabels> labelsByTable =
+      Caffeine.newBuilder().maximumSize(MAX_LABELLED_TABLES).build();
+  private final Cache<String, Sampler<VersionLabels>> labelSamplers =
+      Caffeine.newBuilder().maximumSize(MAX_LABELLED_TABLES).build();
 
   TableVersions(ShardMonitor shardMonitor, HistoryReader historyReader) {
     this.shardMonitor = shardMonitor;
@@ -59,10 +61,19 @@ final class TableVersions {
     List<ClusterSurvey.Variant> variants = ClusterSurvey.groupShards(definitions);
     VersionLabels labels = labelsByTable.get(table, _ -> new VersionLabels());
     if (!listUnlabelled(variants, definitions, labels).isEmpty()) {
-      var _ = labelSamplers.get(table, _ -> new Sampler<>(() -> assignLabels(table), RETRY_INTERVAL, System::nanoTime)).getSample();
+      var _ =
+          labelSamplers
+              .get(
+                  table,
+                  _ -> new Sampler<>(() -> assignLabels(table), RETRY_INTERVAL, System::nanoTime))
+              .getSample();
     }
     TableDefinition base =
-        variants.reversed().stream().map(ClusterSurvey.Variant::definition).filter(Objects::nonNull).findFirst().orElse(null);
+        variants.reversed().stream()
+            .map(ClusterSurvey.Variant::definition)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     List<Version> versions = new ArrayList<>();
     for (ClusterSurvey.Variant variant : variants) {
       TableDefinition definition = variant.definition();
@@ -72,41 +83,59 @@ final class TableVersions {
               labels.findLabel(listFingerprints(variant.shards(), definitions)),
               variant.shards().size(),
               ShardRanges.format(variant.shards()),
-              base == null || definition == null ? List.of() : DefinitionDiff.describeByName(base, definition)));
+              base == null || definition == null
+                  ? List.of()
+                  : DefinitionDiff.describeByName(base, definition)));
     }
     return new Table(
         table,
         versions,
-        definitions.getOrDefault(selectedShard, Optional.empty()).map(definition -> CreateTableText.format(table, definition)).orElse(null));
+        definitions
+            .getOrDefault(selectedShard, Optional.empty())
+            .map(definition -> CreateTableText.format(table, definition))
+            .orElse(null));
   }
 
-  /** Labels each new version from its last shard, and the oldest first, so that it gets its colour. */
+  /**
+   * Labels each new version from its last shard, and the oldest first, so that it gets its colour.
+   */
   private VersionLabels assignLabels(String table) {
     List<ShardMonitor.Shard> shards = shardMonitor.listShards();
     NavigableMap<Integer, Optional<TableDefinition>> definitions = findDefinitions(table, shards);
     VersionLabels labels = labelsByTable.get(table, _ -> new VersionLabels());
     List<Integer> sources =
-        listUnlabelled(ClusterSurvey.groupShards(definitions), definitions, labels).reversed().stream()
+        listUnlabelled(ClusterSurvey.groupShards(definitions), definitions, labels)
+            .reversed()
+            .stream()
             .map(variant -> variant.shards().getLast())
             .toList();
     List<HistoryReader.History> histories =
-        Futures.mapConcurrently(sources, MAX_CONCURRENT_READS, shard -> historyReader.readHistory(shards.get(shard), table));
+        Futures.mapConcurrently(
+            sources,
+            MAX_CONCURRENT_READS,
+            shard -> historyReader.readHistory(shards.get(shard), table));
     List<Fingerprint> visible = listFingerprints(List.copyOf(definitions.keySet()), definitions);
     for (int index = 0; index < sources.size(); index++) {
-      Fingerprint fingerprint = requireNonNull(definitions.get(sources.get(index))).orElseThrow().fingerprint();
+      Fingerprint fingerprint =
+          requireNonNull(definitions.get(sources.get(index))).orElseThrow().fingerprint();
       labels.assignLabel(fingerprint, histories.get(index).items(), visible);
     }
     return labels;
   }
 
   private static List<ClusterSurvey.Variant> listUnlabelled(
-      List<ClusterSurvey.Variant> variants, NavigableMap<Integer, Optional<TableDefinition>> definitions, VersionLabels labels) {
+      List<ClusterSurvey.Variant> variants,
+      NavigableMap<Integer, Optional<TableDefinition>> definitions,
+      VersionLabels labels) {
     return variants.stream()
-        .filter(variant -> variant.definition() != null && labels.findLabel(listFingerprints(variant.shards(), definitions)) == null)
+        .filter(variant ->
+            variant.definition() != null
+                && labels.findLabel(listFingerprints(variant.shards(), definitions)) == null)
         .toList();
   }
 
-  private static NavigableMap<Integer, Optional<TableDefinition>> findDefinitions(String table, List<ShardMonitor.Shard> shards) {
+  private static NavigableMap<Integer, Optional<TableDefinition>> findDefinitions(
+      String table, List<ShardMonitor.Shard> shards) {
     NavigableMap<Integer, Optional<TableDefinition>> definitions = new TreeMap<>();
     for (ShardMonitor.Shard shard : shards) {
       if (shard.currentView() != null) {
@@ -116,7 +145,11 @@ final class TableVersions {
     return definitions;
   }
 
-  private static List<Fingerprint> listFingerprints(List<Integer> shards, NavigableMap<Integer, Optional<TableDefinition>> definitions) {
-    return shards.stream().flatMap(shard -> requireNonNull(definitions.get(shard)).stream()).map(TableDefinition::fingerprint).toList();
+  private static List<Fingerprint> listFingerprints(
+      List<Integer> shards, NavigableMap<Integer, Optional<TableDefinition>> definitions) {
+    return shards.stream()
+        .flatMap(shard -> requireNonNull(definitions.get(shard)).stream())
+        .map(TableDefinition::fingerprint)
+        .toList();
   }
 }

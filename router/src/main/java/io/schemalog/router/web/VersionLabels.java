@@ -25,7 +25,11 @@ final class VersionLabels {
 
   /** Returns the label of the last of the {@code equivalent} definitions that has one. */
   synchronized @Nullable Label findLabel(List<Fingerprint> equivalent) {
-    return equivalent.reversed().stream().filter(labels::containsKey).findFirst().map(labels::get).orElse(null);
+    return equivalent.reversed().stream()
+        .filter(labels::containsKey)
+        .findFirst()
+        .map(labels::get)
+        .orElse(null);
   }
 
   /**
@@ -34,7 +38,8 @@ final class VersionLabels {
    * @param history the table's changes on a shard that has the definition, oldest first
    * @param visible the table's definitions on all shards, whose colours are avoided
    */
-  synchronized void assignLabel(Fingerprint fingerprint, List<HistoryItem> history, Collection<Fingerprint> visible) {
+  synchronized void assignLabel(
+      Fingerprint fingerprint, List<HistoryItem> history, Collection<Fingerprint> visible) {
     if (labels.containsKey(fingerprint)) {
       return;
     }
@@ -47,7 +52,10 @@ final class VersionLabels {
       text = origin + "/" + suffix;
     }
     Set<Integer> usedColors = new HashSet<>();
-    visible.stream().filter(labels::containsKey).map(labels::get).forEach(label -> usedColors.add(label.color()));
+    visible.stream()
+        .filter(labels::containsKey)
+        .map(labels::get)
+        .forEach(label -> usedColors.add(label.color()));
     int color = Math.floorMod(text.hashCode(), COLOR_COUNT);
     for (int attempt = 0; attempt < COLOR_COUNT && usedColors.contains(color); attempt++) {
       color = (color + 1) % COLOR_COUNT;

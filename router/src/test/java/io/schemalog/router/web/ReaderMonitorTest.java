@@ -20,7 +20,8 @@ final class ReaderMonitorTest {
 
   @Test
   void readerThatTakesNothingIsStalledAlthoughAnIdleShardAdvances() {
-    assertThat(classifyReader(0, createProgress(7, 6_000), createProgress(1, 0)).state()).isEqualTo(ReaderState.READING);
+    assertThat(classifyReader(0, createProgress(7, 6_000), createProgress(1, 0)).state())
+        .isEqualTo(ReaderState.READING);
     Reader reader = classifyReader(5_000, createProgress(7, 11_000), createProgress(2, 0));
     assertThat(reader.state()).isEqualTo(ReaderState.STALLED);
     assertThat(reader.since()).isEqualTo(new Since(START_MILLIS, false));
@@ -29,18 +30,28 @@ final class ReaderMonitorTest {
   @Test
   void readerThatCatchesUpOnOneShardAtATimeOnlyLags() {
     classifyReader(0, createProgress(7, 90_000), createProgress(1, 90_000));
-    assertThat(classifyReader(5_000, createProgress(7, 95_000), createProgress(500, 40_000)).state()).isEqualTo(ReaderState.LAGGING);
+    assertThat(
+            classifyReader(5_000, createProgress(7, 95_000), createProgress(500, 40_000)).state())
+        .isEqualTo(ReaderState.LAGGING);
   }
 
   @Test
   void timeWithoutObservationDoesNotCountAsStall() {
     classifyReader(0, createProgress(7, 6_000));
-    assertThat(classifyReader(600_000, createProgress(7, 6_000)).state()).isEqualTo(ReaderState.READING);
+    assertThat(classifyReader(600_000, createProgress(7, 6_000)).state())
+        .isEqualTo(ReaderState.READING);
   }
 
   @Test
   void prunedReaderIsCritical() {
-    Reader reader = classifyReader(0, new ReaderProgress(createProgress(7, 0).record().withConnected(false), 9_000, ReaderProgress.Retention.PRUNED, null));
+    Reader reader =
+        classifyReader(
+            0,
+            new ReaderProgress(
+                createProgress(7, 0).record().withConnected(false),
+                9_000,
+                ReaderProgress.Retention.PRUNED,
+                null));
     assertThat(ReaderProblems.findReaderProblems(List.of(reader)))
         .singleElement()
         .satisfies(problem -> {
@@ -54,11 +65,16 @@ final class ReaderMonitorTest {
     for (ReaderProgress progress : progressByShard) {
       shards.put(shards.size(), progress);
     }
-    ReaderSurvey survey = new ReaderSurvey(List.of(new ReaderSurvey.Reader("ledger", shards)), List.of());
+    ReaderSurvey survey =
+        new ReaderSurvey(List.of(new ReaderSurvey.Reader("ledger", shards)), List.of());
     return monitor.classifyReaders(survey, START_MILLIS + elapsedMillis).readers().getFirst();
   }
 
   private static ReaderProgress createProgress(long index, long lagMillis) {
-    return new ReaderProgress(new ReaderRecord("ledger", TableFilter.ALL, index, START_MILLIS, lagMillis, true), lagMillis, ReaderProgress.Retention.RETAINED, null);
+    return new ReaderProgress(
+        new ReaderRecord("ledger", TableFilter.ALL, index, START_MILLIS, lagMillis, true),
+        lagMillis,
+        ReaderProgress.Retention.RETAINED,
+        null);
   }
 }

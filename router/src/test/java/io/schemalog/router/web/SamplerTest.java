@@ -39,7 +39,8 @@ final class SamplerTest {
     CompletableFuture<Void> read = sampler.startRead();
     assertThat(sampler.getSample().isCurrent()).isTrue();
     advanceClock(Duration.ofSeconds(30));
-    assertThat(sampler.getSample()).isEqualTo(new Sample<>("first", 32_000, false, "no answer within 5 s"));
+    assertThat(sampler.getSample())
+        .isEqualTo(new Sample<>("first", 32_000, false, "no answer within 5 s"));
     assertThat(sampler.startRead()).isSameAs(read);
     answer.complete("late");
     read.join();

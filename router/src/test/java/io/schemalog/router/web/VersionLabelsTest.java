@@ -18,8 +18,16 @@ final class VersionLabelsTest {
 
   @Test
   void labelNamesFirstChangeThatMadeDefinition() {
-    List<HistoryItem> history = List.of(createItem(1, "r1"), createItem(2, "r2"), createItem(3, "r2"), createItem(1, "r3"), createItem(4, null));
-    assertThat(List.of(1, 2, 3, 4, 5)).map(version -> assignLabel(version, history).text()).containsExactly("r1", "r2", "r2.2", "s7", "old");
+    List<HistoryItem> history =
+        List.of(
+            createItem(1, "r1"),
+            createItem(2, "r2"),
+            createItem(3, "r2"),
+            createItem(1, "r3"),
+            createItem(4, null));
+    assertThat(List.of(1, 2, 3, 4, 5))
+        .map(version -> assignLabel(version, history).text())
+        .containsExactly("r1", "r2", "r2.2", "s7", "old");
   }
 
   @Test
@@ -47,6 +55,7 @@ final class VersionLabelsTest {
   }
 
   private static HistoryItem createItem(int version, @Nullable String rolloutId) {
-    return new HistoryItem(new LogPosition(7, 1, 1), 1, "item", new Fingerprint(0, version), "", rolloutId);
+    return new HistoryItem(
+        new LogPosition(7, 1, 1), 1, "item", new Fingerprint(0, version), "", rolloutId);
   }
 }

@@ -85,23 +85,41 @@ public final class ReaderRecorder {
     return records.values();
   }
 
-  /** On the primary, returns the lag of each stored reader that is not connected to the shard. */
+  /** Returns the lag of each reader of {@link #listNamed} that is not connected. */
   public Map<String, Double> getExitedLagSeconds() {
     Map<String, Double> lags = new TreeMap<>();
-    if (context.log().role() == Role.PRIMARY) {
-      long nowMillis = System.currentTimeMillis();
-      for (ReaderRecord record : readStored().values()) {
-        // A server that fails cannot record an exit, but it stops refreshing the record.
-        if (!record.isConnected()
-            || nowMillis - record.seenMillis() > IDLE_INTERVAL_MILLIS + PROGRESS_INTERVAL_MILLIS) {
-          lags.put(
-              record.name(),
-              ReaderQuery.computeLagMillis(record, context.state().getLastEventIndex(), nowMillis)
-                  / 1e3);
-        }
+    long nowMillis = System.currentTimeMillis();
+    for (ReaderRecord record : listNamed()) {
+      if (!record.isConnected()) {
+        lags.put(
+            record.name(),
+            ReaderQuery.computeLagMillis(record, context.state().getLastEventIndex(), nowMillis)
+                / 1e3);
       }
     }
     return lags;
+  }
+
+  /** Returns the named readers that this server observes and, on the primary, those that left. */
+  public Collection<ReaderRecord> listNamed() {
+    Map<String, ReaderRecord> records = new TreeMap<>();
+    listExited().forEach(record -> records.put(record.name(), record.withConnected(false)));
+    listObserved().forEach(record -> records.put(record.name(), record));
+    records.remove(ReaderRecord.DEFAULT_NAME);
+    return records.values();
+  }
+
+  /** On the primary, returns the stored readers that are not connected to the shard. */
+  private List<ReaderRecord> listExited() {
+    if (context.log().role() != Role.PRIMARY) {
+      return List.of();
+    }
+    // A server that fails cannot record an exit, but it stops refreshing the record.
+    long expiryMillis =
+        System.currentTimeMillis() - IDLE_INTERVAL_MILLIS - PROGRESS_INTERVAL_MILLIS;
+    return readStored().values().stream()
+        .filter(record -> !record.isConnected() || record.seenMillis() < expiryMillis)
+        .toList();
   }
 
   private void scheduleCheck() {

@@ -1,0 +1,69 @@
+# The alerts whose expressions are more than a threshold. MonitoringTest runs these with promtool.
+rule_files: [schemalog-alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="schemalog",node="router0"}', values: '0x60'}
+      - {series: 'up{job="schemalog",node="router1"}', values: '1x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogNodeDown", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{node="router0"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="schemalog",shard="0"}', values: '0x60'}
+      - {series: 'up{job="schemalog",shard="1"}', values: '1x60'}
+      - {series: 'up{job="schemalog",node="router0"}', values: '1x60'}
+      - {series: 'schemalog_server_role{shard="1",role="primary"}', values: '1x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogShardWithoutPrimary", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{shard="0"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_router_query_duration_seconds_bucket{le="0.05"}', values: '0+980x60'}
+      - {series: 'schemalog_router_query_duration_seconds_bucket{le="0.1"}', values: '0+1000x60'}
+      - {series: 'schemalog_router_query_duration_seconds_bucket{le="+Inf"}', values: '0+1000x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogHighLatency", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_router_errors_total{error="no_primary"}', values: '0+5x60'}
+      - {series: 'schemalog_router_query_duration_seconds_count', values: '0+1000x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogQueriesFailing", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_rollout_shards{rollout="r1",state="saved"}', values: '3x60'}
+      - {series: 'schemalog_rollout_status{rollout="r1",status="running"}', values: '1x60'}
+      - {series: 'schemalog_rollout_shards{rollout="r2",state="saved"}', values: '0+1x60'}
+      - {series: 'schemalog_rollout_status{rollout="r2",status="running"}', values: '1x60'}
+      - {series: 'schemalog_rollout_shards{rollout="r3",state="saved"}', values: '3x60'}
+      - {series: 'schemalog_rollout_status{rollout="r3",status="paused"}', values: '1x39 stale'}
+      - {series: 'schemalog_rollout_status{rollout="r3",status="running"}', values: '_x40 1x20'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogRolloutStuck", alertstate="firing"})
+        eval_time: 45m
+        exp_samples: [{labels: '{rollout="r1"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_stream_reader_connected{reader="billing",shard="0",node="shard0-a"}', values: '0x60'}
+      - {series: 'schemalog_stream_reader_connected{reader="search",shard="0",node="shard0-a"}', values: '0x60'}
+      - {series: 'schemalog_stream_reader_connected{reader="search",shard="0",node="shard0-c"}', values: '1x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogReaderDisconnected", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{reader="billing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_stream_oldest_index{shard="0"}', values: '100x60'}
+      - {series: 'schemalog_stream_reader_index{reader="billing",shard="0"}', values: '99x60'}
+      - {series: 'schemalog_stream_reader_index{reader="search",shard="0"}', values: '100x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogReaderPositionPruned", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{reader="billing"}', value: 1}]
