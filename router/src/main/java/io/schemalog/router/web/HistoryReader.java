@@ -72,7 +72,7 @@ final class HistoryReader {
         .filter(ShardMonitor.Server::isServing)
         .max(
             Comparator.comparing(ShardMonitor.Server::state)
-                .thenComparing(server -> server.since().timeMillis()))
+                .thenComparingLong(server -> server.since().timeMillis()))
         .orElse(null);
   }
 }
