@@ -3,13 +3,10 @@ package io.schemalog.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
-import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,42 +29,24 @@ final class RolloutManualTest {
             .map(match -> match.group(1))
             .iterator();
     try (TestCluster cluster = TestCluster.start(2, 1)) {
-      writeLauncher(cluster);
-      runBlock(blocks.next());
+      ManualShell shell = ManualShell.create(directory, cluster.createCommand("$@"));
+      shell.run(blocks.next()).requireSuccess();
       cluster.execute(
           "orders",
           "INSERT INTO invoice VALUES (1, 'Ann', NULL)",
           "INSERT INTO invoice VALUES (3, 'Bo', NULL)");
       for (int count = 0; count < 2; count++) {
-        runBlock(blocks.next());
+        shell.run(blocks.next()).requireSuccess();
         assertThat(cluster.queryRows("orders", "SELECT customer, buyer FROM invoice ORDER BY id"))
             .containsExactly("Ann|Ann", "Bo|Bo");
       }
-      runBlock(blocks.next());
+      shell.run(blocks.next()).requireSuccess();
       assertThatThrownBy(() -> cluster.queryRows("orders", "SELECT customer FROM invoice"))
           .hasMessageContaining("Unknown column");
-      runBlock(blocks.next());
+      shell.run(blocks.next()).requireSuccess();
       assertThat(cluster.queryRows("orders", "SELECT * FROM invoice ORDER BY buyer"))
           .containsExactly("1|Ann", "3|Bo");
       assertThat(blocks).isExhausted();
     }
-  }
-
-  private void writeLauncher(TestCluster cluster) throws IOException {
-    String command =
-        cluster.createCommand("$@").stream()
-            .map(word -> '"' + word + '"')
-            .collect(Collectors.joining(" "));
-    Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("schemalog");
-    assertThat(
-            Files.writeString(launcher, "#!/bin/sh\nexec " + command + "\n")
-                .toFile()
-                .setExecutable(true))
-        .isTrue();
-  }
-
-  private void runBlock(String commands) {
-    CommandResult.run(List.of("sh", "-ec", "cd \"$0\"\n" + commands, directory.toString()))
-        .requireSuccess();
   }
 }
