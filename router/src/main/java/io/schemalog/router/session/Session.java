@@ -193,7 +193,9 @@ final class Session implements SessionHandler {
     String text = decodeUtf8(sql, offset, length);
     Target defaultTarget = state.getTarget();
     if (QueryParser.classify(sql, offset, length) == StatementClass.SCHEMA_CHANGE) {
-      return new OtherStatement(0, List.of(), _ -> executeSchemaChange(text, defaultTarget));
+      // As in MySQL, the logged statement has no leading white space.
+      String ddl = text.stripLeading();
+      return new OtherStatement(0, List.of(), _ -> executeSchemaChange(ddl, defaultTarget));
     }
     if (!text.isBlank() && new SqlLexer(text).readToken().kind() == Token.Kind.END) {
       // The mysql client sends each comment line of a script as a statement.
