@@ -33,8 +33,7 @@ final class TutorialTest {
             .replace("cluster up", "cluster up --base-port " + FreePorts.reservePorts(PORT_COUNT));
     List<MatchResult> steps = STEP.matcher(tutorial).results().toList();
     assertThat(steps).isNotEmpty();
-    ManualShell shell =
-        ManualShell.create(directory, JavaCommand.createSchemalogCommand("$@"));
+    ManualShell shell = ManualShell.create(directory, JavaCommand.createSchemalogCommand("$@"));
     try {
       for (MatchResult step : steps) {
         String commands = step.group(1);
@@ -47,7 +46,8 @@ final class TutorialTest {
           step.group(2)
               .lines()
               .filter(line -> !line.isEmpty())
-              .forEach(line -> assertThat(output).as(commands).containsPattern(createPattern(line)));
+              .forEach(
+                  line -> assertThat(output).as(commands).containsPattern(createPattern(line)));
         }
       }
     } finally {
