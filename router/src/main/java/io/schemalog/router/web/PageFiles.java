@@ -20,6 +20,7 @@ final class PageFiles {
           "address.js",
           "components.js",
           "format.js",
+          "grid.css",
           "grid.js",
           "header.js",
           "icon.svg",

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * nor colour changes once it is assigned. Thread-safe.
  */
 final class VersionLabels {
-  /** The number of {@code .color-N} classes in page.css. */
+  /** The number of {@code .color-N} classes in grid.css. */
   static final int COLOR_COUNT = 8;
 
   record Label(String text, int color) {}
