@@ -204,13 +204,14 @@ class LargeStatementTest {
     assertThat(server.await(router.submit(locked))).isInstanceOf(QueryResponse.Rows.class);
     probe.write("UPDATE item SET body = 'free' WHERE id = " + ROW_COUNT);
     var write =
-        probe.submit(
+        probe.begin().submit(
             "DELETE FROM item WHERE id BETWEEN %d AND %d".formatted(firstWrittenId, lastWrittenId));
     server.runUntilIdle();
     assertThat(write).isNotDone();
 
     router.rollBack();
     assertThat(server.await(write)).isInstanceOf(QueryResponse.Written.class);
+    probe.rollBack();
     server.runUntilIdle();
     assertThat(server.context.memory().getReservedBytes()).isZero();
   }

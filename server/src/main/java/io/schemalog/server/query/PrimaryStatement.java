@@ -39,7 +39,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private @Nullable LockWait lockWait;
   private @Nullable RowPredicate predicate;
 
-  /** The keys that the latest result locks, if it has many. */
+  /** The keys that the latest result locks, if a transaction takes many. */
   private @Nullable Set<HashedKey> storageKeys;
 
   PrimaryStatement(
@@ -206,7 +206,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
 
   @Override
   void onResult(ExecutionResult result) {
-    if (holdsGate && LargeWrites.isLarge(result.lockedKeys().size())) {
+    if (holdsGate && transaction != null && LargeWrites.isLarge(result.lockedKeys().size())) {
       LockKeyCollector.collectKeys(
           path.context().slices(),
           requireNonNull(table).layout(),
