@@ -44,3 +44,26 @@ about a dozen copies between the socket and the tree, each into memory that the 
 - A primary ended under concurrent scans of large rows. Bounding one row's evaluation was not enough, because each statement kept its
   last row, that row's decoded values and the next row between its steps. The first guess was the index builds that ran at the
   time. Three reruns passed, so the cause was found by reading; a heap dump later showed 400 MB under suspended scans.
+
+## Second pass: locks and large messages
+
+The probe's worst read and write in ms, on an otherwise idle 32-core virtual machine, each run listed. The last column ran three
+clusters side by side, and its first run was the machine's first use of its memory.
+
+| Step | Before | Locks as one set; five fewer copies of an entry | Also chunked messages; one copy fewer in the tree |
+|---|---|---|---|
+| Update 200,000 rows in a transaction | 147/156, 165/173, 104/114 | 39/42, 35/38 | 37/45, 40/47, 41/46 |
+| Commit it | 102/148, 136/183, 95/96 | 66/100, 74/115 | 60/98, 64/102, 88/138 |
+| Insert 200,000 rows | 82/89, 126/130, 64/66 | 113/102, 200/212 | 163/167, 131/135, 122/134 |
+| Insert a 16 MB value | 104/245, 104/226, 123/248 | 98/220, 96/210 | 941/663, 103/197, 89/214 |
+| Read it | 143/149, 93/140, 117/124 | 90/94, 114/87 | 163/225, 67/89, 71/98 |
+| 64 clients read 30 MB each | 431/539, 201/249, 180/230 | 218/222, 215/223 | 372/372, 120/119, 115/113 |
+
+- Removing copies on the way to the log gained little. A small write still waits for 16 MB to be sent, written and synced twice.
+- Direct buffers of tens of megabytes were what held the loops under large results. Netty does not pool them, and regrew the
+  receiving one in steps. Messages of over 4 MiB now leave in chunks and arrive in one array.
+- Collecting the keys made the autocommit insert worse. It takes no locks, so it no longer collects them.
+- Not solved: full collections of 50 to 100 ms, and young ones in quick succession while a large statement's rows all survive.
+
+A large entry was applied in one event while its table was validated. That was needless: the validation sees each row when it
+is stored, and the change waits for the table's gate. A replica that is still rekeying now finishes that first.

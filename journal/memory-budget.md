@@ -65,3 +65,13 @@ Produced with that release at the default heap, then opened with this one; one r
 | A million rows and the checkpoint of 1,083 MB | Logs what to do, then runs out of memory | With 2 GB, serving after 8.3 s |
 
 Both had all their rows, refused an `INSERT`, and accepted it after the column was dropped.
+
+## Found in review
+
+- A primary with 64 MB ended although its reachable data was 48 MB. The dump held 30 MB of unreachable `CONCAT` results, just after
+  four full collections. They were the aggregates of about eight statements that had failed on the worker thread before they were charged, and
+  waited for the loop to discard them. The worker now starts a step only after the loop has handled the last.
+- The first guess for that exit was the leaf under a stalled scan, which an aborted snapshot did not free. It was a leak, but not this one.
+- Changes that free memory were never refused, but each dropped column of a wide table adds a whole definition to the history, and a
+  `DROP TABLE` its comments. They now have a bounded reserve; only a `DROP TABLE` of ordinary length is exempt.
+- The rollout archive, remembered results, readers' filters and their snapshots' table lists were not charged. One filter can take 6.5 MB.

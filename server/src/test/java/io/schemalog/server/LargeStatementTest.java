@@ -204,8 +204,11 @@ class LargeStatementTest {
     assertThat(server.await(router.submit(locked))).isInstanceOf(QueryResponse.Rows.class);
     probe.write("UPDATE item SET body = 'free' WHERE id = " + ROW_COUNT);
     var write =
-        probe.begin().submit(
-            "DELETE FROM item WHERE id BETWEEN %d AND %d".formatted(firstWrittenId, lastWrittenId));
+        probe
+            .begin()
+            .submit(
+                "DELETE FROM item WHERE id BETWEEN %d AND %d"
+                    .formatted(firstWrittenId, lastWrittenId));
     server.runUntilIdle();
     assertThat(write).isNotDone();
 
