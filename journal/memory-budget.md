@@ -73,5 +73,6 @@ Both had all their rows, refused an `INSERT`, and accepted it after the column w
   waited for the loop to discard them. The worker now starts a step only after the loop has handled the last.
 - The first guess for that exit was the leaf under a stalled scan, which an aborted snapshot did not free. It was a leak, but not this one.
 - Changes that free memory were never refused, but each dropped column of a wide table adds a whole definition to the history, and a
-  `DROP TABLE` its comments. They now have a bounded reserve; only a `DROP TABLE` of ordinary length is exempt.
+  `DROP TABLE` its comments. They now have a bounded reserve; a `DROP TABLE` of ordinary length is exempt.
+  So is a `TRUNCATE`, since the random test met its refusal after 21 minutes. One of an unused table is skipped instead, because it could repeat without end.
 - The rollout archive, remembered results, readers' filters and their snapshots' table lists were not charged. One filter can take 6.5 MB.

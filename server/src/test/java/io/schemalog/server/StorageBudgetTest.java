@@ -147,6 +147,12 @@ class StorageBudgetTest {
     } while (outcome instanceof ChangeOutcome.Saved && ordinal < 100);
     assertFull(outcome);
     assertFull(server.applyDdl("DROP /* " + "x".repeat(1 << 20) + " */ TABLE wide"));
+    for (int count = 0; count < 1000; count++) {
+      assertThat(server.applyDdl("TRUNCATE item")).isNotInstanceOf(ChangeOutcome.Rejected.class);
+    }
+    assertThat(server.applyDdl("TRUNCATE item")).isInstanceOf(ChangeOutcome.NoEffect.class);
+    assertSaved("TRUNCATE wide");
+    assertThat(router.queryRows("SELECT id FROM wide")).isEmpty();
     assertSaved("DROP TABLE wide");
   }
 

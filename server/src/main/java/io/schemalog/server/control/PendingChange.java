@@ -150,7 +150,9 @@ final class PendingChange {
     if (refusal == null) {
       return admission.growth();
     }
-    if (!state.rows().getBudget().waitForMaintenance(retry)) {
+    if (admission.isRedundant()) {
+      finish(new ChangeOutcome.NoEffect());
+    } else if (!state.rows().getBudget().waitForMaintenance(retry)) {
       finish(new ChangeOutcome.Rejected(refusal));
     }
     return null;

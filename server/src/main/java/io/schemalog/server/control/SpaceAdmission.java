@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a schema change will add to the store. A change that frees memory has a reserve for its
- * definitions, and a plain DROP TABLE always has room.
+ * definitions, and a plain DROP TABLE or TRUNCATE always has room.
  *
  * @param refusal null if the store has room
+ * @param isRedundant whether the change only truncates tables that are as good as new, so that it
+ *     can be skipped instead of refused
  */
-record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal) {
+record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, boolean isRedundant) {
   /** Enough for a statement that only names its tables. Their versions are charged for it. */
   private static final int FREE_DDL_CHARACTERS_PER_TABLE = 256;
 
@@ -29,17 +31,24 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal) {
     long rowBytes = 0;
     long affectedRowCount = 0;
     boolean freesMemory = true;
+    boolean isRedundant = true;
+    boolean discardsTables = true;
     for (TableChange table : change.tables()) {
       switch (table) {
-        case TableChange.Drop _ -> {}
+        case TableChange.Drop _ -> isRedundant = false;
         // With a table to replace, this is TRUNCATE.
         case TableChange.Create create -> {
           StoredTable replaced = state.rows().findTable(create.name());
+          boolean isUnchanged = replaced != null && isEqualTo(replaced, create);
+          isRedundant &= isUnchanged;
+          discardsTables &= replaced != null && !isUnchanged;
           freesMemory &= replaced != null;
           affectedRowCount += replaced == null ? 0 : replaced.getRowCount();
         }
         case TableChange.Alter alter -> {
           StoredTable source = requireNonNull(state.rows().findTable(alter.sourceName()));
+          isRedundant = false;
+          discardsTables = false;
           affectedRowCount += source.getRowCount();
           rowBytes += state.rows().computeGrowthBytes(source, alter);
           freesMemory &= countParts(alter.definition()) < countParts(source.version().definition());
@@ -54,15 +63,23 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal) {
     } else if (!budget.hasRoomForHistory(historyBytes)
         // Each affected row frees at least one byte.
         && !(freesMemory && budget.hasRoomForCleanup(historyBytes, affectedRowCount))
-        && !isPlainDrop(change)) {
+        // This can happen only once for each admitted CREATE TABLE or write.
+        && !(discardsTables && hasShortDdl(change))) {
       refusal = budget.createHistoryFullError();
     }
-    return new SpaceAdmission(new StorageGrowth(rowBytes + historyBytes, 0), refusal);
+    return new SpaceAdmission(new StorageGrowth(rowBytes + historyBytes, 0), refusal, isRedundant);
   }
 
-  private static boolean isPlainDrop(SchemaChange change) {
-    return change.tables().stream().allMatch(TableChange.Drop.class::isInstance)
-        && change.ddl().length() <= (long) FREE_DDL_CHARACTERS_PER_TABLE * change.tables().size();
+  private static boolean isEqualTo(StoredTable table, TableChange.Create create) {
+    return table.getRowCount() == 0
+        && !table.isBuilding()
+        && table.getHighestAutoIncrement() == 0
+        && create.autoIncrementStart() == 0
+        && table.version().fingerprint().equals(create.definition().fingerprint());
+  }
+
+  private static boolean hasShortDdl(SchemaChange change) {
+    return change.ddl().length() <= (long) FREE_DDL_CHARACTERS_PER_TABLE * change.tables().size();
   }
 
   private static int countParts(TableDefinition definition) {

@@ -120,6 +120,10 @@ public final class StoredTable {
     var _ = replaceValue(storageKey, null);
   }
 
+  public long getHighestAutoIncrement() {
+    return highestAutoIncrement;
+  }
+
   public long getRowCount() {
     return rowCount;
   }
