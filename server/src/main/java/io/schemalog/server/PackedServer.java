@@ -1,5 +1,8 @@
 package io.schemalog.server;
 
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.admin.ProcessRequest;
@@ -36,8 +39,15 @@ final class PackedServer {
   private final Consumer<Throwable> failureListener;
   private final HostedNode node;
   private final Path stopMarker;
+
+  /**
+   * One platform thread, which ends when idle. Virtual threads deadlocked at a start, once all
+   * their carriers were pinned while waiting for one class to be initialized.
+   */
   private final Executor lifecycle =
-      Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+      new ThreadPoolExecutor(
+          0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("lifecycle").daemon().factory());
 
   /** Set until the threads of a stopped server have finished with its files. */
   private @Nullable Run run;
