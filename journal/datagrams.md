@@ -69,3 +69,21 @@ Wrong guesses:
 - Temporary clusters reserved their ports with UDP sockets of the same number, which servers now need. Reservations moved to another address.
 - The simulator's relayed read first ran as a task of the primary's loop. Each task takes simulated time, so an availability test exceeded
   its bound by 1 ms. The read now only observes, and the test is unchanged.
+
+## A hostile network
+
+Six shards on three machines and one router with a 1,500-byte MTU, at 3,000 queries/s for 40 s each (commit 323151c). No request failed, no
+answer was wrong, and the audit found no lost write.
+
+| Packets | Read p99 / p99.9 | Write p99 / p99.9 |
+|---|---|---|
+| Undisturbed | 9.9 / 14 | 15 / 20 |
+| 1% lost | 13 / 21 | 36 / 225 |
+| 1% duplicated | 10 / 16 | 16 / 20 |
+| 1% reordered | 15 / 20 | 23 / 29 |
+| All datagrams blocked from the middle of the run | 12 / 225 | 15 / 21 |
+
+Under loss the hedge hides most of it from reads, whereas a write waits for TCP's 200 ms retransmission. That is the case for sending writes as datagrams too.
+
+On three further machines, `bench faults` ran for 6 minutes through three power losses of single machines, three of all at once and two partitions. It
+checked 317,530 operations for linearizability and 2,340 saved changes, with no violation.
