@@ -3,6 +3,7 @@ package io.schemalog.acceptance.router;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.ReferenceMySql;
 import io.schemalog.acceptance.TestCluster;
@@ -17,6 +18,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -116,6 +119,25 @@ class IsolationTest {
               queryRows(connection, "SELECT amount FROM payout WHERE amount > -1 FOR UPDATE");
           return Integer.toString(latest.size());
         });
+  }
+
+  @Test
+  void anAutocommitLockingReadByPrimaryKeyWaitsForTheLock() throws Exception {
+    String select = "SELECT version FROM account WHERE id = 1 FOR UPDATE";
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection reader = cluster.connect("orders");
+        Connection writer = cluster.connect("orders")) {
+      createTables(writer);
+      assertThat(queryRows(reader, select)).containsExactly("0");
+
+      execute(writer, "BEGIN", "UPDATE account SET version = 1 WHERE id = 1");
+      Future<List<String>> rows = executor.submit(() -> queryRows(reader, select));
+      assertThatThrownBy(() -> rows.get(500, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      execute(writer, "COMMIT");
+
+      assertThat(rows.get()).containsExactly("1");
+    }
   }
 
   private interface RowCounter {

@@ -83,7 +83,7 @@ final class PrimaryRead extends ReadCall {
 
   /** Starts the quorum read if there has been none, and returns whether it is pending. */
   private boolean askReplicas() {
-    if (quorumRead == null && (isLookup() || (fitsInDatagram() && !isExpensive()))) {
+    if (quorumRead == null && (isLookup() || (canSendBestEffort() && !isExpensive()))) {
       quorumRead = QuorumRead.trySend(this);
     }
     return quorumRead != null && quorumRead.isPending();

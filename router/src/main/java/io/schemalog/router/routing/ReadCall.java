@@ -29,7 +29,12 @@ abstract class ReadCall extends PlannedCall {
 
   /** Returns whether the current plan is cheap and small enough to be sent more than once. */
   final boolean isLookup() {
-    return getPlan().isPointLookup() && fitsInDatagram();
+    return getPlan().isPointLookup() && canSendBestEffort();
+  }
+
+  /** A locking read waits for locks on the primary, so it is sent once, on the connection. */
+  final boolean canSendBestEffort() {
+    return !getPlan().isLocking() && fitsInDatagram();
   }
 
   /** Sends the current plan to {@code replica}, as a datagram if its link admits one. */

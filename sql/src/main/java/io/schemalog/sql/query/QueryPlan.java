@@ -18,6 +18,7 @@ public final class QueryPlan {
   private final List<ResultColumn> columns;
   private final List<ColumnType> rowTypes;
   private final List<Column> readColumns;
+  private final boolean isLocking;
   private final boolean isPointLookup;
 
   QueryPlan(
@@ -33,6 +34,7 @@ public final class QueryPlan {
             ? select.outputs().stream().map(Plan.Output::type).toList()
             : List.of();
     this.readColumns = List.copyOf(readColumns);
+    this.isLocking = plan instanceof Plan.Select select && select.locking();
     this.isPointLookup =
         plan instanceof Plan.Select select && bindsPrimaryKey(select.selection(), definition);
   }
@@ -46,6 +48,11 @@ public final class QueryPlan {
             .toList();
     List<Integer> keyOrdinals = definition.primaryKeyOrdinals();
     return !keyOrdinals.isEmpty() && boundOrdinals.containsAll(keyOrdinals);
+  }
+
+  /** Returns whether this is a {@code SELECT ... FOR UPDATE}. */
+  public boolean isLocking() {
+    return isLocking;
   }
 
   /** Returns whether this is a read of rows that it names by their whole primary keys. */
