@@ -1,16 +1,22 @@
 package io.schemalog.router.rollout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.catalog.row.AlterEffects;
+import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.AliasChange;
+import io.schemalog.sql.ddl.BreakingChange;
 import io.schemalog.sql.ddl.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
 import java.io.UncheckedIOException;
@@ -29,10 +35,11 @@ import org.jspecify.annotations.Nullable;
  * The check before a rollout starts: its statements resolve on every shard, and it breaks nothing
  * unless that is allowed. Shards with equal definitions are resolved once.
  *
- * @param notes what the operator should know: the breaking changes that were allowed
+ * @param notes the breaking changes, and the other changes that roll back open transactions
  * @param affected the tables and columns that the statements drop, rename or narrow
  */
-record RolloutCheck(List<String> notes, ColumnAlignment alignment, List<UsageSubject> affected) {
+record RolloutCheck(
+    List<String> notes, boolean isBreaking, ColumnAlignment alignment, List<UsageSubject> affected) {
   private static final int MAX_LISTED_CHANGES = 50;
 
   /** Equal for shards on which a script resolves alike. */
@@ -74,7 +81,7 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment, List<UsageSub
   }
 
   private boolean isRefused(RolloutPlan plan) {
-    return !notes.isEmpty() && !plan.spec().allowBreaking();
+    return isBreaking && !plan.spec().allowBreaking();
   }
 
   private String describeRefusal() {
@@ -105,25 +112,27 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment, List<UsageSub
               }
             });
     Set<String> breakingChanges = new LinkedHashSet<>();
+    Set<String> rollbacks = new LinkedHashSet<>();
     Set<UsageSubject> affected = new LinkedHashSet<>();
     groups.forEach((group, members) ->
         resolveScript(
-            group.script(), members, context.scheduler().now(), breakingChanges, affected));
-    List<String> notes =
-        new ArrayList<>(
-            breakingChanges.stream()
-                .limit(MAX_LISTED_CHANGES)
-                .map(change -> "breaking: " + change)
-                .toList());
-    if (breakingChanges.size() > MAX_LISTED_CHANGES) {
-      notes.add("and " + (breakingChanges.size() - MAX_LISTED_CHANGES) + " more breaking changes");
-    }
+            group.script(), members, context.scheduler().now(), breakingChanges, rollbacks, affected));
+    List<String> notes = new ArrayList<>();
+    addNotes("breaking", breakingChanges, notes);
+    addNotes("incompatible", rollbacks, notes);
     // Aligning only some shards could set their columns apart from those of the others.
     boolean coversCluster =
         plan.scriptsByShard().size() == context.shardCount()
             || plan.spec().origin() == RolloutSpec.Origin.REVERT;
     return new RolloutCheck(
-        notes, coversCluster ? alignment.build() : ColumnAlignment.NONE, List.copyOf(affected));
+        notes, !breakingChanges.isEmpty(), coversCluster ? alignment.build() : ColumnAlignment.NONE, List.copyOf(affected));
+  }
+
+  private static void addNotes(String label, Set<String> changes, List<String> notes) {
+    changes.stream().limit(MAX_LISTED_CHANGES).forEach(change -> notes.add(label + ": " + change));
+    if (changes.size() > MAX_LISTED_CHANGES) {
+      notes.add("and " + (changes.size() - MAX_LISTED_CHANGES) + " more " + label + " changes");
+    }
   }
 
   private static Map<String, TableVersion> inspectShard(
@@ -154,13 +163,17 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment, List<UsageSub
       Members members,
       Instant now,
       Set<String> breakingChanges,
+      Set<String> rollbacks,
       Set<UsageSubject> affected) {
     InMemorySchema schema = new InMemorySchema(members.tables());
     for (ParsedScript.Step step : script.steps()) {
       try {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
-        BreakingChanges.find(schema.getTables(), changes)
-            .forEach(change -> breakingChanges.add(change.description()));
+        List<BreakingChange> found = BreakingChanges.find(schema.getTables(), changes);
+        found.forEach(change -> breakingChanges.add(change.description()));
+        if (found.isEmpty()) {
+          findRollbacks(schema.getTables(), changes, rollbacks);
+        }
         BreakingChanges.forEachAffected(
             schema.getTables(),
             changes,
@@ -171,6 +184,22 @@ record RolloutCheck(List<String> notes, ColumnAlignment alignment, List<UsageSub
         schema.applyChanges(changes);
       } catch (SqlException e) {
         throw RolloutPlan.addShard(Collections.min(members.shards()), step.addLineTo(e));
+      }
+    }
+  }
+
+  private static void findRollbacks(
+      Map<String, TableVersion> tables, List<TableChange> changes, Set<String> rollbacks) {
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.Alter alter) {
+        TableDefinition source = requireNonNull(tables.get(alter.sourceName())).definition();
+        TableDefinition target = alter.definition();
+        RowConverter converter = RowConverter.between(source, target, alter.fillValues());
+        if (!new AlterEffects(source, target, converter).preservesTransactions()) {
+          rollbacks.add(
+              "rolls back the open transactions that have used table %s, with error 9001"
+                  .formatted(alter.name()));
+        }
       }
     }
   }

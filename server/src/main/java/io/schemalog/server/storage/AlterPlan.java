@@ -1,19 +1,15 @@
 package io.schemalog.server.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.row.KeyCodec;
+import io.schemalog.catalog.row.AlterEffects;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowConverter;
-import io.schemalog.catalog.value.TypeConversion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** What one ALTER means for a table's stored rows and indexes. */
 record AlterPlan(
@@ -50,46 +46,12 @@ record AlterPlan(
                     && !converter.preservesEncoding(column.id()));
   }
 
-  /**
-   * Returns whether open transactions can continue: their rows stay valid and keep their keys and
-   * values, and no name or position that they use comes to mean another column.
-   */
-  boolean preservesTransactions() {
-    TableDefinition before = source.version().definition();
-    int previousOrdinal = -1;
-    for (Column column : target.columns()) {
-      int ordinal = before.findOrdinalById(column.id());
-      int namesakeOrdinal = before.resolveOrdinal(column.name());
-      if (namesakeOrdinal >= 0 && namesakeOrdinal != ordinal) {
-        return false;
-      } else if (ordinal >= 0
-          && (ordinal < previousOrdinal
-              || !preservesValues(before.columns().get(ordinal), column))) {
-        return false;
-      } else if (ordinal < 0 && column.autoIncrement()) {
-        return false;
-      }
-      previousOrdinal = Math.max(previousOrdinal, ordinal);
-    }
-    return !changesPrimaryKey()
-        && target.indexes().stream()
-            .filter(IndexDefinition::isUnique)
-            .allMatch(index ->
-                before.indexes().stream()
-                    .anyMatch(old -> old.isUnique() && old.parts().equals(index.parts())));
+  AlterEffects getEffects() {
+    return new AlterEffects(source.version().definition(), target, converter);
   }
 
-  private static boolean preservesValues(Column before, Column after) {
-    return TypeConversion.isWidening(before.type(), after.type())
-        && Objects.equals(before.type().findCollator(), after.type().findCollator())
-        && (after.nullable() || !before.nullable());
-  }
-
-  /** Returns whether the rows get other primary keys, and so every index gets other entries. */
   boolean changesPrimaryKey() {
-    return !hasSameKeys(
-        requireNonNull(source.version().definition().findPrimaryKey()),
-        requireNonNull(target.findPrimaryKey()));
+    return getEffects().changesPrimaryKey();
   }
 
   /**
@@ -103,7 +65,7 @@ record AlterPlan(
     }
     for (IndexDefinition index : TableLayout.getSecondaryIndexes(target)) {
       for (SecondaryIndex existing : source.indexes()) {
-        if (hasSameKeys(existing.definition(), index)
+        if (getEffects().hasSameKeys(existing.definition(), index)
             && (existing.definition().isUnique() || !index.isUnique())
             && !reusable.containsValue(existing)) {
           reusable.put(index.name(), existing);
@@ -112,15 +74,5 @@ record AlterPlan(
       }
     }
     return reusable;
-  }
-
-  private boolean hasSameKeys(IndexDefinition before, IndexDefinition after) {
-    TableDefinition definition = source.version().definition();
-    return before.parts().equals(after.parts())
-        && after.parts().stream()
-            .allMatch(part ->
-                converter.preservesEncoding(part.columnId())
-                    && KeyCodec.isSearchable(definition, before, part)
-                        == KeyCodec.isSearchable(target, after, part));
   }
 }

@@ -279,7 +279,7 @@ public final class RowStore {
         plan.changesPrimaryKey()
             ? new TableLayout.Rekeying(source.rows(), map.createKeyspace())
             : null;
-    if (!alter.isRename() && plan.preservesTransactions()) {
+    if (!alter.isRename() && plan.getEffects().preservesTransactions()) {
       transactionConverters.put(alter.name(), plan.converter());
     }
     replaceLayout(
