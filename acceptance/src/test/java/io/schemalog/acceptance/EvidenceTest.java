@@ -102,6 +102,9 @@ final class EvidenceTest {
   @Test
   void exitedReaderIsRememberedUntilForgotten() throws Exception {
     cluster.execute("orders", "CREATE TABLE watched (id INT PRIMARY KEY, a INT)");
+    // The age of the events that the reader passes is no part of its later lag.
+    Thread.sleep(Duration.ofSeconds(3));
+    long readStartMillis = System.currentTimeMillis();
     run("stream", "--name", "ledger", "--tables", "watch*", "--from", "earliest", "--until", "now");
     run("stream", "--from", "earliest", "--until", "now");
     TestCluster.waitUntil(
@@ -154,7 +157,8 @@ final class EvidenceTest {
                 .readTree(run("status", "--json"))
                 .at("/readers/0/lag_seconds")
                 .asDouble())
-        .isPositive();
+        .isPositive()
+        .isLessThan((System.currentTimeMillis() - readStartMillis) / 1e3);
 
     try (ChangeStreamReader reader =
         ChangeStreamReader.open(cluster.getDirectory().path(), new ReaderOptions("ledger"))) {

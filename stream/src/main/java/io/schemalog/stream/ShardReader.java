@@ -81,9 +81,11 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   void stop() {
     stopped = true;
-    if (subscribed) {
+    if (subscribed && cursor.isAtEnd()) {
       // A finished shard has no connection by the time its last events are polled.
-      sendCredit(cursor.isAtEnd() ? cursor.getEndIndex() : window.getPolledIndex());
+      sendCredit(Credit.NONE_UNPOLLED, cursor.getEndIndex());
+    } else if (subscribed) {
+      sendCredit();
     }
     disconnect();
   }
@@ -200,14 +202,14 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   }
 
   void sendCredit() {
-    sendCredit(window.getPolledIndex());
+    sendCredit(window.getOldestUnpolledMillis(), window.getPolledIndex());
   }
 
-  private void sendCredit(long polledIndex) {
+  private void sendCredit(long oldestUnpolledMillis, long polledIndex) {
     ticksSinceCredit = 0;
     if (connection != null && !cursor.needsPrimary()) {
       connection.send(
-          new Credit(group.getCreditLimit(window), window.getOldestUnpolledMillis(), polledIndex));
+          new Credit(group.getCreditLimit(window), oldestUnpolledMillis, polledIndex));
     }
   }
 
