@@ -192,7 +192,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
                       formatComment(
                           "not repaired in table " + difference.table() + ": " + conflict)));
         }
-        repair.losses().forEach(loss -> lines.add(formatComment("discards the data of " + loss)));
+        repair.losses().forEach(loss -> lines.add(formatComment(loss)));
         if (repair.statement() != null) {
           lines.add(repair.statement() + ";");
         }

@@ -4,6 +4,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.value.TypeConversion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * file's. Columns are matched by name, and then by the renames that their lineages record.
  *
  * @param statement null if the structures are equal
- * @param losses the tables and columns whose data the statement discards
+ * @param losses describes each table or column whose data the statement discards or can change
  */
 public record TableRepair(@Nullable String statement, List<String> losses) {
   /** A null definition is an absent table. */
@@ -28,15 +29,30 @@ public record TableRepair(@Nullable String statement, List<String> losses) {
     }
     String name = SqlText.quoteIdentifier(table);
     if (intended == null) {
-      return new TableRepair("DROP TABLE " + name, List.of("table " + name));
+      return new TableRepair("DROP TABLE " + name, List.of("discards the data of table " + name));
     }
     TableDefinition aligned = alignIds(actual, intended);
     List<String> clauses = AlterClauses.listClauses(actual, aligned);
     return new TableRepair(
         clauses.isEmpty() ? null : "ALTER TABLE " + name + " " + String.join(", ", clauses),
-        ColumnMapping.matchById(actual, aligned).listDroppedColumns().stream()
-            .map(column -> "column " + name + "." + SqlText.quoteIdentifier(column.name()))
-            .toList());
+        listLosses(name, actual, aligned));
+  }
+
+  private static List<String> listLosses(
+      String quotedTable, TableDefinition actual, TableDefinition aligned) {
+    List<String> losses = new ArrayList<>();
+    for (Column column : actual.columns()) {
+      String name = "column " + quotedTable + "." + SqlText.quoteIdentifier(column.name());
+      Column target = aligned.findColumnById(column.id());
+      if (target == null) {
+        losses.add("discards the data of " + name);
+      } else if (!TypeConversion.isWidening(column.type(), target.type())) {
+        losses.add(
+            "narrows %s from %s to %s, which can round or convert its values"
+                .formatted(name, column.type().toSql(), target.type().toSql()));
+      }
+    }
+    return losses;
   }
 
   /** Describes how {@code actual} differs from {@code intended}, one line for each difference. */
