@@ -208,8 +208,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private void sendCredit(long oldestUnpolledMillis, long polledIndex) {
     ticksSinceCredit = 0;
     if (connection != null && !cursor.needsPrimary()) {
-      connection.send(
-          new Credit(group.getCreditLimit(window), oldestUnpolledMillis, polledIndex));
+      connection.send(new Credit(group.getCreditLimit(window), oldestUnpolledMillis, polledIndex));
     }
   }
 

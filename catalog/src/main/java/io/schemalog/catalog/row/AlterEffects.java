@@ -51,8 +51,7 @@ public record AlterEffects(TableDefinition source, TableDefinition target, RowCo
   /** Returns whether the rows get other primary keys, and so every index gets other entries. */
   public boolean changesPrimaryKey() {
     return !hasSameKeys(
-        requireNonNull(source.findPrimaryKey()),
-        requireNonNull(target.findPrimaryKey()));
+        requireNonNull(source.findPrimaryKey()), requireNonNull(target.findPrimaryKey()));
   }
 
   /** Returns whether every row has the same entry in both indexes. */

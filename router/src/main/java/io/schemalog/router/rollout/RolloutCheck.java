@@ -39,7 +39,10 @@ import org.jspecify.annotations.Nullable;
  * @param affected the tables and columns that the statements drop, rename or narrow
  */
 record RolloutCheck(
-    List<String> notes, boolean isBreaking, ColumnAlignment alignment, List<UsageSubject> affected) {
+    List<String> notes,
+    boolean isBreaking,
+    ColumnAlignment alignment,
+    List<UsageSubject> affected) {
   private static final int MAX_LISTED_CHANGES = 50;
 
   /** Equal for shards on which a script resolves alike. */
@@ -116,7 +119,12 @@ record RolloutCheck(
     Set<UsageSubject> affected = new LinkedHashSet<>();
     groups.forEach((group, members) ->
         resolveScript(
-            group.script(), members, context.scheduler().now(), breakingChanges, rollbacks, affected));
+            group.script(),
+            members,
+            context.scheduler().now(),
+            breakingChanges,
+            rollbacks,
+            affected));
     List<String> notes = new ArrayList<>();
     addNotes("breaking", breakingChanges, notes);
     addNotes("incompatible", rollbacks, notes);
@@ -125,7 +133,10 @@ record RolloutCheck(
         plan.scriptsByShard().size() == context.shardCount()
             || plan.spec().origin() == RolloutSpec.Origin.REVERT;
     return new RolloutCheck(
-        notes, !breakingChanges.isEmpty(), coversCluster ? alignment.build() : ColumnAlignment.NONE, List.copyOf(affected));
+        notes,
+        !breakingChanges.isEmpty(),
+        coversCluster ? alignment.build() : ColumnAlignment.NONE,
+        List.copyOf(affected));
   }
 
   private static void addNotes(String label, Set<String> changes, List<String> notes) {
