@@ -88,7 +88,8 @@ public final class RolloutCommand {
           int pauseAfter,
       @Option(
               names = "--allow-breaking",
-              description = "Allows drops, renames, narrowing and new required columns.")
+              description =
+                  "Allows drops, truncation, renames, reordering, narrowing and new required columns.")
           boolean allowBreaking,
       @Option(
               names = "--keep-old-names",
