@@ -70,6 +70,8 @@ final class RollingRestartTest {
         cluster.getNodes().findProcess(NodeName.router(1)).orElseThrow().destroy();
         TestCluster.waitUntil("router1 refuses connections", () -> !acceptsConnections(cluster, 1));
         statement.execute("COMMIT");
+        // An error that was sent meanwhile would never reach the application.
+        Thread.sleep(200);
         assertThatThrownBy(() -> statement.execute("UPDATE counter SET total = 2 WHERE id = 0"))
             .isInstanceOfSatisfying(
                 SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(SERVER_SHUTDOWN));

@@ -28,7 +28,10 @@ public final class ConnectionDrainer extends ChannelInboundHandlerAdapter {
     this.transactionDeadlineNanos = System.nanoTime() + transactionTimeout.toNanos();
   }
 
-  /** Starts to end {@code channel}; a transaction is rolled back after its timeout. Thread-safe. */
+  /**
+   * Starts to end {@code channel}; an idle one or a transaction ends after the timeout.
+   * Thread-safe.
+   */
   public static void drainConnection(Channel channel, Duration transactionTimeout) {
     channel.eventLoop().execute(new ConnectionDrainer(channel, transactionTimeout)::pollConnection);
   }
@@ -48,20 +51,23 @@ public final class ConnectionDrainer extends ChannelInboundHandlerAdapter {
       installed = true;
       channel.pipeline().addBefore(commands.name(), null, this);
     }
-    if (channel.isOpen() && !tryEndConnection()) {
+    // Connector/J discards input that precedes its command, so an early error would be lost.
+    if (channel.isOpen() && !ended && !(hasTimedOut() && tryEndConnection())) {
       scheduleTask(this::pollConnection, POLL_INTERVAL_MILLIS);
     }
   }
 
   private boolean tryEndConnection() {
     CommandHandler commands = channel.pipeline().get(CommandHandler.class);
-    if (!ended
-        && commands != null
-        && commands.trySendShutdownError(System.nanoTime() - transactionDeadlineNanos >= 0)) {
+    if (!ended && commands != null && commands.trySendShutdownError(hasTimedOut())) {
       ended = true;
       scheduleTask(channel::close, CLOSE_DELAY_MILLIS);
     }
     return ended;
+  }
+
+  private boolean hasTimedOut() {
+    return System.nanoTime() - transactionDeadlineNanos >= 0;
   }
 
   private void scheduleTask(Runnable task, long delayMillis) {
