@@ -48,3 +48,34 @@ servers for 10 s. The table has the worst second's read p99; `docs/failover-late
 Neither had a failed request, a wrong answer or a lost write. The slowest write of the new build took 1,163 after the kill, 733 after the cut, 569 after the pause and
 1,020 after the power loss. **The kill got worse.** It was the first failover of JVMs that had carried load for a minute, against several minutes for the old ones,
 but that cause was not established.
+
+## The full load
+
+`docs/performance.md` has the figures of the 20-minute run (d62201a), of 0.2.0 and of the packed default.
+
+- The datagrams pay at this size: the median router's read p99 was 20, against 38 for 0.2.0. The quarter's 384 connections had hidden that.
+- One router had a p99 of 483, and its generator a send delay of 14 at p99 against 1.5 elsewhere. The plot shows one episode from 640 to 770 s. Its machine's
+  steal time stayed under 10% over the whole run, so the cause is not established.
+- Three shards had an unplanned election 22 to 25 s into the cold warm-up, and none in the measured 20 minutes. All 16 kills happened.
+- 0.2.0 measured 49 here and 61 in its own release, with the old generator.
+- The result files exceeded the size of one transfer, and one machine missed its first command. Neither lost data this time.
+
+**Packed servers failed at full size**, on 12 machines:
+
+| Settings | Read p50 / p99 | Failed | Cores | Packets/s of a server's machine |
+|---|---|---|---|---|
+| Default | 26 / 1,114 | 0 | 30 + 30 | 49,500 |
+| `server_threads: 2`, `batch_window: 2ms`, `stream_batch_delay: 35ms`, after a restart | 51 / 8,847 | 128,231 | 25 + 28 | 32,300 |
+
+No answer was wrong and no write was lost. One of the twelve machines had 46% and then 39% steal time, and in the second run another had 34%. Each holds a quarter
+of the shards' servers, so these runs cannot separate the layout from those machines. But the median was already 26: the tunnel carried more than three times a separate server's machine's
+packets. Fewer packets with fewer loops did not help, so the loops may be a second limit. Not tried: relayed reads or the read index instead of witnesses, compression of
+the streams' trunks, and 24 machines.
+
+## What is left
+
+| Miss | Measured limit | Next step |
+|---|---|---|
+| Reads at 2.4x the floor | Unconfirmed reads, which need a lease, were a fifth faster at a quarter size; machines with steal time decide the rest | Hedge a slow primary by reading both replicas at the hedge delay, not after 100 ms |
+| Writes at 3.4x | Two round trips and a sync, over TCP | Datagrams for writes |
+| 119 cores | 2.15 wake-ups of a server a request, at about 100 µs each (`cold-path.md`) | Only packing removes them |
