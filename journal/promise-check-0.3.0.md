@@ -56,11 +56,16 @@ The machine's load average was 60 to 125 on 32 cores, so latencies say little. E
 | Schema changes, counted on each shard | 4,713 | 5,887 |
 | Wrong answers, lost or repeated writes | 0 | 0 |
 
+The check was repeated on `7d303cf`, both layouts side by side. The default layout, with `tls: always`, had no violation in
+446,959 requests, 61 faults and 3,716 schema changes. The packed run ended after 408,961 requests and 28 faults: the recorder
+restored a disk from before `cluster replace`, which the server rightly refused, and had no step to empty it.
+Its record has not passed the checkers, so the packed layout is unchecked on this commit.
+
 ## Findings
 
 - **One shard's backlog shed other shards' statements**, against [limits](../docs/limits.md#overload). With 160 writers on shard 0,
   up to 45% of shard 1's reads in a second got 9004. None had an effect. Fixed in `dc9c3ba`; see [overload](overload.md).
-  The same fault then shed only shard 0's writes.
+  The same fault then shed no read, and no update of another shard.
 - **A lagging replica serves a renamed column**, where the manual said that it serves only columns that a change left alone.
   The checker first reported 36 such rows. They are old rows under the current names, matched by column id, which is the
   design; the manual and the checker now say so.
