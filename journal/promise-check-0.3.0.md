@@ -59,7 +59,9 @@ The machine's load average was 60 to 125 on 32 cores, so latencies say little. E
 The check was repeated on `7d303cf`, both layouts side by side. The default layout, with `tls: always`, had no violation in
 446,959 requests, 61 faults and 3,716 schema changes. The packed run ended after 408,961 requests and 28 faults: the recorder
 restored a disk from before `cluster replace`, which the server rightly refused, and had no step to empty it.
-Its record has not passed the checkers, so the packed layout is unchecked on this commit.
+After a restart with that directory emptied, its requests, views and histories had no violation. Both consumers' saved output lacks
+events of two shards, probably because an aborted first attempt at that recovery advanced their checkpoints and discarded their
+output. So resuming is unconfirmed for the packed layout on this commit.
 
 ## Findings
 
