@@ -3,7 +3,6 @@ package io.schemalog.launcher;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.admin.ProcessRequest;
-import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -17,7 +16,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +33,6 @@ import java.util.function.IntConsumer;
  * through {@code run/NODE.pid}, so separate commands can start and stop it.
  */
 public final class LocalCluster {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration EXEC_TIMEOUT = Duration.ofMinutes(1);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
@@ -95,6 +92,9 @@ public final class LocalCluster {
     List<NodeName> unhosted = stopped.stream().filter(node -> !hosted.containsKey(node)).toList();
     // All at first, so that a busy port does not leave some nodes running.
     unhosted.forEach(this::requirePortsFree);
+    // A process that has just started binds its servers' addresses one after another.
+    hosted.forEach(
+        (node, process) -> NodePorts.waitUntilListening(directory.config().getNode(node), process));
     PackedServers.applyAction(directory, ProcessRequest.Action.START, hosted);
     AtomicInteger listeningCount = new AtomicInteger(nodes.size() - unhosted.size());
     Futures.forEachConcurrently(
@@ -340,20 +340,17 @@ public final class LocalCluster {
   }
 
   private void waitUntilListening(NodeName node, Process process) {
-    Address address = directory.config().getNode(node).transportAddress();
-    while (process.isAlive()) {
-      try (Socket socket = new Socket()) {
-        socket.connect(address.resolve());
-        if (runFiles.findStopReason(node).isPresent()) {
-          throw createExitException(node);
-        }
-        return;
-      } catch (IOException _) {
-        Futures.sleep(POLL_INTERVAL.multipliedBy(2));
-      }
+    if (!NodePorts.waitUntilListening(directory.config().getNode(node), process.toHandle())) {
+      throw new LaunchException(
+          node
+              + " exited with status "
+              + process.onExit().join().exitValue()
+              + "; see "
+              + getLogFile(node));
     }
-    throw new LaunchException(
-        node + " exited with status " + process.exitValue() + "; see " + getLogFile(node));
+    if (runFiles.findStopReason(node).isPresent()) {
+      throw createExitException(node);
+    }
   }
 
   private void sendSignal(NodeName node, String signal) {

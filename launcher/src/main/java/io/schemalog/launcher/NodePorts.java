@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 
 /** Checks that a node can listen on this machine, before anything is written or started. */
@@ -50,6 +51,19 @@ public final class NodePorts {
     for (int offset = 0; offset < NodeConfig.getPortCount(node.name()); offset++) {
       waitUntilFree(node, new Address(first.host(), first.port() + offset));
     }
+  }
+
+  /** Waits until {@code node} accepts connections, and returns false if its process exits first. */
+  static boolean waitUntilListening(NodeConfig node, ProcessHandle process) {
+    while (process.isAlive()) {
+      try (Socket socket = new Socket()) {
+        socket.connect(node.transportAddress().resolve());
+        return true;
+      } catch (IOException _) {
+        Futures.sleep(POLL_INTERVAL.multipliedBy(2));
+      }
+    }
+    return false;
   }
 
   /** A killed process holds its sockets for a moment after it has stopped looking alive. */
