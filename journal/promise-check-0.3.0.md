@@ -79,3 +79,11 @@ output. So resuming is unconfirmed for the packed layout on this commit.
 Prepared statements and other drivers; several machines; power loss and damaged bytes; `--transaction-mode multi`; two faults that
 overlap by chance; `rollout cancel`; pruning under load; and, when packed, partitions of trunks that several shards share, since only
 shard 0 had relays.
+
+## The packed run again
+
+With the recorder corrected, the packed layout on `f4350fc` had no violation in 230,773 requests, 28 faults and 29 consumer runs.
+
+`bench faults` had none in 30 minutes and 391 faults on `4942385`, or in 10 minutes and 132 faults on `f4350fc`. In the packed layout it then
+reported no progress: after a process was killed, the launcher asked the new process to start a second server before that server's address was
+bound. The launcher now waits for the address (`38800c3`).

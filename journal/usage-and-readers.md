@@ -55,3 +55,13 @@ Keeping the whole `SchemaHistory` for a year was rejected: pruning rebuilds it, 
 on its floor. A redo log needs a baseline of every table, which eviction must maintain. The timeline is an undo log instead.
 Each pruned change keeps the versions that it replaced, the current schema is the baseline, eviction drops the head, and only
 superseded definitions cost memory. A change adds one entry to a persistent tree. A lookup scans, off the event loop.
+
+## Before and after, alternating
+
+`benchmarks/rollout-load.sh` with 4 shards and 2 routers at 8,000 queries/s on an idle machine, 25 s a run. The first commit precedes aliases,
+transactions across changes and this recording; other work, some of it on speed, also lies between the two.
+
+| Commit | Read p99, ms | Write p99, ms | Routers' millicores |
+|---|---|---|---|
+| `f672a6f` | 2.7, 2.3, 2.5 | 5.5, 4.7, 4.6 | 912, 849, 830 |
+| `f4350fc` | 2.2, 2.5, 2.4 | 4.7, 4.7, 4.5 | 771, 784, 834 |
