@@ -97,6 +97,22 @@ final class BenchTest {
   }
 
   @Test
+  void reportsPoolTimeoutsApartFromFailures() {
+    String report =
+        cluster
+            .runCommand(
+                "bench run --rate 20000 --connections 2 --pool-size 2 --pool-timeout 20ms --warm-up 0s --duration 2s"
+                    .split(" "))
+            .requireSuccess();
+
+    assertThat(report)
+        .containsPattern("pool timeouts +[1-9]")
+        .containsPattern("failed requests +0\n")
+        .containsPattern("attempts, without the wait for a connection +[1-9]")
+        .containsPattern("tables audited for lost writes +80\n");
+  }
+
+  @Test
   void detectsWrongValueInTable() throws Exception {
     cluster.execute("orders:0", "UPDATE orders_0000 SET buyer_id = buyer_id + 1");
     try {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,6 +69,14 @@ final class RunCommand implements Callable<Integer> {
   private int poolSize = ClientSettings.CAPPED_POOL;
 
   @Option(
+      names = "--pool-timeout",
+      paramLabel = "DURATION",
+      description =
+          "Refuses a request that waits this long for a connection, and counts it apart from"
+              + " failures and latencies (default: it waits until its own timeout).")
+  private @Nullable Duration poolTimeout;
+
+  @Option(
       names = "--no-overload-retry",
       description = "Counts a request that gets error 9004 as failed, instead of retrying it.")
   private boolean skipOverloadRetry;
@@ -110,7 +119,8 @@ final class RunCommand implements Callable<Integer> {
             workload,
             totalRate / share.getCount(),
             threadCount,
-            new ClientSettings(connectionCount, poolSize, !skipOverloadRetry, !skipPrepare),
+            new ClientSettings(
+                connectionCount, poolSize, poolTimeout, !skipOverloadRetry, !skipPrepare),
             changingTableCount,
             0,
             share.getIndex(),

@@ -36,7 +36,7 @@ final class LinearizabilityChecker {
         history.operations.stream()
             .filter(operation ->
                 operation.rowIndex() >= 0 && operation.tableIndex() < writableTableCount)
-            .filter(operation -> operation.outcome() != RequestOutcome.FAILED)
+            .filter(operation -> operation.outcome().mayHaveTakenEffect())
             .collect(Collectors.groupingBy(CompletedOperation::rowIndex));
     operationsByRow.forEach((rowIndex, operations) -> {
       findViolation(operations, state.revisions()[rowIndex])

@@ -92,8 +92,9 @@ final class ConnectionPool {
     }
     dispatching = true;
     for (Operation operation; (operation = waitingOperations.peek()) != null; ) {
-      if (RequestTracker.isPastDeadline(operation)) {
-        tracker.complete(waitingOperations.remove(), RequestOutcome.FAILED);
+      RequestOutcome timeout = tracker.findTimeout(operation);
+      if (timeout != null) {
+        tracker.complete(waitingOperations.remove(), timeout);
         continue;
       }
       LoadSession session = takeIdleSession();

@@ -120,6 +120,7 @@ final class GeneratorThread implements AutoCloseable {
 
   private void resetMeasurement() {
     sendDelays.reset();
+    measurements.getHistogram(Metric.ATTEMPTS).reset();
     startCpuNanos = readCpuNanos();
   }
 
@@ -163,6 +164,7 @@ final class GeneratorThread implements AutoCloseable {
     switch (operation.outcome()) {
       case SUCCEEDED -> answerCount++;
       case FAILED -> measurements.addToCounter(Metric.FAILURES, 1);
+      case POOL_TIMEOUT -> measurements.addToCounter(Metric.POOL_TIMEOUTS, 1);
       case UNKNOWN -> {
         measurements.addToCounter(Metric.FAILURES, 1);
         measurements.addToCounter(Metric.UNKNOWN_WRITES, 1);

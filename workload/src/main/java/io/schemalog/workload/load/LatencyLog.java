@@ -59,6 +59,9 @@ final class LatencyLog {
   }
 
   void record(CompletedOperation operation) {
+    if (operation.outcome() == RequestOutcome.POOL_TIMEOUT) {
+      return;
+    }
     long nanos = operation.completedNanos() - operation.intendedNanos();
     if (operation.outcome() != RequestOutcome.SUCCEEDED) {
       nanos = Math.max(nanos, RequestTracker.REQUEST_TIMEOUT.toNanos());

@@ -139,6 +139,7 @@ final class LoadSession implements ResponseHandler {
   private Operation releaseConnection() {
     Operation finished = requireNonNull(operation);
     operation = null;
+    tracker.onAttemptEnded(finished);
     pool.release(this);
     return finished;
   }

@@ -24,6 +24,10 @@ final class Operation {
 
   @Nullable ConnectionPool pool;
   long intendedNanos;
+
+  /** When the wait for the next attempt's connection began. */
+  long queuedNanos;
+
   long sentNanos;
   int routerIndex;
   int attemptCount;

@@ -92,8 +92,25 @@ final class RequestTracker {
     this.violations = context.violations();
   }
 
-  static boolean isPastDeadline(Operation operation) {
-    return System.nanoTime() - operation.intendedNanos > REQUEST_TIMEOUT.toNanos();
+  /** Returns how {@code operation} ends if it must not wait for a connection any longer. */
+  @Nullable RequestOutcome findTimeout(Operation operation) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - operation.intendedNanos > REQUEST_TIMEOUT.toNanos()) {
+      return RequestOutcome.FAILED;
+    }
+    Duration poolTimeout = clients.poolTimeout();
+    return poolTimeout != null && nowNanos - operation.queuedNanos > poolTimeout.toNanos()
+        ? RequestOutcome.POOL_TIMEOUT
+        : null;
+  }
+
+  /** With a pool timeout, the time on a connection is what shows how the cluster copes. */
+  void onAttemptEnded(Operation operation) {
+    if (clients.poolTimeout() != null) {
+      measurements
+          .getHistogram(Metric.ATTEMPTS)
+          .recordValue((System.nanoTime() - operation.sentNanos) / 1000);
+    }
   }
 
   CompletableFuture<?> openConnections() {
@@ -141,6 +158,7 @@ final class RequestTracker {
 
   void submit(Operation operation) {
     unfinishedCount++;
+    operation.queuedNanos = operation.intendedNanos;
     operation.pool = applications.drawPool(operation);
     int queueIndex = getAdmissionQueueIndex(operation);
     if (admittedCounts[queueIndex] < maxAdmittedPerShard) {
@@ -215,6 +233,7 @@ final class RequestTracker {
 
   private void scheduleRetry(Operation operation) {
     long delayMicros = 500L << Math.min(operation.attemptCount, MAX_BACKOFF_EXPONENT);
+    operation.queuedNanos = System.nanoTime() + delayMicros * 1000;
     loop.getNettyLoop().schedule(() -> submitToPool(operation), delayMicros, TimeUnit.MICROSECONDS);
   }
 

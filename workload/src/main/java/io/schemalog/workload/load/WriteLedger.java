@@ -20,7 +20,7 @@ final class WriteLedger {
   }
 
   void record(CompletedOperation operation) {
-    if (!operation.kind().isWrite() || operation.outcome() == RequestOutcome.FAILED) {
+    if (!operation.kind().isWrite() || !operation.outcome().mayHaveTakenEffect()) {
       return;
     }
     int table = operation.tableIndex();

@@ -8,6 +8,9 @@ public final class Metric {
   /** Reads and writes that succeeded before their timeout, by the second of the answer. */
   public static final String SERVED = "served";
 
+  /** Each attempt's time from its first statement to its last answer or error. */
+  public static final String ATTEMPTS = "attempts, without the wait for a connection";
+
   public static final String SEND_DELAY = "generator send delay";
   public static final String STREAM_LAG = "stream lag";
 
@@ -20,6 +23,7 @@ public final class Metric {
   public static final String GENERATOR_CPU_MICROS = "generator CPU microseconds";
   public static final String ANSWERS = "answers checked";
   public static final String FAILURES = "failed requests";
+  public static final String POOL_TIMEOUTS = "pool timeouts";
   public static final String UNKNOWN_WRITES = "writes with unknown outcome";
 
   public static final String REPEATED_AFTER_SHUTDOWN = "requests repeated after error 1053";
