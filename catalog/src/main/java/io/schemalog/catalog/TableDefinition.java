@@ -132,6 +132,11 @@ public final class TableDefinition {
     return primaryKeyOrdinals;
   }
 
+  /** Returns the first column of the primary key, which the table must have. */
+  public Column getShardingColumn() {
+    return columns.get(primaryKeyOrdinals.getFirst());
+  }
+
   public @Nullable IndexDefinition findPrimaryKey() {
     for (IndexDefinition index : indexes) {
       if (index.kind() == IndexDefinition.Kind.PRIMARY) {

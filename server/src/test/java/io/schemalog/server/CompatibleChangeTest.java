@@ -9,6 +9,7 @@ import io.schemalog.protocol.query.QueryResponse.RolledBack;
 import io.schemalog.protocol.query.QueryResponse.Written;
 import io.schemalog.protocol.query.ReadMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -186,6 +187,35 @@ class CompatibleChangeTest {
     server.applyDdl(ddl);
 
     assertThat(((RolledBack) first.commit()).error()).hasMessageContaining("'account' changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP balance; RENAME COLUMN spare TO balance",
+        "DROP spare; ADD spare INT",
+        "RENAME COLUMN balance TO former; ADD balance INT",
+        "RENAME COLUMN balance TO t; RENAME COLUMN spare TO balance; RENAME COLUMN t TO spare"
+      })
+  void nameThatSeveralChangesGiveToAnotherColumnRollsBack(String changes) {
+    first.begin().queryRows("SELECT balance FROM account WHERE id = 1 FOR UPDATE");
+
+    Arrays.stream(changes.split(";", -1))
+        .forEach(change -> server.applyDdl("ALTER TABLE account " + change));
+
+    assertThat(((RolledBack) first.call("UPDATE account SET balance = 400 WHERE id = 1")).error())
+        .hasMessageContaining("'account' changed");
+  }
+
+  @Test
+  void columnThatIsRenamedAndRenamedBackKeepsTheTransaction() {
+    first.begin().queryRows("SELECT balance FROM account WHERE id = 1 FOR UPDATE");
+    server.applyDdl("ALTER TABLE account RENAME COLUMN balance TO amount");
+    first.write("UPDATE account SET amount = 11 WHERE id = 1");
+    server.applyDdl("ALTER TABLE account RENAME COLUMN amount TO balance");
+
+    assertThat(first.queryRows("SELECT balance FROM account WHERE id = 1")).containsExactly("11");
+    assertThat(first.commit()).isInstanceOf(Written.class);
   }
 
   /**

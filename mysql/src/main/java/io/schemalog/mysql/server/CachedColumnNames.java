@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import org.jspecify.annotations.Nullable;
@@ -10,26 +11,23 @@ import org.jspecify.annotations.Nullable;
  * would be mislabelled without any error. An unknown client is assumed to do the same.
  */
 final class CachedColumnNames {
-  private @Nullable ResultLayout layout;
+  /** A digest, so that a statement's memory does not depend on the width of its result. */
+  private @Nullable Fingerprint namesDigest;
 
   /** {@code declared} is what the reply to the prepare declared, if anything. */
   CachedColumnNames(@Nullable ResultLayout declared) {
-    this.layout = declared;
+    this.namesDigest = declared == null ? null : declared.getNamesDigest();
   }
 
   /** Throws a retryable error unless the client would label {@code result} correctly. */
   void checkResult(ResultLayout result) {
-    if (result.equals(layout)) {
-      return;
-    }
-    if (layout != null && !layout.getNames().equals(result.getNames())) {
+    if (namesDigest == null) {
+      namesDigest = result.getNamesDigest();
+    } else if (!namesDigest.equals(result.getNamesDigest())) {
       throw new SqlException(
           SqlError.SCHEMA_MISMATCH,
-          "The result's columns changed from %s to %s; prepare the statement again"
-              .formatted(layout.getNames(), result.getNames()));
-    }
-    if (layout == null) {
-      layout = result;
+          "The result's columns changed to %s; prepare the statement again"
+              .formatted(result.getNames()));
     }
   }
 }

@@ -1,9 +1,12 @@
 package io.schemalog.mysql.server;
 
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a result set with their encoded definitions. Immutable, and independent of the
@@ -20,6 +23,9 @@ public final class ResultLayout {
   private final List<ColumnType> types;
   private final byte[][] utf8Definitions;
 
+  /** Computed at its first use, by any thread. */
+  private @Nullable Fingerprint namesDigest;
+
   public ResultLayout(List<ResultField> fields) {
     this.fields = List.copyOf(fields);
     this.names = fields.stream().map(ResultField::name).toList();
@@ -33,6 +39,17 @@ public final class ResultLayout {
 
   public List<ColumnType> getTypes() {
     return types;
+  }
+
+  Fingerprint getNamesDigest() {
+    Fingerprint digest = namesDigest;
+    if (digest == null) {
+      ByteWriter writer = new ByteWriter(256);
+      names.forEach(writer::writeString);
+      digest = Fingerprint.digest(writer.toByteArray());
+      namesDigest = digest;
+    }
+    return digest;
   }
 
   static void writeParameters(PacketWriter writer, int parameterCount) {

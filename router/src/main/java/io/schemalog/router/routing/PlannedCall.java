@@ -88,9 +88,7 @@ abstract class PlannedCall extends ShardCall {
       return null;
     }
     if (!query.routesAlike(routedWith, definition)) {
-      return new SqlException(
-          SqlError.SCHEMA_MISMATCH,
-          "The primary key of table '" + query.tableName() + "' differs between shards");
+      return RoutingErrors.createKeyMismatch(query.tableName());
     }
     return PositionalInserts.isPositional(query, definition)
         ? PositionalInserts.findOrderMismatch(

@@ -52,6 +52,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     }
     Route route;
     try {
+      definition = chooseRoutingDefinition(definition);
       route = query.route(definition, context.settings().shardCount());
     } catch (SqlException e) {
       failAfterRefresh(e);
@@ -72,6 +73,26 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       case CallOutcome.Unplannable failure -> explainFailure(failure);
       case CallOutcome.Misrouted(SqlException error) -> failAfterRefresh(error);
     }
+  }
+
+  /**
+   * While the sharding column is being renamed, only some shards' definitions can route a query.
+   *
+   * @throws SqlException if the name of their sharding column is another column's in {@code first}
+   */
+  private TableDefinition chooseRoutingDefinition(TableDefinition first) {
+    if (query.bindsShardingColumn(first)) {
+      return first;
+    }
+    for (TableDefinition other : context.view().listDefinitions(query.tableName())) {
+      if (query.bindsShardingColumn(other)) {
+        if (first.resolveOrdinal(other.getShardingColumn().name()) >= 0) {
+          throw RoutingErrors.createKeyMismatch(query.tableName());
+        }
+        return other;
+      }
+    }
+    return first;
   }
 
   private int chooseAnyShard() {

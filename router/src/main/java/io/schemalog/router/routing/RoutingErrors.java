@@ -35,6 +35,12 @@ public final class RoutingErrors {
         : error;
   }
 
+  static SqlException createKeyMismatch(String table) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "The primary key of table '" + table + "' differs between shards");
+  }
+
   static SqlException createNoPrimary(int shard) {
     return new SqlException(
         SqlError.NO_PRIMARY,

@@ -1,7 +1,14 @@
 package io.schemalog.router.routing;
 
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.ColumnConflict;
+import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.sql.query.ColumnReferences;
+import io.schemalog.sql.query.Query;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,9 +54,12 @@ public final class Transaction {
     }
   }
 
+  private record TableUse(int shard, String table, TableDefinition definition) {}
+
   private final LongSupplier idGenerator;
   private final ReadMode readMode;
   private final Map<Integer, Branch> branches = new TreeMap<>();
+  private final Set<TableUse> tableUses = new HashSet<>();
   private boolean ended;
 
   Transaction(LongSupplier idGenerator, ReadMode readMode) {
@@ -99,5 +109,28 @@ public final class Transaction {
       branches.remove(shard);
       branch.rollBack();
     }
+  }
+
+  /**
+   * Records that {@code query} runs on {@code definition}, and returns a name in it that meant
+   * another column on an earlier statement's shard. Each server checks this within its own shard.
+   */
+  @Nullable String recordTableUse(int shard, Query query, TableDefinition definition) {
+    tableUses.add(new TableUse(shard, query.tableName(), definition));
+    for (TableUse earlier : tableUses) {
+      if (earlier.shard == shard || !earlier.table.equals(query.tableName())) {
+        continue;
+      }
+      for (ColumnConflict conflict :
+          ColumnCorrespondence.between(definition, earlier.definition).getConflicts()) {
+        ColumnReferences references = query.getColumnReferences();
+        Column column = conflict.column();
+        if ((references.includesAll() || references.names().stream().anyMatch(column::hasName))
+            && earlier.definition.columns().stream().anyMatch(column::sharesNameWith)) {
+          return column.name();
+        }
+      }
+    }
+    return null;
   }
 }

@@ -1,7 +1,10 @@
 package io.schemalog.router.routing;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.sql.query.Query;
 import java.util.function.Consumer;
 
 /**
@@ -10,7 +13,7 @@ import java.util.function.Consumer;
  */
 final class TransactionStatement extends PlannedCall {
   private final Transaction transaction;
-  private final boolean needsCommit;
+  private final Query query;
 
   TransactionStatement(
       ShardClient shard,
@@ -20,7 +23,7 @@ final class TransactionStatement extends PlannedCall {
       Consumer<CallOutcome> listener) {
     super(shard, part, deadlineNanos, listener);
     this.transaction = transaction;
-    this.needsCommit = part.query().kind() != PlanKind.SELECT;
+    this.query = part.query();
   }
 
   @Override
@@ -31,7 +34,7 @@ final class TransactionStatement extends PlannedCall {
       failAsLost();
       return;
     }
-    ServerLink primary = updatePlan() ? findWritablePrimary() : null;
+    ServerLink primary = updatePlan() && checkColumnNames() ? findWritablePrimary() : null;
     if (primary != null) {
       long id = (branch == null ? transaction.beginBranch(shard, primary) : branch).id;
       sendToPrimary(
@@ -50,7 +53,7 @@ final class TransactionStatement extends PlannedCall {
         || response instanceof QueryResponse.Written
         || response instanceof QueryResponse.Failed) {
       branch.established = true;
-      branch.needsCommit |= needsCommit;
+      branch.needsCommit |= query.kind() != PlanKind.SELECT;
     }
     super.handleResponse(source, response);
   }
@@ -63,6 +66,24 @@ final class TransactionStatement extends PlannedCall {
   @Override
   void onFinished() {
     transaction.discardUnestablishedBranch(shard.getNumber());
+  }
+
+  /**
+   * Fails the statement and returns false if a name in it meant another column on another shard.
+   */
+  private boolean checkColumnNames() {
+    String name =
+        shard.getContext().settings().allowsMultiShardWrites()
+            ? transaction.recordTableUse(shard.getNumber(), query, getPlan().definition())
+            : null;
+    if (name != null) {
+      fail(
+          new SqlException(
+              SqlError.SCHEMA_MISMATCH,
+              "The transaction was rolled back because '%s' of table '%s' is not the same column on all its shards"
+                  .formatted(name, query.tableName())));
+    }
+    return name == null;
   }
 
   private void failAsLost() {

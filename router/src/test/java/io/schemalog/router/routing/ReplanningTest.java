@@ -14,6 +14,8 @@ import io.schemalog.protocol.query.QueryResponse;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The router's side of the guard, with notifications withheld. */
 class ReplanningTest {
@@ -84,14 +86,66 @@ class ReplanningTest {
   void aRowIsNeverRoutedByAnotherShardsKey() {
     fixture.apply(1, "DROP TABLE item");
     fixture.apply(1, "CREATE TABLE item (id INT, a INT PRIMARY KEY)");
-    long key =
-        IntStream.iterate(1, next -> next + 1)
-            .filter(next -> ShardHash.computeShard((long) next, ColumnType.INT, 2) == 1)
-            .findFirst()
-            .orElseThrow();
+
     assertFailed(
-        fixture.execute(Target.DEFAULT, "INSERT INTO item (id, a) VALUES (" + key + ", 1)"),
+        fixture.execute(Target.DEFAULT, "INSERT INTO item (id, a) VALUES (" + findKey(1) + ", 1)"),
         SqlError.SCHEMA_MISMATCH);
     assertThat(fixture.getServer(1, 0).requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE item SET a = 1 WHERE %s = %d",
+        "INSERT INTO item (%s, a) VALUES (%d, 1)",
+        "SELECT a FROM item WHERE %s = %d"
+      })
+  void eachShardTakesItsOwnNameOfARenamedShardingColumn(String template) {
+    fixture.apply(0, "ALTER TABLE item RENAME COLUMN id TO code");
+
+    assertThat(fixture.execute(Target.DEFAULT, template.formatted("id", findKey(1)))).isNotDone();
+    fixture.getServer(1, 0).takeExecute();
+    assertThat(fixture.execute(Target.DEFAULT, template.formatted("code", findKey(0)))).isNotDone();
+    primary.takeExecute();
+    assertFailed(
+        fixture.execute(Target.DEFAULT, template.formatted("id", findKey(0))),
+        SqlError.SCHEMA_MISMATCH);
+    assertFailed(
+        fixture.execute(Target.DEFAULT, template.formatted("code", findKey(1))),
+        SqlError.SCHEMA_MISMATCH);
+  }
+
+  @Test
+  void aWriteByAShardingColumnWhoseNameWasSwappedIsRetryable() {
+    fixture.apply(0, "ALTER TABLE item RENAME COLUMN id TO a, RENAME COLUMN a TO id");
+
+    assertFailed(
+        fixture.execute(Target.DEFAULT, "DELETE FROM item WHERE id = " + findKey(1)),
+        SqlError.SCHEMA_MISMATCH);
+  }
+
+  @Test
+  void aNameMeansOneColumnOnAllShardsOfATransaction() {
+    RoutingFixture multi = new RoutingFixture("read_index", "multi");
+    multi.apply(0, "ALTER TABLE item ADD b INT");
+    multi.apply(1, "ALTER TABLE item ADD b INT");
+    multi.apply(1, "ALTER TABLE item DROP a, RENAME COLUMN b TO a");
+    Transaction transaction = multi.router.beginTransaction(/* isReadCommitted= */ false);
+    multi.execute(PRIMARY, transaction, "SELECT a FROM item FOR UPDATE");
+    multi.getServer(0, 0).respondWithNoRows(multi.getServer(0, 0).takeExecute());
+
+    multi.execute(new Target(1, false), transaction, "SELECT id FROM item");
+    multi.getServer(1, 0).respondWithNoRows(multi.getServer(1, 0).takeExecute());
+    assertFailed(
+        multi.execute(new Target(1, false), transaction, "UPDATE item SET a = 400"),
+        SqlError.SCHEMA_MISMATCH);
+    assertThat(transaction.isEnded()).isTrue();
+  }
+
+  private static long findKey(int shard) {
+    return IntStream.iterate(1, next -> next + 1)
+        .filter(next -> ShardHash.computeShard((long) next, ColumnType.INT, 2) == shard)
+        .findFirst()
+        .orElseThrow();
   }
 }

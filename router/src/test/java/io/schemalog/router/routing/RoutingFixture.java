@@ -47,6 +47,10 @@ final class RoutingFixture {
   }
 
   RoutingFixture(String primaryReadMode) {
+    this(primaryReadMode, "single");
+  }
+
+  RoutingFixture(String primaryReadMode, String transactionMode) {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       NodeName.serversOf(shard)
           .forEach(name -> servers.put(name, new ScriptedQueryServer(loop, name)));
@@ -60,6 +64,7 @@ final class RoutingFixture {
             SHARD_COUNT,
             Settings.DEFAULTS
                 .with("query_timeout", "10s")
+                .with("transaction_mode", transactionMode)
                 .with("primary_read_mode", primaryReadMode));
     router =
         new QueryRouter(

@@ -2,6 +2,7 @@ package io.schemalog.server.query;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
@@ -16,7 +17,6 @@ import io.schemalog.server.storage.WriteSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,7 +50,10 @@ final class OpenTransaction {
   private final RouterConnection connection;
   private final long id;
   private final Reservation memory;
-  private final Set<String> usedTables = new HashSet<>();
+
+  /** For each table that a statement has used, the definitions that statements ran on. */
+  private final Map<String, List<TableDefinition>> usedTables = new HashMap<>();
+
   private final List<TableWrites> tableWrites = new ArrayList<>();
   private final List<LockTable.RowLock> locks = new ArrayList<>();
 
@@ -177,11 +180,23 @@ final class OpenTransaction {
   }
 
   boolean usesTable(String table) {
-    return usedTables.contains(table);
+    return usedTables.containsKey(table);
   }
 
-  void recordUse(String table) {
-    usedTables.add(table);
+  /** Returns whether {@code next} gives a name that a statement has seen to another column. */
+  boolean seesReusedName(String table, TableDefinition next) {
+    return usedTables.getOrDefault(table, List.of()).stream()
+        .flatMap(seen -> seen.columns().stream())
+        .anyMatch(seen ->
+            next.columns().stream()
+                .anyMatch(column -> column.id() != seen.id() && column.sharesNameWith(seen)));
+  }
+
+  void recordUse(String table, TableDefinition definition) {
+    List<TableDefinition> definitions = usedTables.computeIfAbsent(table, _ -> new ArrayList<>(1));
+    if (!definitions.contains(definition)) {
+      definitions.add(definition);
+    }
     lastUsedNanos = loop.nanoTime();
   }
 
@@ -291,7 +306,7 @@ final class OpenTransaction {
     if (lockWait != null) {
       lockWait.cancel();
     }
-    registry.getPredicateLocks().release(usedTables, this);
+    registry.getPredicateLocks().release(usedTables.keySet(), this);
     registry.locks().release(this, locks);
     locks.clear();
   }

@@ -115,7 +115,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       return;
     }
     if (transaction != null) {
-      transaction.recordUse(request.table());
+      transaction.recordUse(request.table(), table.layout().version().definition());
       if (transaction.findPendingConverter(request.table()) != null) {
         WriteConversion.start(path, transaction, this);
         return;

@@ -131,7 +131,9 @@ final class TransactionRegistry {
           continue;
         }
         RowConverter converter = rows.findTransactionConverter(name);
-        if (converter == null) {
+        if (converter == null
+            || (tableChange instanceof TableChange.Alter alter
+                && transaction.seesReusedName(name, alter.definition()))) {
           transaction.abort(OpenTransaction.createTableChangedError(name));
         } else {
           transaction.addPendingConverter(name, converter);

@@ -20,7 +20,9 @@ public final class PlanCache {
 
   // Estimates of heap use, for the limits above.
   private static final int BYTES_PER_ENTRY = 400;
-  private static final int BYTES_PER_RESULT_COLUMN = 64;
+
+  /** Includes the column's encoded definition, which lives as long as the plan. */
+  private static final int BYTES_PER_RESULT_COLUMN = 256;
 
   /** Bounds the plans of a long prepared statement, which outlives schema changes. */
   private static final int MAX_OWN_PLAN_COUNT = 4;

@@ -199,6 +199,14 @@ public final class Query {
     return route;
   }
 
+  /** Returns whether the query gives values for the sharding column of {@code definition}. */
+  public boolean bindsShardingColumn(TableDefinition definition) {
+    Column key = definition.getShardingColumn();
+    return shape.statement() instanceof Statement.Insert insert
+        ? insert.columns() == null || insert.columns().stream().anyMatch(key::hasName)
+        : shape.findEquality(key) != null;
+  }
+
   /** Returns whether a route computed with one definition also holds for the other. */
   public boolean routesAlike(TableDefinition first, TableDefinition second) {
     return first.equals(second) || ShardSelector.routesAlike(shape, first, second);
