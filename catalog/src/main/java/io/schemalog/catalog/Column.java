@@ -147,6 +147,13 @@ public record Column(
     return alias != null && alias.isOldName() ? alias.name() : name;
   }
 
+  /** Exchanges name and alias, if that makes the name the new one, or else the old one. */
+  Column selectName(boolean newName) {
+    return alias == null || alias.isOldName() == newName
+        ? this
+        : withName(alias.name()).withAlias(new ColumnAlias(name, newName, alias.rolloutId()));
+  }
+
   /** Returns whether the encoding is one that releases before 0.3.0 wrote. */
   boolean hasLegacyEncoding() {
     return alias == null && hasLegacyLineage();

@@ -91,6 +91,18 @@ public final class TableDefinition {
                 .toList());
   }
 
+  /**
+   * Returns this definition as a stream reader sees it: each column that has an alias is under its
+   * new name if {@code newNames}, and else under its old one, with the other as its alias. The
+   * result is not interned, and has the fingerprint of this definition, which the history lists.
+   */
+  public TableDefinition selectNames(boolean newNames) {
+    List<Column> named = columns.stream().map(column -> column.selectName(newNames)).toList();
+    return named.equals(columns)
+        ? this
+        : new TableDefinition(named, indexes, constraints, collation, comment, fingerprint);
+  }
+
   public boolean hasAliases() {
     return columns.stream().anyMatch(column -> column.alias() != null);
   }
@@ -247,7 +259,8 @@ public final class TableDefinition {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof TableDefinition definition
-        && fingerprint.equals(definition.fingerprint);
+        && fingerprint.equals(definition.fingerprint)
+        && columns.equals(definition.columns);
   }
 
   @Override

@@ -74,6 +74,13 @@ final class StreamCommand implements Callable<Integer> {
   private @Nullable List<String> tables;
 
   @Option(
+      names = "--new-names",
+      description =
+          "A column renamed with --keep-old-names has its new name as soon as it has both"
+              + " (default: after rollout complete).")
+  private boolean newNames;
+
+  @Option(
       names = "--checkpoint",
       paramLabel = "FILE",
       description = "Saves progress here. If the file exists, it wins over --from.")
@@ -184,7 +191,10 @@ final class StreamCommand implements Callable<Integer> {
 
   private ReaderOptions createOptions() throws IOException {
     ReaderOptions options =
-        new ReaderOptions(name).untilNow(until == End.NOW).snapshotDefinitions(true);
+        new ReaderOptions(name)
+            .untilNow(until == End.NOW)
+            .snapshotDefinitions(true)
+            .newNames(newNames);
     switch (from) {
       case "earliest" -> options.from(StartPoint.EARLIEST);
       case "now" -> options.from(StartPoint.now());

@@ -112,7 +112,8 @@ public sealed interface ChangeEvent {
 
   /**
    * The reader has passed a rollout's statement on all its shards: no later event has the structure
-   * from before it.
+   * from before it. A rename that keeps the old name passes with its completion, unless the reader
+   * takes {@link ReaderOptions#newNames}.
    *
    * @param position on the shard that completed the set
    */

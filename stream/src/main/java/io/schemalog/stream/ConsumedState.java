@@ -1,5 +1,6 @@
 package io.schemalog.stream;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.LogPosition;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -33,7 +34,8 @@ final class ConsumedState {
     for (ChangeEvent event : delivery.events()) {
       output.add(event);
       if (event instanceof ChangeEvent.SchemaChanged change && change.rolloutId() != null) {
-        markPassed(change.changeId(), change.rolloutId(), change.position(), output);
+        String rolloutId = defersRename(change) ? null : change.rolloutId();
+        markPassed(change.changeId(), rolloutId, change.position(), output);
       }
     }
     if (delivery.next() instanceof StartPoint.After after) {
@@ -60,6 +62,27 @@ final class ConsumedState {
     return new Checkpoint(clusterId, shards, pendingChanges);
   }
 
+  /** Returns whether {@code change} is a step of a rename after which events keep the old name. */
+  private static boolean defersRename(ChangeEvent.SchemaChanged change) {
+    for (TableOperation table : change.operations()) {
+      if (table.before() == null || table.after() == null) {
+        continue;
+      }
+      for (Column column : table.after().columns()) {
+        Column previous = table.before().findColumnById(column.id());
+        if (previous != null
+            && column.alias() != null
+            && !column.alias().isOldName()
+            && column.name().equals(previous.name())
+            && (previous.alias() == null || !previous.lineage().equals(column.lineage()))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Appends no signal if {@code rolloutId} is null on every shard. */
   private void markPassed(
       String changeId, @Nullable String rolloutId, LogPosition position, List<ChangeEvent> output) {
     PartlyPassedChange previous =

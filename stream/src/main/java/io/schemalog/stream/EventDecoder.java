@@ -35,7 +35,7 @@ final class EventDecoder {
       definitions.clear();
     }
     for (TableDefinition definition : fetched) {
-      definitions.put(definition.fingerprint(), definition);
+      definitions.put(definition.fingerprint(), definition.selectNames(filter.takesNewNames()));
     }
   }
 

@@ -28,6 +28,7 @@ public final class ReaderOptions {
   private @Nullable Checkpoint checkpoint;
   private @Nullable SortedSet<Integer> shards;
   private TableFilter filter = TableFilter.ALL;
+  private boolean newNames;
   private boolean untilNow;
   private boolean snapshotDefinitions;
   private int bufferBytes = DEFAULT_BUFFER_BYTES;
@@ -78,6 +79,15 @@ public final class ReaderOptions {
     return this;
   }
 
+  /**
+   * Gives a column that is renamed with {@code --keep-old-names} its new name as soon as it has
+   * both. The default is false: it keeps its old name until the shard's {@code rollout complete}.
+   */
+  public ReaderOptions newNames(boolean newNames) {
+    this.newNames = newNames;
+    return this;
+  }
+
   /** Finishes at the end that each shard's log has when the reader first reaches its primary. */
   public ReaderOptions untilNow(boolean untilNow) {
     this.untilNow = untilNow;
@@ -118,7 +128,7 @@ public final class ReaderOptions {
   Subscription resolveSubscription(int shardCount) {
     return new Subscription(
         name,
-        filter,
+        filter.withNewNames(newNames),
         untilNow,
         snapshotDefinitions,
         Math.max(1, bufferBytes / shardCount),

@@ -32,6 +32,13 @@ public record ReaderSurvey(List<Reader> readers, List<Integer> unknownShards) {
           .anyMatch(progress -> progress.record().filter().matches(table));
     }
 
+    /** Returns whether its events of {@code table} keep old column names until a completion. */
+    public boolean takesOldNames(String table) {
+      return shards.values().stream()
+          .map(progress -> progress.record().filter())
+          .anyMatch(filter -> filter.matches(table) && !filter.takesNewNames());
+    }
+
     public long getMaxLagMillis() {
       return shards.values().stream().mapToLong(ReaderProgress::lagMillis).max().orElseThrow();
     }

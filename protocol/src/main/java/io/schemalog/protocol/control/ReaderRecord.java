@@ -41,10 +41,11 @@ public record ReaderRecord(
     ByteWriter writer = new ByteWriter();
     writer.writeVarInt(FORMAT_VERSION);
     encode(writer);
-    return writer.size() <= MAX_STORED_BYTES
-        ? writer.toByteArray()
-        : new ReaderRecord(name, TableFilter.ALL, index, seenMillis, lagMillis, isConnected)
-            .toBytes();
+    if (writer.size() <= MAX_STORED_BYTES) {
+      return writer.toByteArray();
+    }
+    TableFilter allTables = TableFilter.ALL.withNewNames(filter.takesNewNames());
+    return new ReaderRecord(name, allTables, index, seenMillis, lagMillis, isConnected).toBytes();
   }
 
   public static ReaderRecord fromRecord(SystemRecord record) {

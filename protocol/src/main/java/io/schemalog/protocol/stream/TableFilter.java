@@ -24,6 +24,12 @@ public final class TableFilter {
   /** A string, its array header and a set entry. */
   private static final int GLOB_OVERHEAD_BYTES = 72;
 
+  /**
+   * Encodes {@link #takesNewNames} as a glob that is longer than any table name, which a server of
+   * release 0.3.0 stores and reports like any other.
+   */
+  private static final String NEW_NAMES_GLOB = "/new-names".repeat(7);
+
   private final Set<String> globs;
   private final List<String> wildcardGlobs;
   private final int hashCode;
@@ -49,6 +55,18 @@ public final class TableFilter {
               + " globs with wildcards exceed the limit of "
               + MAX_WILDCARD_GLOB_COUNT);
     }
+  }
+
+  /** Returns this selection for a reader that takes a renamed column's new name, or its old one. */
+  public TableFilter withNewNames(boolean newNames) {
+    Set<String> newGlobs = new HashSet<>(globs);
+    boolean changed = newNames ? newGlobs.add(NEW_NAMES_GLOB) : newGlobs.remove(NEW_NAMES_GLOB);
+    return changed ? new TableFilter(List.copyOf(newGlobs)) : this;
+  }
+
+  /** Returns whether the reader takes a renamed column's new name as soon as it has both. */
+  public boolean takesNewNames() {
+    return globs.contains(NEW_NAMES_GLOB);
   }
 
   public long estimateHeapBytes() {
