@@ -45,3 +45,20 @@ Listing only the columns that all shards have, as `SELECT *` does, would hide a 
 | `COLUMNS` joined with itself and sorted | Cancelled for memory after 3.3 s; the next small query took 34 ms |
 
 The router had loaded no H2 class before the first query.
+
+## The engine moves to a child process
+
+The bounds above did not hold. H2 plans before it reads a row, and planning checks no cancellation: 30 nested `UNION`s in parentheses passed the depth
+limit, which counted only `(SELECT`, and `SELECT *,*,...` made rows of 600,000 values. Both ended the router, which exits on an `OutOfMemoryError`.
+The prediction of a prepared query's labels had the same fault on the query loop itself, where each level of `SELECT *,*,...` multiplies them.
+
+| Option | Outcome |
+|---|---|
+| More static limits | Not built. Each closes one known shape of a planner that we do not control. |
+| Catching the `OutOfMemoryError` | Not built. Any thread of the router can be the one that gets it. |
+| A child JVM with its own heap, killed at the timeout | Chosen. It holds by construction, and it replaced the watchdog, the cancellation checks and the accounting of `GROUP_CONCAT`. |
+
+The child keeps a mirror of the tables, and each request carries only those that changed since its last one. Two children may run, so that a runaway query
+delays no other. The cost is a JVM's start for the first query after an idle minute, and its memory meanwhile.
+
+`SHOW TABLES` sorted every name on the query loop, and filtered afterwards. It now filters first, and it runs on a thread, like `SHOW COLUMNS` and `SHOW CREATE TABLE`.

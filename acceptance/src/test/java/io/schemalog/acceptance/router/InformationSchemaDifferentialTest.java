@@ -156,6 +156,11 @@ class InformationSchemaDifferentialTest {
     SELECT 'a' = 'Á', 'a' = 'a ', 'a' < 'B', 'ß' <=> 'ss', 'a' NOT IN ('A', 'b'), 'B' BETWEEN 'a' AND 'c', 'é' LIKE 'E' FROM ~schemata LIMIT 1
     SELECT column_name FROM ~columns WHERE table_name = 'Order_Item' AND IF(is_nullable = 'YES', 'Y', 'N') = 'y'
     SELECT column_name, CASE data_type WHEN 'int' THEN 'Number' END kind FROM ~columns WHERE table_name = 'Order_Item' HAVING kind IN ('NUMBER') ORDER BY 1
+    SELECT INFORMATION_SCHEMA.STATISTICS.COLUMN_NAME FROM INFORMATION_SCHEMA.STATISTICS WHERE INFORMATION_SCHEMA.STATISTICS.TABLE_NAME = 'Order_Item'
+    SELECT t.table_name, c.character_set_name FROM ~tables t JOIN ~collation_character_set_applicability c ON c.collation_name = t.table_collation WHERE t.table_schema = 'orders' ORDER BY 1
+    SELECT CHARACTER_SET_NAME, IS_DEFAULT FROM ~collations WHERE collation_name = 'latin1_swedish_ci'
+    SELECT default_collate_name, maxlen FROM ~character_sets WHERE character_set_name = 'UTF8MB4'
+    SELECT CAST(is_nullable = 'NO' AS CHAR), LENGTH(1 = 2), UPPER(TRUE), CONCAT_WS('-', 1 < 2, NULL, 3), LEFT(column_name, 1 + 1) FROM ~columns WHERE table_name = 'Order_Item' ORDER BY ordinal_position
     SELECT missing FROM ~tables
     SELECT table_name FROM ~tables, ~columns
     SHOW INDEX FROM order_item

@@ -69,7 +69,7 @@ final class BranchTypes {
     return alternatives;
   }
 
-  private static boolean isText(Node node) {
+  static boolean isText(Node node) {
     return node.kind() == Kind.STRING
         || (node.kind() == Kind.NAME
             && TEXT_COLUMNS.contains(node.text().toUpperCase(Locale.ROOT)));

@@ -4,7 +4,6 @@ import static io.schemalog.router.metadata.MetadataTable.Type.CASE_INSENSITIVE_T
 import static io.schemalog.router.metadata.MetadataTable.Type.CASE_SENSITIVE_TEXT;
 import static io.schemalog.router.metadata.MetadataTable.Type.DATETIME;
 import static io.schemalog.router.metadata.MetadataTable.Type.INTEGER;
-import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import io.schemalog.catalog.Collation;
@@ -14,6 +13,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.ColumnDescription;
+import io.schemalog.sql.parser.KnownCollations;
 import io.schemalog.sql.parser.ReservedWords;
 import java.util.List;
 import java.util.Locale;
@@ -30,11 +30,8 @@ final class CatalogTables {
 
   private record SchemaRow(String name, Collation collation) {}
 
-  private record TableRow(SchemaSnapshot snapshot, String name, TableDefinition definition) {
-    String schema() {
-      return snapshot.databaseName();
-    }
-  }
+  private record TableRow(
+      String schema, String name, TableDefinition definition, boolean differsBetweenShards) {}
 
   private record ColumnRow(TableRow table, int ordinal) {
     Column column() {
@@ -85,6 +82,14 @@ final class CatalogTables {
           defineStatistics(),
           defineKeyColumnUsage(),
           defineTableConstraints(),
+          defineCollations("COLLATION_CHARACTER_SET_APPLICABILITY"),
+          defineCollations("COLLATIONS").withText("IS_DEFAULT", row -> isDefault(row) ? "Yes" : ""),
+          MetadataTable.<Collation>of(
+                  "CHARACTER_SETS",
+                  (_, _) -> KnownCollations.listCollations().filter(CatalogTables::isDefault))
+              .withText("CHARACTER_SET_NAME", Collation::charset)
+              .withText("DEFAULT_COLLATE_NAME", Collation::name)
+              .withInteger("MAXLEN", Collation::maxBytesPerCharacter),
           MetadataTable.<String>of("KEYWORDS", (_, _) -> ReservedWords.listWords().stream())
               .withText("WORD", word -> word)
               .withInteger("RESERVED", _ -> 1));
@@ -94,17 +99,27 @@ final class CatalogTables {
   private static MetadataTable<SchemaRow> defineSchemata() {
     return MetadataTable.<SchemaRow>of(
             "SCHEMATA",
-            (snapshot, _) ->
+            (tables, _) ->
                 Stream.of(
                     new SchemaRow(SCHEMA_NAME, new Collation("utf8mb3_general_ci")),
                     new SchemaRow(
-                        snapshot.databaseName(), DdlRules.forCluster(1).databaseCollation())))
+                        tables.getDatabaseName(), DdlRules.forCluster(1).databaseCollation())))
         .withExactText("CATALOG_NAME", _ -> CATALOG_NAME)
         .withExactText("SCHEMA_NAME", SchemaRow::name)
         .withText("DEFAULT_CHARACTER_SET_NAME", row -> row.collation().charset())
         .withText("DEFAULT_COLLATION_NAME", row -> row.collation().name())
         .withNulls(CASE_INSENSITIVE_TEXT, "SQL_PATH")
         .withExactText("DEFAULT_ENCRYPTION", _ -> "NO");
+  }
+
+  private static MetadataTable<Collation> defineCollations(String name) {
+    return MetadataTable.<Collation>of(name, (_, _) -> KnownCollations.listCollations())
+        .withText("COLLATION_NAME", Collation::name)
+        .withText("CHARACTER_SET_NAME", Collation::charset);
+  }
+
+  private static boolean isDefault(Collation collation) {
+    return KnownCollations.getDefaultCollation(collation.charset()).equals(collation);
   }
 
   private static MetadataTable<TableRow> defineTables() {
@@ -121,9 +136,7 @@ final class CatalogTables {
         .withNulls(DATETIME, "CREATE_TIME UPDATE_TIME CHECK_TIME")
         .withText("TABLE_COLLATION", row -> row.definition().collation().name())
         .withNulls(INTEGER, "CHECKSUM")
-        .withText(
-            "CREATE_OPTIONS",
-            row -> row.snapshot().differsBetweenShards(row.name()) ? "shards_differ" : "")
+        .withText("CREATE_OPTIONS", row -> row.differsBetweenShards() ? "shards_differ" : "")
         .withText("TABLE_COMMENT", row -> row.definition().comment());
   }
 
@@ -180,7 +193,7 @@ final class CatalogTables {
   private static MetadataTable<KeyPartRow> defineKeyColumnUsage() {
     return MetadataTable.<KeyPartRow>of(
             "KEY_COLUMN_USAGE",
-            (snapshot, name) -> listKeyParts(snapshot, name).filter(row -> row.index().isUnique()))
+            (tables, name) -> listKeyParts(tables, name).filter(row -> row.index().isUnique()))
         .withExactText("CONSTRAINT_CATALOG", _ -> CATALOG_NAME)
         .withExactText("CONSTRAINT_SCHEMA", row -> row.table().schema())
         .withText("CONSTRAINT_NAME", row -> row.index().name())
@@ -197,7 +210,7 @@ final class CatalogTables {
   private static MetadataTable<IndexRow> defineTableConstraints() {
     return MetadataTable.<IndexRow>of(
             "TABLE_CONSTRAINTS",
-            (snapshot, name) -> listIndexes(snapshot, name).filter(row -> row.index().isUnique()))
+            (tables, name) -> listIndexes(tables, name).filter(row -> row.index().isUnique()))
         .withExactText("CONSTRAINT_CATALOG", _ -> CATALOG_NAME)
         .withExactText("CONSTRAINT_SCHEMA", row -> row.table().schema())
         .withText("CONSTRAINT_NAME", row -> row.index().name())
@@ -209,30 +222,32 @@ final class CatalogTables {
         .withExactText("ENFORCED", _ -> "YES");
   }
 
-  private static Stream<TableRow> listTables(SchemaSnapshot snapshot, @Nullable String onlyName) {
-    Stream<String> names =
-        onlyName == null
-            ? snapshot.listTableNames().stream()
-            : Stream.of(onlyName).filter(name -> snapshot.findTable(name) != null);
-    return names.map(name ->
-        new TableRow(snapshot, name, requireNonNull(snapshot.findTable(name)).withVisibleNames()));
+  private static Stream<TableRow> listTables(TableMirror tables, @Nullable String onlyName) {
+    return tables
+        .listTables(onlyName)
+        .map(table ->
+            new TableRow(
+                tables.getDatabaseName(),
+                table.name(),
+                table.definition(),
+                table.differsBetweenShards()));
   }
 
-  private static Stream<ColumnRow> listColumns(SchemaSnapshot snapshot, @Nullable String name) {
-    return listTables(snapshot, name)
+  private static Stream<ColumnRow> listColumns(TableMirror tables, @Nullable String name) {
+    return listTables(tables, name)
         .flatMap(table ->
             IntStream.range(0, table.definition().columns().size())
                 .mapToObj(ordinal -> new ColumnRow(table, ordinal)));
   }
 
-  private static Stream<IndexRow> listIndexes(SchemaSnapshot snapshot, @Nullable String name) {
-    return listTables(snapshot, name)
+  private static Stream<IndexRow> listIndexes(TableMirror tables, @Nullable String name) {
+    return listTables(tables, name)
         .flatMap(table ->
             table.definition().indexes().stream().map(index -> new IndexRow(table, index)));
   }
 
-  private static Stream<KeyPartRow> listKeyParts(SchemaSnapshot snapshot, @Nullable String name) {
-    return listIndexes(snapshot, name)
+  private static Stream<KeyPartRow> listKeyParts(TableMirror tables, @Nullable String name) {
+    return listIndexes(tables, name)
         .flatMap(row ->
             IntStream.range(0, row.index().parts().size())
                 .mapToObj(ordinal -> new KeyPartRow(row.table(), row.index(), ordinal)));

@@ -32,10 +32,7 @@ public final class EngineFunctions {
           "SUBSTRING_INDEX", "extractUpToDelimiter",
           "LOCATE", "findPosition",
           "LIKE", "matchesPattern",
-          "WEIGHT_STRING", "computeWeights",
-          "GROUP_CONCAT", "countAggregatedText");
-
-  static final int MAX_SEPARATOR_LENGTH = 16;
+          "WEIGHT_STRING", "computeWeights");
 
   private static final int MAX_TEXT_LENGTH = 65_536;
   private static final int MAX_PATTERN_LENGTH = 1024;
@@ -88,7 +85,6 @@ public final class EngineFunctions {
     if (text == null || position == null || length == null) {
       return null;
     }
-    QueryContext.getCurrent().checkNotCancelled();
     int characterCount = text.codePointCount(0, text.length());
     long start = position > 0 ? position - 1 : characterCount + position;
     if (start < 0 || start >= characterCount || length <= 0) {
@@ -159,15 +155,6 @@ public final class EngineFunctions {
         .matches(pattern, text);
   }
 
-  /** Returns {@code text}, an input of GROUP_CONCAT, after counting it toward the result limit. */
-  public static @Nullable String countAggregatedText(@Nullable String text) {
-    if (text != null) {
-      QueryContext.getCurrent()
-          .addAggregatedBytes((long) Character.BYTES * (text.length() + MAX_SEPARATOR_LENGTH));
-    }
-    return text;
-  }
-
   private static Collator getCollator(String collation) {
     return Objects.requireNonNull(Collator.find(collation));
   }
@@ -183,7 +170,6 @@ public final class EngineFunctions {
   }
 
   private static void checkLength(long length, int limit) {
-    QueryContext.getCurrent().checkNotCancelled();
     if (length > limit) {
       throw new SqlException(
           SqlError.LIMIT_EXCEEDED,

@@ -28,10 +28,7 @@ import org.h2.value.ValueVarchar;
 import org.h2.value.ValueVarcharIgnoreCase;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Shows a {@link MetadataTable} to H2. Rows come from the running query's snapshot, so nothing is
- * copied or reloaded when a schema changes, and {@code TABLE_NAME = ...} reads only that table.
- */
+/** Shows a {@link MetadataTable} to H2. {@code TABLE_NAME = ...} reads only that table. */
 final class EngineTable<R> extends VirtualTable {
   /** Planner estimates. Only their ratio matters, which makes a join look tables up by name. */
   private static final long SCAN_COST = 10_000;
@@ -39,14 +36,16 @@ final class EngineTable<R> extends VirtualTable {
   private static final long LOOKUP_COST = 10;
 
   private final MetadataTable<R> source;
+  private final TableMirror tables;
   private final Index index;
 
   /** The index of the column {@code TABLE_NAME}, or -1. */
   private final int keyIndex;
 
-  EngineTable(Schema schema, MetadataTable<R> source) {
+  EngineTable(Schema schema, MetadataTable<R> source, TableMirror tables) {
     super(schema, 0, source.name());
     this.source = source;
+    this.tables = tables;
     setColumns(
         source.fields().stream()
             .map(field -> new Column(field.name(), toEngineType(field.type())))
@@ -84,7 +83,7 @@ final class EngineTable<R> extends VirtualTable {
     return List.of(index);
   }
 
-  /** A snapshot is constant during a query, and the query cache is off. */
+  /** The tables are constant during a query, and the query cache is off. */
   @Override
   public long getMaxDataModificationId() {
     return 0;
@@ -124,10 +123,7 @@ final class EngineTable<R> extends VirtualTable {
         boolean reverse) {
       String name = readKey(first);
       boolean isLookup = name != null && name.equals(readKey(last));
-      QueryContext context = QueryContext.getCurrent();
-      return new RowCursor(
-          context,
-          source.rowSource().apply(context.getSnapshot(), isLookup ? name : null).iterator());
+      return new RowCursor(source.rowSource().apply(tables, isLookup ? name : null).iterator());
     }
 
     private @Nullable String readKey(@Nullable SearchRow bound) {
@@ -158,12 +154,10 @@ final class EngineTable<R> extends VirtualTable {
   }
 
   private final class RowCursor implements Cursor {
-    private final QueryContext context;
     private final Iterator<R> items;
     private @Nullable Row row;
 
-    RowCursor(QueryContext context, Iterator<R> items) {
-      this.context = context;
+    RowCursor(Iterator<R> items) {
       this.items = items;
     }
 
@@ -179,7 +173,6 @@ final class EngineTable<R> extends VirtualTable {
 
     @Override
     public boolean next() {
-      context.checkNotCancelled();
       row = items.hasNext() ? new LazyRow(items.next()) : null;
       return row != null;
     }

@@ -7,13 +7,19 @@ import java.util.Optional;
 
 /** Derives a query's column labels without the engine, for the reply to a prepare. */
 final class LabelPredictor {
+  /** Each {@code *} of a nested query multiplies the labels, and this runs on a query loop. */
+  private static final int MAX_LABEL_COUNT = 1024;
+
   private final SelectRewriter rewriter;
 
   LabelPredictor(String sql) {
     this.rewriter = new SelectRewriter(sql);
   }
 
-  /** Returns nothing if a label depends on a join with {@code *} or with a subquery. */
+  /**
+   * Returns nothing if a label depends on a join with {@code *} or with a subquery, or if there are
+   * more than {@link #MAX_LABEL_COUNT}.
+   */
   List<String> predictLabels(List<Node> query) {
     List<Node> nodes = rewriter.rewriteSelects(query);
     if (nodes.isEmpty() || !nodes.getFirst().isKeyword("SELECT")) {
@@ -30,6 +36,9 @@ final class LabelPredictor {
           || from.get(index - 1).isKeyword(",")) {
         available.addAll(listColumns(from.get(index)));
         sourceCount++;
+        if (available.size() > MAX_LABEL_COUNT) {
+          return List.of();
+        }
       }
     }
     List<String> labels = new ArrayList<>();
@@ -45,6 +54,9 @@ final class LabelPredictor {
       } else if (column.isPresent()) {
         labels.add(column.get());
       } else {
+        return List.of();
+      }
+      if (labels.size() > MAX_LABEL_COUNT) {
         return List.of();
       }
     }

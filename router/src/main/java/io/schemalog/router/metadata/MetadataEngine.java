@@ -10,7 +10,6 @@ import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.server.ResultField;
 import java.math.RoundingMode;
-import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -30,18 +29,20 @@ import org.h2.schema.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An in-memory H2 database that holds no rows. Queries run as a user without rights, to whom H2
- * denies files, classes, links and DDL. One thread runs queries; {@link #cancel} is thread-safe.
+ * An in-memory H2 database whose tables read a {@link TableMirror}. Queries run as a user without
+ * rights, to whom H2 denies files, classes, links and DDL.
  */
-final class MetadataEngine implements AutoCloseable {
+final class MetadataEngine {
   private static final String SETTINGS =
       ";MODE=MySQL;CASE_INSENSITIVE_IDENTIFIERS=TRUE;DATABASE_TO_UPPER=FALSE;QUERY_CACHE_SIZE=0"
           + ";DB_CLOSE_ON_EXIT=FALSE";
   private static final int TEXT_LENGTH = 16_383;
 
   private final JdbcConnection connection;
+  private final long maxResultBytes;
 
-  MetadataEngine() {
+  MetadataEngine(TableMirror tables, long maxResultBytes) {
+    this.maxResultBytes = maxResultBytes;
     String url = "jdbc:h2:mem:" + UUID.randomUUID();
     try (JdbcConnection admin = connect(url + SETTINGS, "admin");
         Statement statement = admin.createStatement()) {
@@ -50,16 +51,15 @@ final class MetadataEngine implements AutoCloseable {
           "CREATE SCHEMA " + QueryTranslator.quoteName(QueryTranslator.ENGINE_SCHEMA));
       for (Map.Entry<String, String> function : EngineFunctions.METHOD_NAMES.entrySet()) {
         statement.execute(
-            "CREATE ALIAS %s %s FOR '%s.%s'"
+            "CREATE ALIAS %s DETERMINISTIC FOR '%s.%s'"
                 .formatted(
                     EngineFunctions.toEngineName(function.getKey()),
-                    function.getKey().equals("GROUP_CONCAT") ? "" : "DETERMINISTIC",
                     EngineFunctions.class.getName(),
                     function.getValue()));
       }
       getSession(admin).getDatabase().setCompareMode(new PaddedCompareMode());
       Schema schema = getSession(admin).getDatabase().getSchema(QueryTranslator.ENGINE_SCHEMA);
-      MetadataSchema.TABLES.forEach(table -> schema.add(new EngineTable<>(schema, table)));
+      MetadataSchema.TABLES.forEach(table -> schema.add(new EngineTable<>(schema, table, tables)));
       connection = connect(url, "reader");
     } catch (SQLException e) {
       throw new IllegalStateException("cannot start the information_schema engine", e);
@@ -75,40 +75,20 @@ final class MetadataEngine implements AutoCloseable {
   }
 
   /** Runs {@code sql}, which is in H2's dialect. */
-  MetadataResult execute(String sql, QueryContext context) {
-    return context.callAsCurrent(() -> {
-      try (Statement statement = createStatement(connection);
-          ResultSet rows = statement.executeQuery(sql)) {
-        return encodeResult(rows, context);
-      } catch (SQLException e) {
-        context.checkNotCancelled();
-        throw translateError(e);
-      }
-    });
-  }
-
-  /** Makes the running query fail at its next row. */
-  void cancel() {
-    getSession(connection).cancel();
-  }
-
-  @Override
-  public void close() {
-    try {
-      connection.close();
+  MetadataResult execute(String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      return encodeResult(statement.executeQuery(sql));
     } catch (SQLException e) {
-      throw new IllegalStateException("cannot close the information_schema engine", e);
+      if (e.getErrorCode() == ErrorCode.OUT_OF_MEMORY) {
+        // H2 has closed the database.
+        Runtime.getRuntime().halt(EngineProcess.OUT_OF_MEMORY_STATUS);
+      }
+      throw translateError(e);
     }
   }
 
-  private static Statement createStatement(Connection connection) throws SQLException {
-    Statement statement = connection.createStatement();
-    statement.setEscapeProcessing(false);
-    return statement;
-  }
-
-  private static MetadataResult encodeResult(ResultSet rows, QueryContext context)
-      throws SQLException {
+  private MetadataResult encodeResult(ResultSet rows) throws SQLException {
     ResultSetMetaData columns = rows.getMetaData();
     List<ResultField> fields = new ArrayList<>();
     for (int column = 1; column <= columns.getColumnCount(); column++) {
@@ -124,7 +104,12 @@ final class MetadataEngine implements AutoCloseable {
         values[index] = readValue(rows, index + 1, types.get(index));
         characterCount += values[index] instanceof String text ? text.length() : 0;
       }
-      context.checkResultSize(encoded.size() + characterCount);
+      if (encoded.size() + characterCount > maxResultBytes) {
+        throw new SqlException(
+            SqlError.LIMIT_EXCEEDED,
+            "The result of the information_schema query exceeds the limit of %d bytes"
+                .formatted(maxResultBytes));
+      }
       encoded.writeBytes(RowCodec.encode(types, values));
     }
     return new MetadataResult(fields, rowCount, encoded.toByteArray());

@@ -2,7 +2,6 @@ package io.schemalog.router.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.sql.parser.SqlLexer;
@@ -101,9 +100,7 @@ public final class MetadataQuery {
     return source.table();
   }
 
-  String translate(
-      String databaseName, @Nullable Object[] arguments, Collation connectionCollation) {
-    return new QueryTranslator(source.sql(), databaseName, arguments, connectionCollation)
-        .translate(nodes);
+  String getSql() {
+    return source.sql();
   }
 }

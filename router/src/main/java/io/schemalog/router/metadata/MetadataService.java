@@ -1,159 +1,129 @@
 package io.schemalog.router.metadata;
 
-import com.sun.management.ThreadMXBean;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a router's {@link MetadataQuery}s, one at a time, on a thread of its own. The thread and the
- * engine start with the first query. Thread-safe.
+ * Does a router's work on metadata away from its query loops. Threads and {@link EngineProcess}es
+ * start on demand and end when idle. Thread-safe.
  */
 public final class MetadataService {
-  private static final int MAX_QUEUED_QUERIES = 1024;
+  /** Two, so that one runaway query delays no other. */
+  private static final int ENGINE_COUNT = 2;
+
+  private static final int MAX_QUEUED_QUERIES = 4096;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(5);
 
   /**
-   * The bounds on one query. What it has allocated includes garbage, so that alone does not stop
-   * it: the heap must be filling too.
+   * The bounds on one query.
    *
-   * @param timeout from submission, so it includes the time in the queue
-   * @param maxResultBytes also what a query may allocate however full the heap is
-   * @param maxUsedHeapBytes the use of the process's heap at which a larger query is cancelled
+   * @param timeout from submission, so it includes the time in the queue, but not an engine's start
+   * @param heapBytes of each engine
    */
-  public record Limits(Duration timeout, long maxResultBytes, long maxUsedHeapBytes) {
-    public static Limits forHeap(Duration timeout, long heapBytes) {
-      return new Limits(timeout, heapBytes / 16, heapBytes * 6 / 10);
+  public record Limits(Duration timeout, long maxResultBytes, long heapBytes) {
+    private static final long MIN_HEAP_BYTES = 64 << 20;
+
+    public static Limits forHeap(Duration timeout, long routerHeapBytes) {
+      long heapBytes = Math.max(routerHeapBytes / ENGINE_COUNT, MIN_HEAP_BYTES);
+      return new Limits(timeout, routerHeapBytes / 16, heapBytes);
     }
   }
 
   private final Limits limits;
-  private final ThreadPoolExecutor worker;
+  private final Executor queryExecutor;
+  private final Executor showExecutor;
 
-  /** Owned by the worker. */
-  private @Nullable MetadataEngine engine;
+  /** The most recently used first, so that the second engine runs only for concurrent queries. */
+  private final Deque<EngineProcess> idleEngines = new ConcurrentLinkedDeque<>();
 
   public MetadataService(String threadName, Limits limits) {
     this.limits = limits;
-    this.worker =
+    this.queryExecutor = createExecutor(threadName, ENGINE_COUNT);
+    this.showExecutor = createExecutor(threadName + "-show", 1);
+  }
+
+  private static Executor createExecutor(String threadName, int threadCount) {
+    ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
-            1,
-            1,
+            threadCount,
+            threadCount,
             IDLE_TIMEOUT.toSeconds(),
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_QUERIES),
             Thread.ofPlatform().name(threadName).daemon().factory());
-    worker.allowCoreThreadTimeOut(true);
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
   }
 
   /** Starts {@code query}. The future fails with an {@link SqlException} if it is refused. */
   public CompletableFuture<MetadataResult> submit(
       MetadataQuery query,
-      @Nullable Object[] arguments,
+      @Nullable Object[] values,
       Collation connectionCollation,
       SchemaSnapshot snapshot) {
-    long deadlineNanos = System.nanoTime() + limits.timeout().toNanos();
+    return enqueue(
+        queryExecutor,
+        remaining -> {
+          List<Argument> arguments = Arrays.stream(values).map(Argument::of).toList();
+          EngineProcess engine = acquireEngine();
+          try {
+            return engine.execute(
+                query.getSql(), arguments, connectionCollation, snapshot, remaining);
+          } finally {
+            idleEngines.addFirst(engine);
+          }
+        });
+  }
+
+  /** Starts {@code show}, which needs no engine, and whose cost the size of the schema bounds. */
+  public CompletableFuture<MetadataResult> submit(Supplier<MetadataResult> show) {
+    return enqueue(showExecutor, _ -> show.get());
+  }
+
+  private CompletableFuture<MetadataResult> enqueue(
+      Executor executor, Function<Duration, MetadataResult> task) {
+    long submittedNanos = System.nanoTime();
     try {
       return CompletableFuture.supplyAsync(
           () -> {
-            if (System.nanoTime() - deadlineNanos > 0) {
+            Duration remaining = limits.timeout().minusNanos(System.nanoTime() - submittedNanos);
+            if (remaining.isNegative()) {
               throw createOverloadError();
             }
-            String sql = query.translate(snapshot.databaseName(), arguments, connectionCollation);
-            return execute(sql, snapshot, deadlineNanos);
+            return task.apply(remaining);
           },
-          worker);
+          executor);
     } catch (RejectedExecutionException e) {
       return CompletableFuture.failedFuture(createOverloadError());
     }
   }
 
-  private MetadataResult execute(String sql, SchemaSnapshot snapshot, long deadlineNanos) {
-    MetadataEngine current = engine == null ? new MetadataEngine() : engine;
-    engine = current;
-    QueryContext context = new QueryContext(snapshot, limits.maxResultBytes());
-    Watchdog watchdog = new Watchdog(current, context, deadlineNanos);
-    Thread.startVirtualThread(watchdog);
-    try {
-      return current.execute(sql, context);
-    } finally {
-      // A cancellation that arrived too late for this query must not reach the next one.
-      if (watchdog.stop()) {
-        engine = null;
-        current.close();
+  private EngineProcess acquireEngine() {
+    for (EngineProcess engine; (engine = idleEngines.pollFirst()) != null; ) {
+      if (engine.tryAcquire()) {
+        return engine;
       }
     }
+    return new EngineProcess(limits);
   }
 
   private static SqlException createOverloadError() {
     return new SqlException(
-        SqlError.OVERLOADED, "Too many information_schema queries are waiting on this router");
-  }
-
-  /** Cancels the query of the thread that creates it, once that exceeds a limit. */
-  private final class Watchdog implements Runnable {
-    private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    private final long threadId = Thread.currentThread().threadId();
-    private final long initialAllocatedBytes = threads.getCurrentThreadAllocatedBytes();
-    private final CountDownLatch stopped = new CountDownLatch(1);
-    private final MetadataEngine watchedEngine;
-    private final QueryContext context;
-    private final long deadlineNanos;
-    private boolean hasCancelled;
-
-    Watchdog(MetadataEngine watchedEngine, QueryContext context, long deadlineNanos) {
-      this.watchedEngine = watchedEngine;
-      this.context = context;
-      this.deadlineNanos = deadlineNanos;
-    }
-
-    @Override
-    public void run() {
-      try {
-        while (!stopped.await(WATCHDOG_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
-          checkLimits();
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      }
-    }
-
-    /** Returns whether the query was cancelled. After this call it no longer can be. */
-    synchronized boolean stop() {
-      stopped.countDown();
-      return hasCancelled;
-    }
-
-    private void checkLimits() {
-      Runtime runtime = Runtime.getRuntime();
-      if (System.nanoTime() - deadlineNanos > 0) {
-        cancel("did not finish within " + limits.timeout().toMillis() + " ms");
-      } else if (runtime.totalMemory() - runtime.freeMemory() > limits.maxUsedHeapBytes()
-          && threads.getThreadAllocatedBytes(threadId) - initialAllocatedBytes
-              > limits.maxResultBytes()) {
-        cancel("needs more memory than the router has free");
-      }
-    }
-
-    private synchronized void cancel(String reason) {
-      if (stopped.getCount() > 0) {
-        hasCancelled = true;
-        context.cancel(
-            new SqlException(
-                SqlError.LIMIT_EXCEEDED,
-                "The information_schema query " + reason + "; restrict it by TABLE_NAME"));
-        watchedEngine.cancel();
-      }
-    }
+        SqlError.OVERLOADED, "Too many metadata queries are waiting on this router");
   }
 }

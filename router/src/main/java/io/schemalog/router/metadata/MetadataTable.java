@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * A table of {@code information_schema}.
  *
  * @param <R> what one row describes
- * @param rowSource lists the rows in a snapshot; given a {@code TABLE_NAME}, it may omit the rows
- *     that have another
+ * @param rowSource lists the rows; given a {@code TABLE_NAME}, it may omit the rows that have
+ *     another
  */
 record MetadataTable<R>(
     String name,
-    BiFunction<SchemaSnapshot, @Nullable String, Stream<R>> rowSource,
+    BiFunction<TableMirror, @Nullable String, Stream<R>> rowSource,
     List<Field<R>> fields) {
   /** The types of fields. MySQL compares each text field either with or without regard to case. */
   enum Type {
@@ -30,7 +30,7 @@ record MetadataTable<R>(
   record Field<R>(String name, Type type, Function<R, @Nullable Object> getter) {}
 
   static <R> MetadataTable<R> of(
-      String name, BiFunction<SchemaSnapshot, @Nullable String, Stream<R>> rowSource) {
+      String name, BiFunction<TableMirror, @Nullable String, Stream<R>> rowSource) {
     return new MetadataTable<>(name, rowSource, List.of());
   }
 

@@ -18,8 +18,8 @@ import java.util.Set;
  * none of which writes or recurses, and takes every other word for a name.
  */
 final class NodeReader {
-  /** H2's planning time doubles with each nested query, and planning cannot be cancelled. */
-  private static final int MAX_QUERY_DEPTH = 5;
+  /** H2's planning time doubles with each nested query, so a deeper one would only time out. */
+  private static final int MAX_QUERY_DEPTH = 10;
 
   private static final int MAX_NESTING_DEPTH = 32;
 
@@ -48,7 +48,6 @@ final class NodeReader {
   private final TokenCursor cursor;
   private int parameterCount;
   private int nestingDepth;
-  private int queryDepth;
 
   NodeReader(String sql) {
     this.sql = sql;
@@ -64,7 +63,27 @@ final class NodeReader {
     while (!cursor.isAtEnd()) {
       nodes.add(readNode());
     }
+    if (countQueryDepth(nodes) - 1 > MAX_QUERY_DEPTH) {
+      throw createNestingError();
+    }
     return nodes;
+  }
+
+  private static int countQueryDepth(List<Node> nodes) {
+    int depth = 0;
+    boolean isQuery = false;
+    for (Node node : nodes) {
+      depth = Math.max(depth, countQueryDepth(node.children()));
+      isQuery |= node.isKeyword("SELECT") || node.isKeyword("UNION");
+    }
+    return isQuery ? depth + 1 : depth;
+  }
+
+  private static SqlException createNestingError() {
+    return new SqlException(
+        SqlError.LIMIT_EXCEEDED,
+        "An information_schema query can nest %d expressions and %d subqueries"
+            .formatted(MAX_NESTING_DEPTH, MAX_QUERY_DEPTH));
   }
 
   int getParameterCount() {
@@ -165,20 +184,14 @@ final class NodeReader {
   }
 
   private Node readEnclosed(Kind kind, String text, Token first, String terminator) {
-    int addedQueryDepth = cursor.isAt("SELECT") ? 1 : 0;
-    queryDepth += addedQueryDepth;
-    if (++nestingDepth > MAX_NESTING_DEPTH || queryDepth > MAX_QUERY_DEPTH) {
-      throw new SqlException(
-          SqlError.LIMIT_EXCEEDED,
-          "An information_schema query can nest %d expressions and %d subqueries"
-              .formatted(MAX_NESTING_DEPTH, MAX_QUERY_DEPTH));
+    if (++nestingDepth > MAX_NESTING_DEPTH) {
+      throw createNestingError();
     }
     List<Node> children = new ArrayList<>();
     while (!cursor.accept(terminator)) {
       children.add(readNode());
     }
     nestingDepth--;
-    queryDepth -= addedQueryDepth;
     return new Node(kind, text, children, first.start(), cursor.peekToken(-1).end());
   }
 

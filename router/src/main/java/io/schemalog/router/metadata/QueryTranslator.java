@@ -1,6 +1,5 @@
 package io.schemalog.router.metadata;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
@@ -8,15 +7,12 @@ import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.value.ValueText;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.router.metadata.Node.Kind;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a query for H2. Every name and string is quoted anew and every function comes from a fixed
@@ -39,14 +35,11 @@ final class QueryTranslator {
   private final SelectRewriter rewriter;
   private final TextComparisons comparisons;
   private final String databaseName;
-  private final @Nullable Object[] arguments;
+  private final List<Argument> arguments;
   private long outputLength;
 
   QueryTranslator(
-      String sql,
-      String databaseName,
-      @Nullable Object[] arguments,
-      Collation connectionCollation) {
+      String sql, String databaseName, List<Argument> arguments, Collation connectionCollation) {
     this.comparisons = new TextComparisons(connectionCollation, arguments);
     this.rewriter = new SelectRewriter(sql);
     this.databaseName = databaseName;
@@ -125,7 +118,7 @@ final class QueryTranslator {
           case KEYWORD, NUMBER -> node.text();
           case NAME -> translateName(node);
           case STRING -> quoteString(node.text());
-          case PARAMETER -> formatArgument(arguments[Integer.parseInt(node.text())]);
+          case PARAMETER -> arguments.get(Integer.parseInt(node.text())).literal();
           case GROUP -> "(" + translate(node.children()) + ")";
           case CASE -> translateCase(node);
           case CALL -> translateCall(BranchTypes.unifyAlternatives(node));
@@ -140,9 +133,13 @@ final class QueryTranslator {
     return text;
   }
 
+  /** H2 takes no schema in the name of a virtual table's column. */
   private static String translateName(Node name) {
+    boolean isQualifiedColumn =
+        name.children().size() == 2 && isInformationSchema(name.children().getFirst().text());
     String qualifiers =
         name.children().stream()
+            .skip(isQualifiedColumn ? 1 : 0)
             .map(Node::text)
             .map(part -> isInformationSchema(part) ? ENGINE_SCHEMA : part)
             .map(part -> quoteName(part) + ".")
@@ -168,15 +165,18 @@ final class QueryTranslator {
               "WEIGHT_STRING", translateNode(inside.getFirst()), translateNode(inside.getLast()));
       case "DATABASE", "SCHEMA" -> quoteString(databaseName);
       case "VERSION" -> quoteString(MysqlServer.VERSION);
-      case "COUNT", "SUM", "MIN", "MAX", "ABS", "COALESCE", "IFNULL", "NULLIF", "CHAR_LENGTH" ->
+      case "COUNT", "SUM", "MIN", "MAX", "ABS", "COALESCE", "IFNULL", "NULLIF" ->
           name + "(" + translate(inside) + ")";
       case "LEAST", "GREATEST" -> name + "(" + translate(inside) + ")";
-      case "LENGTH" -> "OCTET_LENGTH(" + translate(inside) + ")";
+      case "CHAR_LENGTH" -> name + "(" + translateAsText(inside) + ")";
+      case "LENGTH" -> "OCTET_LENGTH(" + translateAsText(inside) + ")";
       case "UPPER", "UCASE", "LOWER", "LCASE", "LEFT", "RIGHT", "TRIM", "LTRIM", "RTRIM" ->
-          applyCaseRule(call, name + "(" + translate(inside) + ")");
-      case "CONCAT", "CONCAT_WS", "REPLACE", "SUBSTRING", "SUBSTRING_INDEX" ->
-          applyCaseRule(call, formatOwnCall(name, translate(inside)));
-      case "SUBSTR", "MID" -> applyCaseRule(call, formatOwnCall("SUBSTRING", translate(inside)));
+          applyCaseRule(call, name + "(" + translateAsText(inside) + ")");
+      case "CONCAT" -> applyCaseRule(call, formatOwnCall(name, translate(inside)));
+      case "CONCAT_WS", "REPLACE", "SUBSTRING", "SUBSTRING_INDEX" ->
+          applyCaseRule(call, formatOwnCall(name, translateAsText(inside)));
+      case "SUBSTR", "MID" ->
+          applyCaseRule(call, formatOwnCall("SUBSTRING", translateAsText(inside)));
       case "LOCATE" -> formatOwnCall(name, translate(inside));
       case "INSTR" -> {
         List<String> operands = translateArguments(call, 2);
@@ -190,6 +190,18 @@ final class QueryTranslator {
       case "GROUP_CONCAT" -> translateGroupConcat(inside);
       default -> throw NodeReader.createRefusal(name + "(...)");
     };
+  }
+
+  /** Translates a list of expressions. As text, a truth value is 1 or 0, where H2 has a word. */
+  private String translateAsText(List<Node> expressions) {
+    return Node.splitAtCommas(expressions).stream()
+        .map(nodes ->
+            nodes.size() == 1
+                    && (BranchTypes.isText(nodes.getFirst())
+                        || nodes.getFirst().kind() == Kind.NUMBER)
+                ? translate(nodes)
+                : formatOwnCall("CONCAT", translate(nodes)))
+        .collect(joining(", "));
   }
 
   private List<String> translateArguments(Node call, int expectedCount) {
@@ -227,27 +239,17 @@ final class QueryTranslator {
     if (!type.matches("CHAR|(UN)?SIGNED( INTEGER)?")) {
       throw NodeReader.createRefusal("a conversion other than to CHAR, SIGNED or UNSIGNED");
     }
-    return "CAST(%s AS %s)"
-        .formatted(
-            translate(inside.subList(0, separatorIndex)),
-            type.equals("CHAR") ? "VARCHAR_IGNORECASE" : "BIGINT");
+    List<Node> operand = inside.subList(0, separatorIndex);
+    return type.equals("CHAR")
+        ? "CAST(" + translateAsText(operand) + " AS VARCHAR_IGNORECASE)"
+        : "CAST(" + translate(operand) + " AS BIGINT)";
   }
 
   private String translateGroupConcat(List<Node> inside) {
     int start = !inside.isEmpty() && inside.getFirst().isKeyword("DISTINCT") ? 1 : 0;
     int end = Node.findKeyword(inside, "ORDER", "SEPARATOR");
-    int separatorIndex = Node.findKeyword(inside, "SEPARATOR");
-    List<Node> separator = inside.subList(separatorIndex, inside.size());
-    if (!separator.isEmpty()
-        && (separator.size() != 2
-            || separator.getLast().kind() != Kind.STRING
-            || separator.getLast().text().length() > EngineFunctions.MAX_SEPARATOR_LENGTH)) {
-      throw NodeReader.createRefusal(
-          "a SEPARATOR other than a string of at most %d characters"
-              .formatted(EngineFunctions.MAX_SEPARATOR_LENGTH));
-    }
     List<Node> operands = inside.subList(start, end);
-    String text = formatOwnCall("GROUP_CONCAT", formatOwnCall("CONCAT", translate(operands)));
+    String text = formatOwnCall("CONCAT", translate(operands));
     return "GROUP_CONCAT(%s %s %s)"
         .formatted(
             start == 1 ? "DISTINCT" : "",
@@ -275,17 +277,7 @@ final class QueryTranslator {
     return EngineFunctions.toEngineName(function) + "(" + String.join(", ", operands) + ")";
   }
 
-  private static String formatArgument(@Nullable Object argument) {
-    return switch (argument) {
-      case null -> "NULL";
-      case Long number -> number.toString();
-      case BigDecimal number -> number.toPlainString();
-      case byte[] bytes -> quoteString(new String(bytes, UTF_8));
-      default -> quoteString(ValueText.format(argument));
-    };
-  }
-
-  private static String quoteString(String text) {
+  static String quoteString(String text) {
     return "'" + text.replace("'", "''") + "'";
   }
 

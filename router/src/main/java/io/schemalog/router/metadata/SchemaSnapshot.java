@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,18 @@ public record SchemaSnapshot(String databaseName, List<Catalog> catalogs) {
     catalogs = List.copyOf(catalogs);
   }
 
-  /** Returns the sorted names of the tables that any shard has. */
-  public NavigableSet<String> listTableNames() {
+  /** Returns the sorted names of the tables that any shard has and {@code filter} accepts. */
+  public NavigableSet<String> listTableNames(Predicate<String> filter) {
     NavigableSet<String> names = new TreeSet<>();
     if (!catalogs.isEmpty()) {
       Catalog first = catalogs.getFirst();
-      first.forEach((name, _) -> names.add(name));
-      catalogs.forEach(catalog -> names.addAll(first.findDifferences(catalog)));
+      first.forEach((name, _) -> {
+        if (filter.test(name)) {
+          names.add(name);
+        }
+      });
+      catalogs.forEach(
+          catalog -> first.findDifferences(catalog).stream().filter(filter).forEach(names::add));
     }
     return names;
   }

@@ -20,7 +20,8 @@ final class TextComparisons {
 
   private static final Collation GENERAL = new Collation("utf8mb3_general_ci");
   private static final Pattern GENERAL_COLUMNS =
-      Pattern.compile("(?i)ENGINE|TABLE_COLLATION|(DEFAULT_)?(CHARACTER_SET|COLLATION)_NAME");
+      Pattern.compile(
+          "(?i)ENGINE|TABLE_COLLATION|(DEFAULT_)?(CHARACTER_SET|COLLATION|COLLATE)_NAME");
 
   /** MySQL computes these from constants, so they compare as constants do. */
   private static final Pattern COMPUTED_COLUMNS =
@@ -39,9 +40,9 @@ final class TextComparisons {
               .split("\\s+"));
 
   private final Collation connectionCollation;
-  private final @Nullable Object[] arguments;
+  private final List<Argument> arguments;
 
-  TextComparisons(Collation connectionCollation, @Nullable Object[] arguments) {
+  TextComparisons(Collation connectionCollation, List<Argument> arguments) {
     this.connectionCollation = connectionCollation;
     this.arguments = arguments;
   }
@@ -98,7 +99,7 @@ final class TextComparisons {
   boolean isCoercible(Node node) {
     return switch (node.kind()) {
       case STRING -> true;
-      case PARAMETER -> arguments[Integer.parseInt(node.text())] instanceof String;
+      case PARAMETER -> arguments.get(Integer.parseInt(node.text())).isText();
       case KEYWORD, NAME, NUMBER -> false;
       case GROUP -> areCoercible(Node.splitAtCommas(node.children()));
       case CASE -> areCoercible(BranchTypes.listAlternatives(node));

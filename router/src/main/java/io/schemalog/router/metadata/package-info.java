@@ -1,6 +1,6 @@
 /**
  * Answers queries on {@code information_schema} from a snapshot of the router's views. A query is
- * translated token by token for an embedded H2 database, whose tables read the snapshot in place.
+ * translated token by token for an H2 database in a child process, which mirrors the snapshot.
  */
 @NullMarked
 package io.schemalog.router.metadata;

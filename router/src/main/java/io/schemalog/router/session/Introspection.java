@@ -3,7 +3,7 @@ package io.schemalog.router.session;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.router.routing.RoutingContext;
+import io.schemalog.router.metadata.SchemaSnapshot;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
 import io.schemalog.sql.ddl.render.ColumnDescription;
@@ -13,16 +13,12 @@ import io.schemalog.tracker.ServerStatus;
 import io.schemalog.tracker.ShardStatus;
 import io.schemalog.tracker.ShardView;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /** Answers the SHOW statements about tables and shards from the router's views. */
 final class Introspection {
-  private final ClusterView view;
-
-  Introspection(RoutingContext context) {
-    this.view = context.tracker().view();
-  }
+  private Introspection() {}
 
   static LocalResult listDatabases(SessionStatement.ShowDatabases show) {
     LocalResult result = new LocalResult(show.labels());
@@ -31,7 +27,7 @@ final class Introspection {
         : result;
   }
 
-  LocalResult listShardVersions(SessionStatement.ShowShardVersions show) {
+  static LocalResult listShardVersions(ClusterView view, SessionStatement.ShowShardVersions show) {
     LocalResult result = new LocalResult(show.labels());
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       boolean connected = view.isConnected(shard);
@@ -49,30 +45,18 @@ final class Introspection {
   }
 
   /** Lists the tables that any of the target's shards has. */
-  LocalResult listTables(Target target, SessionStatement.ShowTables show) {
-    Set<String> names = new TreeSet<>();
-    Catalog first = null;
-    for (Catalog catalog : listCatalogs(target)) {
-      if (first == null) {
-        first = catalog;
-        catalog.forEach((name, _) -> names.add(name));
-      } else {
-        names.addAll(first.findDifferences(catalog));
-      }
-    }
+  static LocalResult listTables(SchemaSnapshot snapshot, SessionStatement.ShowTables show) {
     LocalResult result = new LocalResult(show.labels());
-    for (String name : names) {
-      if (show.filter().test(name)) {
-        result.addRow(show.full() ? new Object[] {name, "BASE TABLE"} : new Object[] {name});
-      }
+    for (String name : snapshot.listTableNames(show.filter())) {
+      result.addRow(show.full() ? new Object[] {name, "BASE TABLE"} : new Object[] {name});
     }
     return result;
   }
 
-  LocalResult listColumns(Target target, SessionStatement.ShowColumns show) {
+  static LocalResult listColumns(SchemaSnapshot snapshot, SessionStatement.ShowColumns show) {
     LocalResult result = new LocalResult(show.labels());
     for (ColumnDescription column :
-        ColumnDescription.describeColumns(getTable(target, show.table().name()))) {
+        ColumnDescription.describeColumns(getTable(snapshot, show.table().name()))) {
       if (!show.filter().test(column.field())) {
         continue;
       }
@@ -100,24 +84,22 @@ final class Introspection {
     return result;
   }
 
-  LocalResult showCreateTable(Target target, SessionStatement.ShowCreateTable show) {
+  static LocalResult showCreateTable(
+      SchemaSnapshot snapshot, SessionStatement.ShowCreateTable show) {
     String table = show.table().name();
     return new LocalResult(show.labels())
-        .addRow(table, CreateTableText.format(table, getTable(target, table)));
+        .addRow(table, CreateTableText.format(table, getTable(snapshot, table)));
   }
 
-  /** Returns the definition on the first of the target's shards that has the table. */
-  private TableDefinition getTable(Target target, String table) {
-    for (Catalog catalog : listCatalogs(target)) {
-      TableDefinition definition = catalog.find(table);
-      if (definition != null) {
-        return definition.withVisibleNames();
-      }
+  static TableDefinition getTable(SchemaSnapshot snapshot, String table) {
+    TableDefinition definition = snapshot.findTable(table);
+    if (definition == null) {
+      throw RoutingErrors.createNoSuchTable(table);
     }
-    throw RoutingErrors.createNoSuchTable(table);
+    return definition.withVisibleNames();
   }
 
-  Set<Catalog> listCatalogs(Target target) {
+  static SchemaSnapshot createSnapshot(ClusterView view, Target target) {
     Set<Catalog> catalogs = new LinkedHashSet<>();
     for (int shard : target.listShards(view.getShardCount())) {
       ShardView shardView = view.getShardView(shard);
@@ -125,6 +107,6 @@ final class Introspection {
         catalogs.add(shardView.catalog());
       }
     }
-    return catalogs;
+    return new SchemaSnapshot(target.toString(), List.copyOf(catalogs));
   }
 }

@@ -9,6 +9,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultField;
 import io.schemalog.mysql.server.ResultLayout;
+import io.schemalog.router.metadata.MetadataResult;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -35,21 +36,31 @@ final class LocalResult {
   }
 
   ResultLayout createLayout() {
+    return new ResultLayout(listFields());
+  }
+
+  MetadataResult encode() {
+    List<ResultField> fields = listFields();
+    List<ColumnType> types = fields.stream().map(ResultField::type).toList();
+    ByteWriter encoded = new ByteWriter();
+    for (@Nullable Object[] row : rows) {
+      encoded.writeBytes(RowCodec.encode(types, row));
+    }
+    return new MetadataResult(fields, rows.size(), encoded.toByteArray());
+  }
+
+  void sendTo(ClientConnection connection) {
+    MetadataResult result = encode();
+    connection.sendRows(new ResultLayout(result.fields()), "", "", rows.size(), result.rows());
+  }
+
+  private List<ResultField> listFields() {
     List<ResultField> fields = new ArrayList<>();
     for (String label : labels) {
       fields.add(
           ResultField.of(label, inferType(rows.isEmpty() ? null : rows.getFirst()[fields.size()])));
     }
-    return new ResultLayout(fields);
-  }
-
-  void sendTo(ClientConnection connection) {
-    ResultLayout layout = createLayout();
-    ByteWriter encoded = new ByteWriter();
-    for (@Nullable Object[] row : rows) {
-      encoded.writeBytes(RowCodec.encode(layout.getTypes(), row));
-    }
-    connection.sendRows(layout, "", "", rows.size(), encoded.toByteArray());
+    return fields;
   }
 
   private static ColumnType inferType(@Nullable Object value) {

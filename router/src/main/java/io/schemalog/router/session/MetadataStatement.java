@@ -4,11 +4,14 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.router.metadata.MetadataQuery;
+import io.schemalog.router.metadata.MetadataResult;
 import io.schemalog.router.metadata.SchemaSnapshot;
 import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,48 +27,51 @@ record MetadataStatement(
     }
   }
 
-  /** Answers from views that include every change acknowledged before the statement. */
   void execute(Target defaultTarget) {
-    Target target = state.resolveTarget(defaultTarget, query.getDatabaseName());
+    String table = query.getRequiredTable();
+    sendResult(
+        context,
+        state,
+        state.resolveTarget(defaultTarget, query.getDatabaseName()),
+        query.hasLimit() ? Long.MAX_VALUE : state.getVariables().getSelectLimit(),
+        snapshot ->
+            table != null && snapshot.findTable(table) == null
+                ? CompletableFuture.failedFuture(RoutingErrors.createNoSuchTable(table))
+                : context
+                    .getMetadata()
+                    .submit(query, arguments, state.getVariables().getCollation(), snapshot));
+  }
+
+  /** Answers from views that include every change acknowledged before the statement. */
+  static void sendResult(
+      SessionContext context,
+      SessionState state,
+      Target target,
+      long maxRowCount,
+      Function<SchemaSnapshot, CompletableFuture<MetadataResult>> submit) {
+    ClientConnection connection = state.getConnection();
+    RoutingContext routing = context.getRouter().getContext();
+    BiConsumer<MetadataResult, @Nullable Throwable> reply =
+        (result, failure) -> {
+          if (failure != null) {
+            connection.sendError(RoutingErrors.toSqlException(failure));
+            return;
+          }
+          int rowCount = (int) Math.min(result.rowCount(), maxRowCount);
+          connection.sendRows(new ResultLayout(result.fields()), "", "", rowCount, result.rows());
+        };
     context
         .getRouter()
         .refreshViews(
             target,
             error -> {
-              if (error == null) {
-                submit(target);
-              } else {
-                state.getConnection().sendError(error);
+              if (error != null) {
+                connection.sendError(error);
+                return;
               }
+              SchemaSnapshot snapshot =
+                  Introspection.createSnapshot(routing.tracker().view(), target);
+              var _ = submit.apply(snapshot).whenCompleteAsync(reply, routing.loop());
             });
-  }
-
-  private void submit(Target target) {
-    ClientConnection connection = state.getConnection();
-    RoutingContext routing = context.getRouter().getContext();
-    SchemaSnapshot snapshot =
-        new SchemaSnapshot(
-            target.toString(), List.copyOf(new Introspection(routing).listCatalogs(target)));
-    String table = query.getRequiredTable();
-    if (table != null && snapshot.findTable(table) == null) {
-      connection.sendError(RoutingErrors.createNoSuchTable(table));
-      return;
-    }
-    long maxRowCount = query.hasLimit() ? Long.MAX_VALUE : state.getVariables().getSelectLimit();
-    var _ =
-        context
-            .getMetadata()
-            .submit(query, arguments, state.getVariables().getCollation(), snapshot)
-            .whenCompleteAsync(
-                (result, failure) -> {
-                  if (failure != null) {
-                    connection.sendError(RoutingErrors.toSqlException(failure));
-                    return;
-                  }
-                  int rowCount = (int) Math.min(result.rowCount(), maxRowCount);
-                  connection.sendRows(
-                      new ResultLayout(result.fields()), "", "", rowCount, result.rows());
-                },
-                routing.loop());
   }
 }

@@ -2,6 +2,7 @@ package io.schemalog.router.session;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.router.metadata.SchemaSnapshot;
 import io.schemalog.router.routing.Target;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +26,6 @@ final class SessionStatementExecutor {
   }
 
   void execute(SessionStatement statement) {
-    Introspection introspection = new Introspection(context.getRouter().getContext());
     switch (statement) {
       case SessionStatement.Use use -> {
         state.setTarget(Target.parse(use.database(), context.getShardCount()));
@@ -47,15 +47,19 @@ final class SessionStatementExecutor {
       case SessionStatement.ShowVariables show -> send(listVariables(show));
       case SessionStatement.ShowWarnings show -> send(new LocalResult(show.labels()));
       case SessionStatement.ShowDatabases show -> send(Introspection.listDatabases(show));
-      case SessionStatement.ShowShardVersions show -> send(introspection.listShardVersions(show));
+      case SessionStatement.ShowShardVersions show ->
+          send(
+              Introspection.listShardVersions(
+                  context.getRouter().getContext().tracker().view(), show));
       case SessionStatement.ShowTables show ->
-          sendFromCurrentViews(show.database(), target -> introspection.listTables(target, show));
+          sendFromCurrentViews(
+              show.database(), snapshot -> Introspection.listTables(snapshot, show));
       case SessionStatement.ShowColumns show ->
           sendFromCurrentViews(
-              show.table().database(), target -> introspection.listColumns(target, show));
+              show.table().database(), snapshot -> Introspection.listColumns(snapshot, show));
       case SessionStatement.ShowCreateTable show ->
           sendFromCurrentViews(
-              show.table().database(), target -> introspection.showCreateTable(target, show));
+              show.table().database(), snapshot -> Introspection.showCreateTable(snapshot, show));
     }
   }
 
@@ -108,25 +112,15 @@ final class SessionStatementExecutor {
     return result;
   }
 
-  /** Answers from views that include every change acknowledged before the statement. */
+  /** Runs {@code answer} off the event loop, since its cost grows with the schema. */
   private void sendFromCurrentViews(
-      @Nullable String database, Function<Target, LocalResult> answer) {
-    Target target = state.resolveTarget(scope.defaultTarget(), database);
-    context
-        .getRouter()
-        .refreshViews(
-            target,
-            error -> {
-              if (error != null) {
-                state.getConnection().sendError(error);
-                return;
-              }
-              try {
-                send(answer.apply(target));
-              } catch (SqlException e) {
-                state.getConnection().sendError(e);
-              }
-            });
+      @Nullable String database, Function<SchemaSnapshot, LocalResult> answer) {
+    MetadataStatement.sendResult(
+        context,
+        state,
+        state.resolveTarget(scope.defaultTarget(), database),
+        Long.MAX_VALUE,
+        snapshot -> context.getMetadata().submit(() -> answer.apply(snapshot).encode()));
   }
 
   private void send(LocalResult result) {

@@ -1,5 +1,7 @@
 package io.schemalog.router.session;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.value.WildcardSyntax;
 import io.schemalog.plan.Refusals;
 import io.schemalog.sql.parser.TableName;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses what follows the keyword SHOW. */
 final class ShowParser {
+  /** Bounds the time to match each name. */
+  private static final int MAX_PATTERN_LENGTH = 1024;
+
   private final TokenCursor cursor;
 
   ShowParser(TokenCursor cursor) {
@@ -62,6 +67,11 @@ final class ShowParser {
       return _ -> true;
     }
     String pattern = cursor.readString();
+    if (pattern.length() > MAX_PATTERN_LENGTH) {
+      throw new SqlException(
+          SqlError.LIMIT_EXCEEDED,
+          "The pattern of SHOW exceeds the limit of " + MAX_PATTERN_LENGTH + " characters");
+    }
     WildcardSyntax syntax = ignoreCase ? WildcardSyntax.LIKE_IGNORING_CASE : WildcardSyntax.LIKE;
     return name -> syntax.matches(pattern, name);
   }

@@ -12,6 +12,8 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.server.ResultField;
 import io.schemalog.router.metadata.MetadataService.Limits;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +36,7 @@ class MetadataServiceTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(2);
   private static final long MAX_RESULT_BYTES = 8 << 20;
   private static final SchemaSnapshot SNAPSHOT = createSnapshot();
-  private static final MetadataService SERVICE = createService(LONG_TIMEOUT, Long.MAX_VALUE);
+  private static final MetadataService SERVICE = createService(LONG_TIMEOUT);
 
   private static SchemaSnapshot createSnapshot() {
     TableDefinition definition =
@@ -49,8 +52,8 @@ class MetadataServiceTest {
     return new SchemaSnapshot("orders", List.of(catalog));
   }
 
-  private static MetadataService createService(Duration timeout, long maxUsedHeapBytes) {
-    return new MetadataService("metadata", new Limits(timeout, MAX_RESULT_BYTES, maxUsedHeapBytes));
+  private static MetadataService createService(Duration timeout) {
+    return new MetadataService("metadata", new Limits(timeout, MAX_RESULT_BYTES, 64 << 20));
   }
 
   private static MetadataQuery parse(String sql) {
@@ -143,20 +146,17 @@ class MetadataServiceTest {
   @Test
   void engineUserCannotReachFiles(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("input"), "text");
-    try (MetadataEngine engine = new MetadataEngine()) {
-      for (String call : List.of("FILE_READ('%s')", "FILE_WRITE('x', '%s')")) {
-        assertThatThrownBy(() ->
-                engine.execute(
-                    "SELECT " + call.formatted(file), new QueryContext(SNAPSHOT, MAX_RESULT_BYTES)))
-            .hasMessageContaining("Admin rights");
-      }
+    MetadataEngine engine = new MetadataEngine(new TableMirror(), MAX_RESULT_BYTES);
+    for (String call : List.of("FILE_READ('%s')", "FILE_WRITE('x', '%s')")) {
+      assertThatThrownBy(() -> engine.execute("SELECT " + call.formatted(file)))
+          .hasMessageContaining("Admin rights");
     }
     assertThat(file).hasContent("text");
   }
 
   @Test
   void cancelsAQueryAtTheTimeoutAndRunsTheNext() {
-    MetadataService service = createService(Duration.ofSeconds(3), Long.MAX_VALUE);
+    MetadataService service = createService(Duration.ofSeconds(3));
     String digits = ", (SELECT 1 n UNION SELECT 2 UNION SELECT 3 UNION SELECT 4) d";
     String constantJoin =
         "SELECT COUNT(*) FROM ~schemata"
@@ -169,9 +169,68 @@ class MetadataServiceTest {
   }
 
   @Test
-  void cancelsALargeQueryWhileTheHeapIsFull() {
-    MetadataService service = createService(LONG_TIMEOUT, 0);
-    assertExceedsLimit(service, "SELECT * FROM ~columns a, ~columns b ORDER BY 4", "more memory");
+  void queryThatExhaustsItsHeapFailsAlone() {
+    String stars = "SELECT " + "*,".repeat(700) + "* FROM ~columns";
+    for (String sql : List.of(stars, "SELECT * FROM ~columns a, ~columns b ORDER BY 4")) {
+      assertExceedsLimit(SERVICE, sql, "more memory");
+      assertThat(execute(SERVICE, "SELECT * FROM ~tables").rowCount()).isEqualTo(TABLE_COUNT);
+    }
+  }
+
+  @Test
+  void runawayQueryDoesNotDelayAnother() {
+    MetadataService service = createService(Duration.ofSeconds(20));
+    MetadataQuery join = parse("SELECT COUNT(*) FROM ~columns a, ~columns b, ~columns c");
+    var runaway = service.submit(join, new Object[0], Collation.SERVER_DEFAULT, SNAPSHOT);
+    assertThat(execute(service, "SELECT * FROM ~schemata").rowCount()).isEqualTo(2);
+    assertThat(runaway).isNotDone();
+  }
+
+  @Test
+  void refusesDeeplyNestedUnions() {
+    String union = "(SELECT 1 AS a)";
+    for (int depth = 0; depth < 30; depth++) {
+      union = "((SELECT 1 AS a) UNION " + union + ")";
+    }
+    assertExceedsLimit(SERVICE, "SELECT a FROM " + union + " t, ~schemata", "can nest");
+  }
+
+  /** The prediction runs on a query loop, and each level multiplies the labels by 2,000. */
+  @Test
+  void predictsNoLabelsForNestedStars() {
+    String sql = "~columns";
+    for (int depth = 0; depth < 4; depth++) {
+      sql = "(SELECT " + "*,".repeat(1999) + "* FROM " + sql + ") t";
+    }
+    assertThat(parse("SELECT * FROM " + sql).predictLabels()).isEmpty();
+  }
+
+  /** One mirror follows random snapshots, and is compared with each. */
+  @Test
+  void mirrorFollowsSnapshots() {
+    Random random = new Random(1);
+    TableDefinition base = SNAPSHOT.findTable("t0");
+    TableDefinition[] definitions = {null, base, base.withColumns(base.columns().subList(0, 2))};
+    Catalog[] shards = {Catalog.EMPTY, Catalog.EMPTY, Catalog.EMPTY};
+    TableMirror mirror = new TableMirror();
+    SchemaSnapshot previous = new SchemaSnapshot("", List.of());
+    for (int step = 0; step < 2000; step++) {
+      int shard = random.nextInt(shards.length);
+      shards[shard] = shards[shard].with("t" + random.nextInt(5), definitions[random.nextInt(3)]);
+      SchemaSnapshot current =
+          new SchemaSnapshot("orders", List.of(shards).subList(random.nextInt(4), 3));
+      ByteWriter update = new ByteWriter();
+      TableMirror.writeUpdate(previous, current, update);
+      mirror.readUpdate(new ByteReader(update.toByteArray()));
+      assertThat(mirror.listTables(null))
+          .containsExactlyElementsOf(
+              current.listTableNames(_ -> true).stream()
+                  .map(name ->
+                      new TableMirror.Table(
+                          name, current.findTable(name), current.differsBetweenShards(name)))
+                  .toList());
+      previous = current;
+    }
   }
 
   @Test
@@ -183,7 +242,7 @@ class MetadataServiceTest {
     assertExceedsLimit(SERVICE, "SELECT " + growing + " FROM ~schemata", "characters");
     String wide = "'" + "x".repeat(30_000) + "'";
     assertExceedsLimit(SERVICE, "SELECT " + wide + " FROM ~columns", "bytes");
-    assertExceedsLimit(SERVICE, "SELECT GROUP_CONCAT(" + wide + ") FROM ~columns", "bytes");
+    assertExceedsLimit(SERVICE, "SELECT GROUP_CONCAT(" + wide + ") FROM ~columns", "memory");
   }
 
   @Test

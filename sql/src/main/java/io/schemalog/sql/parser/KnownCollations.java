@@ -25,6 +25,10 @@ public final class KnownCollations {
 
   private KnownCollations() {}
 
+  public static Stream<Collation> listCollations() {
+    return BY_CHARACTER_SET.values().stream().flatMap(List::stream);
+  }
+
   /** Returns the collation {@code name}, or throws error 1273. */
   public static Collation getCollation(String name) {
     Collation collation = new Collation(normalizeName(name));
