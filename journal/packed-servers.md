@@ -68,3 +68,9 @@ The first run had 64 shards on three machines of 8 cores, at 75,000 queries/s. R
 With balanced primaries, two loops and no stream window, reads had 10.8 and 31 ms, against 4.3 and 16 ms with separate processes. A server machine
 then carried 43,000 packets a second, near its network's limit, where a machine with separate processes carried 13,000. Packing concentrates
 packets, so the count for each machine is the limit, and replication's sockets, which multiply with the loops, count against it.
+
+## Trunks are deleted
+
+Trunks lost at full size twice, and cost twice the CPU at low load (`separate-machines-0.3.0.md`). Their last commit is ca3347d. Packed
+servers now use the same sockets and datagrams as separate ones, so `batch_window` and the packed defaults of `router_threads` and
+`stream_batch_delay` went with them. A server that stops alone has to release its UDP port, which the loop's `stop` now does.

@@ -146,14 +146,11 @@ final class Router {
 
   /**
    * With few shards, a busy loop sends many queries in each write to a server. With many shards it
-   * cannot, and saturates at a third of the rate; see journal/router-transport.md. Packed servers
-   * share connections, so that one loop suffices and has one connection to each process.
+   * cannot, and saturates at a third of the rate; see journal/router-transport.md.
    */
   private static int getQueryThreadCount(ClusterConfig config) {
     Settings settings = config.settings();
-    return settings
-        .get(Settings.ROUTER_THREADS)
-        .orElse(config.shardCount() >= 32 && !settings.isPacked() ? 2 : 1);
+    return settings.get(Settings.ROUTER_THREADS).orElse(config.shardCount() >= 32 ? 2 : 1);
   }
 
   private static SchemaTimestamps recordTimestamps(ClusterView view) {

@@ -4,7 +4,6 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
-import io.schemalog.protocol.transport.HostedNode;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.util.ArrayList;
@@ -24,8 +23,6 @@ final class PackedProcess {
   /**
    * Creates the loops, and starts nothing.
    *
-   * @param names in shard order, so that the members of a shard get the same loop in their
-   *     processes, and replicate over a socket that this loop serves
    * @param failureHandler called after a failure that is not one server's
    */
   PackedProcess(
@@ -60,8 +57,7 @@ final class PackedProcess {
   /** Listens only once every server has started or failed, which the launcher relies on. */
   void start() {
     applyToAll(PackedServer::startUnlessMarked).join();
-    List<HostedNode> nodes = servers.stream().map(PackedServer::getNode).toList();
-    servers.forEach(server -> server.listen(nodes));
+    servers.forEach(PackedServer::listen);
     SoftHeapLimit.start(loops.getFirst());
   }
 

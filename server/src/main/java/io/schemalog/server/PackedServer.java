@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -65,19 +64,15 @@ final class PackedServer {
     this.name = name;
     this.processLoop = processLoop;
     this.limits = limits;
-    this.node = new HostedNode(processLoop.getDirectory().config().getNode(name), processLoop);
+    this.node = new HostedNode(processLoop.getDirectory().config().getNode(name));
     this.stopMarker = processLoop.getDirectory().getStopMarker(name);
   }
 
-  HostedNode getNode() {
-    return node;
-  }
-
   /** Binds the server's address, for as long as the process runs. Blocks. */
-  void listen(List<HostedNode> processNodes) {
+  void listen() {
     ServiceRegistry services = new ServiceRegistry();
     ProcessRequest.PROTOCOL.register(services, this::handleRequest);
-    processLoop.listen(node, processNodes, services);
+    processLoop.listen(node, services);
   }
 
   /** The launcher marks the servers that a new process is not to start. */
@@ -181,8 +176,9 @@ final class PackedServer {
         var _ = Futures.awaitCompletion(stopping.handOver(), STOP_TIMEOUT);
       }
       ending = true;
+      Futures.await(
+          CompletableFuture.runAsync(stopping == null ? loop::stop : stopping::close, processLoop));
       if (stopping != null) {
-        Futures.await(CompletableFuture.runAsync(stopping::close, processLoop));
         stopping.closeHttpListener();
       }
       node.withdrawServices();

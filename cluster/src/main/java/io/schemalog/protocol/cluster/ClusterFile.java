@@ -103,8 +103,7 @@ public final class ClusterFile {
               "cluster_id must be 1 to 64 letters, digits or hyphens");
         }
       }
-      case "settings" ->
-          forEachEntry(value, (name, text) -> settings = settings.with(name, getText(text)));
+      case "settings" -> forEachEntry(value, this::parseSetting);
       case "nodes" -> forEachEntry(value, this::parseNode);
       case "generations" -> forEachEntry(value, this::parseGeneration);
       default ->
@@ -112,6 +111,12 @@ public final class ClusterFile {
               "unknown key '"
                   + key
                   + "'; expected version, cluster_id, settings, nodes or generations");
+    }
+  }
+
+  private void parseSetting(String key, Node value) {
+    if (!Settings.IGNORED_KEYS.contains(key)) {
+      settings = settings.with(key, getText(value));
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The cluster's settings. Each is declared here once; nodes read them when they start. */
@@ -49,6 +50,9 @@ public final class Settings {
     TERM_WITNESS,
     READ_INDEX
   }
+
+  /** Settings that an earlier release had. A cluster file may still list them, to no effect. */
+  static final Set<String> IGNORED_KEYS = Set.of("batch_window");
 
   private static final Map<String, Setting<?>> DECLARED = new LinkedHashMap<>();
 
@@ -107,7 +111,7 @@ public final class Settings {
           Setting.ofChoice(
               "datagrams",
               DatagramMode.AUTO,
-              "auto sends reads by key over UDP where that works, unless servers are packed; never uses only TCP."));
+              "auto sends reads by key over UDP where that works; never uses only TCP."));
   public static final Setting<Duration> MAX_REPLICA_LAG =
       declare(
           Setting.ofDuration(
@@ -120,7 +124,7 @@ public final class Settings {
       declare(
           Setting.ofCountOrAuto(
               "router_threads",
-              "Query threads of each router; auto is 2 from 32 shards unless servers are packed, and otherwise 1."));
+              "Query threads of each router; auto is 2 from 32 shards, and otherwise 1."));
   public static final Setting<PollBatchingMode> ROUTER_POLL_BATCHING =
       declare(
           Setting.ofChoice(
@@ -131,7 +135,7 @@ public final class Settings {
       declare(
           Setting.ofDurationOrAuto(
               "stream_batch_delay",
-              "Time for which a server collects events for live readers; auto is 350ms, or 50ms if servers are packed."));
+              "Time for which a server collects events for live readers; auto is 350ms."));
   public static final Setting<Integer> SERVERS_PER_PROCESS =
       declare(
           Setting.ofCount(
@@ -143,13 +147,6 @@ public final class Settings {
           Setting.ofCountOrAuto(
               "server_threads",
               "Event loops of a packed process; auto is one for every 16 servers, and at most one for every two cores."));
-  public static final Setting<Duration> BATCH_WINDOW =
-      declare(
-          new Setting<>(
-              "batch_window",
-              "1ms",
-              "Least average time between writes on a busy connection to a packed process.",
-              Durations::parse));
   public static final Setting<Long> SERVER_HEAP =
       declare(
           Setting.ofHeapSize(
@@ -195,18 +192,16 @@ public final class Settings {
     return setting.parser().apply(overrides.getOrDefault(setting.key(), setting.defaultText()));
   }
 
-  /** Packed servers share busy connections, whose acknowledgements travel with the data. */
   public boolean usesDatagrams() {
-    return get(DATAGRAMS) == DatagramMode.AUTO && !isPacked();
+    return get(DATAGRAMS) == DatagramMode.AUTO;
   }
 
   public boolean isPacked() {
     return get(SERVERS_PER_PROCESS) > 1;
   }
 
-  /** A packed process sends the batches of many servers in one packet, so they can be smaller. */
   public Duration getStreamBatchDelay() {
-    return get(STREAM_BATCH_DELAY).orElse(Duration.ofMillis(isPacked() ? 50 : 350));
+    return get(STREAM_BATCH_DELAY).orElse(Duration.ofMillis(350));
   }
 
   /** Returns the values that were set explicitly, by key. */

@@ -43,6 +43,14 @@ final class ClusterFileTest {
   }
 
   @Test
+  void deletedSettingIsIgnored() {
+    for (String key : Settings.IGNORED_KEYS) {
+      assertThat(ClusterFile.format(parse(VALID.replace("6h", "6h\n  " + key + ": 0ms"))))
+          .isEqualTo(ClusterFile.format(parse(VALID)));
+    }
+  }
+
+  @Test
   void oneNodeOffLoopbackTurnsTlsOn() {
     assertThat(parse(VALID.replace("127.0.0.1:13307", "db3:13307")).usesTls()).isTrue();
   }

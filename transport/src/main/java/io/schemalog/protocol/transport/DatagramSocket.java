@@ -29,4 +29,7 @@ public interface DatagramSocket {
 
   /** Sends the remaining bytes of {@code content} now, or drops them. */
   void send(SocketAddress recipient, ByteBuffer content);
+
+  /** Releases the address. Called on the event loop. */
+  default void close() {}
 }

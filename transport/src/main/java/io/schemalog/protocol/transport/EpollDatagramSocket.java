@@ -39,6 +39,7 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
   private final long outputAddress = Buffer.memoryAddress(nativeOutput);
   private final ByteBuffer input = ByteBuffer.allocate(MAX_BYTES);
   private volatile Receiver receiver = (_, _) -> {};
+  private volatile @Nullable IoRegistration registration;
   private boolean reportsSenders;
 
   /** Binds {@code address}. Blocks; not for the loop. */
@@ -56,8 +57,9 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
   /** Hands the socket to the loop, which closes it with its thread. Blocks; not for the loop. */
   EpollDatagramSocket register() {
     IoEventLoop thread = (IoEventLoop) loop.getThread().getNettyLoop();
-    IoRegistration registration = thread.register(this).syncUninterruptibly().getNow();
-    thread.submit(() -> registration.submit(EpollIoOps.EPOLLIN)).syncUninterruptibly();
+    IoRegistration registered = thread.register(this).syncUninterruptibly().getNow();
+    registration = registered;
+    thread.submit(() -> registered.submit(EpollIoOps.EPOLLIN)).syncUninterruptibly();
     return this;
   }
 
@@ -99,10 +101,10 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
   }
 
   @Override
-  public void handle(IoRegistration registration, IoEvent event) {
+  public void handle(IoRegistration source, IoEvent event) {
     try {
       int count = 0;
-      while (count < MAX_DATAGRAMS_PER_POLL && receiveDatagram()) {
+      while (count < MAX_DATAGRAMS_PER_POLL && socket.isOpen() && receiveDatagram()) {
         count++;
       }
     } catch (IOException e) {
@@ -114,6 +116,10 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
 
   @Override
   public void close() {
+    IoRegistration registered = registration;
+    if (registered != null) {
+      registered.cancel();
+    }
     try {
       socket.close();
     } catch (IOException e) {

@@ -19,13 +19,10 @@ import javax.crypto.spec.SecretKeySpec;
  * The first frame of a connection. The server answers with a refusal, or with its nonce and proof;
  * the client then sends its own proof. A proof is an HMAC of this frame and the server's nonce, so
  * the secret never crosses the network and a recorded handshake cannot be replayed.
- *
- * @param isTrunk whether the connection is a {@link Trunk} to all nodes of the server's process
  */
 record Hello(
     String clusterId,
     Service service,
-    boolean isTrunk,
     Credential credential,
     String clientName,
     String serverName,
@@ -54,12 +51,10 @@ record Hello(
   static Hello create(
       String clusterId,
       Service service,
-      boolean isTrunk,
       Credential credential,
       String clientName,
       NodeName server) {
-    return new Hello(
-        clusterId, service, isTrunk, credential, clientName, server.toString(), createNonce());
+    return new Hello(clusterId, service, credential, clientName, server.toString(), createNonce());
   }
 
   static byte[] createNonce() {
@@ -77,10 +72,15 @@ record Hello(
       throw new HandshakeException(
           "protocol version " + version + " is not supported; expected " + PROTOCOL_VERSION);
     }
+    String clusterId = reader.readString();
+    Service service = Service.valueOf(reader.readString());
+    if (reader.readBoolean()) {
+      throw new HandshakeException(
+          "a client of release 0.3.0 cannot connect to packed servers; upgrade the client");
+    }
     return new Hello(
-        reader.readString(),
-        Service.valueOf(reader.readString()),
-        reader.readBoolean(),
+        clusterId,
+        service,
         Credential.valueOf(reader.readString()),
         reader.readString(),
         reader.readString(),
@@ -92,7 +92,7 @@ record Hello(
     writer.writeVarInt(PROTOCOL_VERSION);
     writer.writeString(clusterId);
     writer.writeString(service.name());
-    writer.writeBoolean(isTrunk);
+    writer.writeBoolean(false);
     List.of(credential.name(), clientName, serverName).forEach(writer::writeString);
     writer.writeRaw(nonce);
   }

@@ -10,28 +10,20 @@ public final class HostedNode {
 
   final NodeConfig config;
 
-  /** The process's loop on the node's thread. It outlives every instance. */
-  final EventLoop loop;
-
   private volatile @Nullable Instance instance;
 
-  public HostedNode(NodeConfig config, EventLoop loop) {
+  public HostedNode(NodeConfig config) {
     this.config = config;
-    this.loop = loop;
   }
 
   /** Offers {@code services} until {@code nodeLoop}, which must be on the node's thread, stops. */
   public void offerServices(NettyEventLoop nodeLoop, ServiceRegistry services) {
-    setInstance(new Instance(nodeLoop.getScope(), services));
+    instance = new Instance(nodeLoop.getScope(), services);
   }
 
   /** Releases the state of the node, which has stopped. */
   public void withdrawServices() {
     instance = null;
-  }
-
-  void setInstance(Instance started) {
-    instance = started;
   }
 
   /** Returns null if the node is not running. Called on the node's thread. */

@@ -9,11 +9,10 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.cluster.Settings;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -31,11 +30,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Credential credential;
   private final String localName;
   private final ConnectionScope scope;
-
-  /** For the sockets of trunks, whose bytes are counted by their logical connections. */
-  private final ConnectionScope socketScope;
-
-  private final TrunkPool trunks;
+  private final List<DatagramSocket> datagramSockets = new CopyOnWriteArrayList<>();
   private final AddressMonitor addressMonitor = new AddressMonitor(this);
   private volatile Consumer<Throwable> failureHandler =
       failure -> LOG.error("event loop task failed", failure);
@@ -64,11 +59,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this.localName = localName;
     FrameBuffers buffers = parent == null ? new FrameBuffers() : parent.scope.buffers;
     this.scope = new ConnectionScope(this, buffers, this::reportFailure);
-    this.socketScope = new ConnectionScope(this, buffers, this::reportFailure);
-    this.trunks =
-        parent == null
-            ? new TrunkPool(this, getBatchWindow(), this::dialTrunk, new SplittableRandom())
-            : parent.trunks;
     // Reports a missing file here, rather than as a failure of every connection.
     directory.getSecret(credential);
     if (directory.usesTls()) {
@@ -83,18 +73,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return new NettyEventLoop(new IoThread(localName), directory, credential, localName);
   }
 
-  /** Returns a loop for {@code node} that shares this one's thread and trunks, and stops alone. */
+  /** Returns a loop for {@code node} that shares this one's thread, and stops alone. */
   public NettyEventLoop createNodeLoop(NodeName node) {
     return new NettyEventLoop(thread, directory, credential, node.toString(), this);
   }
 
   /**
-   * Closes this loop's connections, and drops its tasks and timers from now on, as if its process
-   * had exited. The thread goes on. Called on the loop.
+   * Closes this loop's sockets, and drops its tasks and timers from now on, as if its process had
+   * exited. The thread goes on. Called on the loop.
    */
   public void stop() {
     stopped = true;
     scope.close();
+    datagramSockets.forEach(DatagramSocket::close);
+    datagramSockets.clear();
   }
 
   public IoThread getThread() {
@@ -116,19 +108,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Accepts connections at the transport address of {@code node}. Blocks; not for the loop. */
   public Channel listen(NodeName node, ServiceRegistry services) {
-    HostedNode hosted = new HostedNode(directory.config().getNode(node), this);
+    HostedNode hosted = new HostedNode(directory.config().getNode(node));
     hosted.offerServices(this, services);
-    return listen(hosted, List.of(hosted), new ServiceRegistry());
+    return listen(hosted, new ServiceRegistry());
   }
 
   /**
-   * Accepts connections to {@code node}, whose loop this must be, and trunks to all of {@code
-   * processNodes}. Blocks; not for the loop.
+   * Accepts connections to {@code node}, whose thread this loop must have. Blocks; not for the
+   * loop.
    *
    * @param processServices may offer {@link Service#PROCESS}
    */
-  public Channel listen(
-      HostedNode node, List<HostedNode> processNodes, ServiceRegistry processServices) {
+  public Channel listen(HostedNode node, ServiceRegistry processServices) {
     SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
     return thread.listen(
         node.config.transportAddress(),
@@ -140,16 +131,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
               .pipeline()
               .addLast(
                   new FrameDecoder(
-                      this,
-                      new ServerHandshake(this, channel, node, processNodes, processServices)));
+                      this, new ServerHandshake(this, channel, node, processServices)));
         });
   }
 
-  /** Binds a UDP socket, which closes with this loop's thread. Blocks; not for the loop. */
+  /** Binds a UDP socket, which closes when this loop stops. Blocks; not for the loop. */
   public DatagramSocket openDatagramSocket(InetSocketAddress address) {
-    return Epoll.isAvailable()
-        ? new EpollDatagramSocket(this, address).register()
-        : new NioDatagramSocket(this, address);
+    DatagramSocket socket =
+        Epoll.isAvailable()
+            ? new EpollDatagramSocket(this, address).register()
+            : new NioDatagramSocket(this, address);
+    datagramSockets.add(socket);
+    return socket;
   }
 
   @Override
@@ -158,36 +151,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     ClusterConfig config = directory.reloadConfig();
     NodeConfig target = config.getNode(node);
     Address address = directory.getRoutes().getAddress(localName, target);
-    if (node.isServer() && config.settings().isPacked() && protocol.service() != Service.PROCESS) {
-      LogicalConnection<M> connection =
-          new LogicalConnection<>(scope, protocol, handler, node.toString());
-      addressMonitor.addConnection(target, connection);
-      trunks.connect(
-          new TrunkPool.Request(
-              connection, localName, target, address, config.getProcesses().getFirstNode(node)));
-      return connection;
-    }
     NettyConnection<M> connection =
         new NettyConnection<>(scope, protocol, handler, node.toString());
     scope.addConnection(connection);
     addressMonitor.addConnection(target, connection);
-    dial(connection, createHello(protocol.service(), false, node), address);
-    return connection;
-  }
-
-  private void dialTrunk(TrunkPool.Request request, ConnectionHandler<TrunkMessage> handler) {
-    Service service = request.connection().getService();
-    NodeName node = request.target().name();
     dial(
-        new NettyConnection<>(
-            socketScope, new Protocol<>(service, TrunkMessage.CODEC), handler, node.toString()),
-        createHello(service, true, node),
-        request.address());
-  }
-
-  private Hello createHello(Service service, boolean isTrunk, NodeName node) {
-    return Hello.create(
-        directory.config().clusterId(), service, isTrunk, credential, localName, node);
+        connection,
+        Hello.create(config.clusterId(), protocol.service(), credential, localName, node),
+        address);
+    return connection;
   }
 
   private void dial(NettyConnection<?> connection, Hello hello, Address address) {
@@ -265,14 +237,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   ConnectionScope getScope() {
     return scope;
-  }
-
-  ConnectionScope getSocketScope() {
-    return socketScope;
-  }
-
-  Duration getBatchWindow() {
-    return directory.config().settings().get(Settings.BATCH_WINDOW);
   }
 
   void reportFailure(Throwable failure) {

@@ -66,6 +66,11 @@ final class NioDatagramSocket extends ChannelInboundHandlerAdapter implements Da
   }
 
   @Override
+  public void close() {
+    channel.close();
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     DatagramPacket packet = (DatagramPacket) message;
     try {

@@ -5,7 +5,6 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
 import java.security.MessageDigest;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +19,6 @@ final class ServerHandshake implements FrameReceiver {
   private final Channel channel;
   private final NodeName node;
   private final HostedNode dialedNode;
-  private final List<HostedNode> processNodes;
   private final ServiceRegistry processServices;
   private @Nullable Challenge challenge;
 
@@ -28,13 +26,11 @@ final class ServerHandshake implements FrameReceiver {
       NettyEventLoop loop,
       Channel channel,
       HostedNode dialedNode,
-      List<HostedNode> processNodes,
       ServiceRegistry processServices) {
     this.loop = loop;
     this.channel = channel;
     this.node = dialedNode.config.name();
     this.dialedNode = dialedNode;
-    this.processNodes = processNodes;
     this.processServices = processServices;
   }
 
@@ -90,13 +86,6 @@ final class ServerHandshake implements FrameReceiver {
 
   /** Returns null if the dialed node is not running. */
   private @Nullable NettyConnection<?> createConnection(Hello hello) {
-    if (hello.isTrunk() && hello.service().accepts(hello.credential())) {
-      return new NettyConnection<>(
-          loop.getSocketScope(),
-          new Protocol<>(hello.service(), TrunkMessage.CODEC),
-          new IncomingTrunk(loop, loop.getBatchWindow(), hello.service(), processNodes),
-          hello.clientName());
-    }
     HostedNode.Instance instance =
         hello.service() == Service.PROCESS
             ? new HostedNode.Instance(loop.getScope(), processServices)

@@ -208,9 +208,6 @@ public final class FaultHarness {
       boolean onRouter = kind == FaultKind.KILL_ROUTER || kind == FaultKind.PAUSE_ROUTER;
       int number =
           random.nextInt(onRouter ? cluster.config().routerCount() : cluster.config().shardCount());
-      if (kind.isPartition()) {
-        number = requireNonNull(network).getNearestPartitionableShard(number);
-      }
       NodeName target = onRouter ? NodeName.router(0) : NodeName.server(number, 0);
       if (busyTargets.add(target)) {
         Duration duration = drawDuration(random, 0, kind.isPartition() ? MAX_PARTITION_SECONDS : 6);

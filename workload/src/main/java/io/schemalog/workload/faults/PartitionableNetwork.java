@@ -12,9 +12,6 @@ import java.util.stream.Stream;
 /**
  * Puts a relay on every link of a loopback cluster: from routers, stream readers and peers to each
  * server. Commands and the harness's own control requests are never cut off. Thread-safe.
- *
- * <p>A relayed link has a socket of its own. In a packed cluster only every third shard gets
- * relays, so that the others share sockets as they do in production.
  */
 public final class PartitionableNetwork implements AutoCloseable {
   /** The name under which all stream readers connect. */
@@ -23,16 +20,11 @@ public final class PartitionableNetwork implements AutoCloseable {
   private record Link(String source, NodeName server, LinkRelay relay) {}
 
   private final List<Link> links = new ArrayList<>();
-  private final int shardInterval;
 
   /** Must precede the start of the nodes and readers of {@code directory}. */
   public PartitionableNetwork(ClusterDirectory directory) throws IOException {
     Routes routes = new Routes();
-    shardInterval = directory.config().settings().isPacked() ? 3 : 1;
     for (NodeConfig server : directory.config().servers()) {
-      if (server.name().shard() % shardInterval != 0) {
-        continue;
-      }
       for (String source : listSources(directory, server.name())) {
         LinkRelay relay = new LinkRelay(server.transportAddress());
         links.add(new Link(source, server.name(), relay));
@@ -40,11 +32,6 @@ public final class PartitionableNetwork implements AutoCloseable {
       }
     }
     routes.write(directory.path());
-  }
-
-  /** Returns {@code shard} if its links have relays, or else the last shard before it that has. */
-  int getNearestPartitionableShard(int shard) {
-    return shard - shard % shardInterval;
   }
 
   /** Returns the names of everything that connects to {@code server}. */
