@@ -143,6 +143,11 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   }
 
   @Override
+  public int getPeerRevision() {
+    return getReliable().getPeerRevision();
+  }
+
+  @Override
   public void onOpen(Connection<Frame<M>> opened) {
     attach(opened);
     handler.onOpen(this);

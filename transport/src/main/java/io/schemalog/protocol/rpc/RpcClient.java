@@ -6,6 +6,7 @@ import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
+import io.schemalog.protocol.transport.Protocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -76,12 +77,28 @@ public final class RpcClient<Q, R> {
     return responses;
   }
 
+  /**
+   * Connects if necessary, and returns the node's {@link Protocol#REVISION}. Fails as a call does.
+   */
+  public CompletableFuture<Integer> getPeerRevision(NodeName node, Duration timeout) {
+    CompletableFuture<Integer> revision = new CompletableFuture<>();
+    loop.execute(() -> {
+      try {
+        peers.computeIfAbsent(node, Peer::new).awaitRevision(timeout, revision);
+      } catch (IllegalArgumentException e) {
+        revision.completeExceptionally(e);
+      }
+    });
+    return revision;
+  }
+
   private record Call<R>(CompletableFuture<R> response, EventLoop.Timer timer) {}
 
   private final class Peer implements ConnectionHandler<RpcFrame> {
     private final NodeName node;
     private final Connection<RpcFrame> connection;
     private final Map<Long, Call<R>> calls = new HashMap<>();
+    private final CompletableFuture<Integer> revision = new CompletableFuture<>();
 
     Peer(NodeName node) {
       this.node = node;
@@ -91,23 +108,35 @@ public final class RpcClient<Q, R> {
     void send(byte[] body, Duration timeout, CompletableFuture<R> response) {
       long callId = nextCallId++;
       connection.send(new RpcFrame(callId, body));
-      calls.put(
-          callId,
-          new Call<>(
-              response,
-              loop.schedule(
-                  timeout,
-                  () -> {
-                    calls.remove(callId);
-                    if (calls.isEmpty()) {
-                      // The node may have moved or vanished, so the next call connects again.
-                      peers.remove(node, this);
-                      connection.close();
-                    }
-                    response.completeExceptionally(
-                        new IOException(
-                            node + " did not answer within " + Durations.format(timeout)));
-                  })));
+      Runnable expiry =
+          () -> {
+            calls.remove(callId);
+            failAfterTimeout(timeout, response);
+          };
+      calls.put(callId, new Call<>(response, loop.schedule(timeout, expiry)));
+    }
+
+    void awaitRevision(Duration timeout, CompletableFuture<Integer> result) {
+      EventLoop.Timer timer = loop.schedule(timeout, () -> failAfterTimeout(timeout, result));
+      revision.whenComplete((value, failure) -> {
+        timer.cancel();
+        var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
+      });
+    }
+
+    private void failAfterTimeout(Duration timeout, CompletableFuture<?> result) {
+      if (calls.isEmpty()) {
+        // The node may have moved or vanished, so the next call connects again.
+        peers.remove(node, this);
+        connection.close();
+      }
+      result.completeExceptionally(
+          new IOException(node + " did not answer within " + Durations.format(timeout)));
+    }
+
+    @Override
+    public void onOpen(Connection<RpcFrame> opened) {
+      revision.complete(opened.getPeerRevision());
     }
 
     @Override
@@ -131,6 +160,7 @@ public final class RpcClient<Q, R> {
                       + " is unreachable: "
                       + (cause == null ? "connection closed" : cause.getMessage()),
                   cause);
+      revision.completeExceptionally(failure);
       for (Call<R> call : List.copyOf(calls.values())) {
         call.timer().cancel();
         call.response().completeExceptionally(failure);

@@ -38,8 +38,11 @@ final class ClientHandshake implements FrameReceiver {
     }
     Hello.sendFrame(
         channel,
-        writer -> writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce)));
-    connection.open();
+        writer -> {
+          writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce));
+          writer.writeVarInt(Protocol.REVISION);
+        });
+    connection.open(Hello.readRevision(frame));
     return connection;
   }
 

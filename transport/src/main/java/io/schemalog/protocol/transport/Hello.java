@@ -111,6 +111,13 @@ record Hello(
     }
   }
 
+  /**
+   * Reads the {@link Protocol#REVISION} after a proof, where release 0.3.0 sends and reads none.
+   */
+  static int readRevision(ByteReader reader) {
+    return reader.remaining() == 0 ? 0 : reader.readVarInt();
+  }
+
   /** Sends one handshake frame at once. */
   static void sendFrame(Channel channel, Consumer<ByteWriter> content) {
     ByteWriter frame = new ByteWriter();

@@ -42,7 +42,7 @@ final class ServerHandshake implements FrameReceiver {
             challenge.connection().getPeerName() + " holds a different secret");
       }
       challenge.connection().attach(channel);
-      challenge.connection().open();
+      challenge.connection().open(Hello.readRevision(frame));
       return challenge.connection();
     }
     try {
@@ -80,6 +80,7 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeBoolean(true);
           writer.writeRaw(nonce);
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
+          writer.writeVarInt(Protocol.REVISION);
         });
     return new Challenge(connection, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }
