@@ -30,7 +30,7 @@ class SessionTest {
 
   @BeforeAll
   static void startCluster() throws SQLException {
-    cluster = TestCluster.start(2, 1, "tls=always", "primary_read_mode=read_index");
+    cluster = TestCluster.start(2, 1, "tls=always", "datagrams=never");
     firstKey = findKey(cluster, 0, 0);
     secondKey = findKey(cluster, 1, 0);
     createAccounts("account");

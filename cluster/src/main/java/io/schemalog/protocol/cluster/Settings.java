@@ -43,16 +43,8 @@ public final class Settings {
     NEVER
   }
 
-  /** How a read on a primary is made linearizable. */
-  public enum PrimaryReadMode {
-    AUTO,
-    RELAY,
-    TERM_WITNESS,
-    READ_INDEX
-  }
-
   /** Settings that an earlier release had. A cluster file may still list them, to no effect. */
-  static final Set<String> IGNORED_KEYS = Set.of("batch_window");
+  static final Set<String> IGNORED_KEYS = Set.of("primary_read_mode", "batch_window");
 
   private static final Map<String, Setting<?>> DECLARED = new LinkedHashMap<>();
 
@@ -100,12 +92,6 @@ public final class Settings {
               "Least time that a primary waits for one replica before it also asks the other.",
               Durations::parse));
 
-  public static final Setting<PrimaryReadMode> PRIMARY_READ_MODE =
-      declare(
-          Setting.ofChoice(
-              "primary_read_mode",
-              PrimaryReadMode.AUTO,
-              "How primary reads are linearized: relay, term_witness, read_index, or auto, which is relay with datagrams and otherwise term_witness."));
   public static final Setting<DatagramMode> DATAGRAMS =
       declare(
           Setting.ofChoice(

@@ -97,7 +97,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Asks a server to witness a {@link ReadMode#TERM_WITNESS} read with its current term. */
+  /** Asks a server for its term: a ping, or the witness of a {@link ReadMode#TERM_WITNESS} read. */
   record GetTerm(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);

@@ -16,7 +16,7 @@ public enum ReadMode {
   /**
    * The primary returns rows at once, with its term. They are linearizable only if another server,
    * asked after the statement arrived at the router, reports the same term. The primary confirms
-   * every outcome other than rows itself.
+   * every outcome other than rows itself. Only routers of 0.3.0 send it.
    */
   TERM_WITNESS(2),
   /** As {@link #READ_INDEX}, in a transaction in which each plain SELECT has its own snapshot. */

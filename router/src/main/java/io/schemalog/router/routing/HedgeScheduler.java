@@ -6,54 +6,81 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Decides when a request to a replica is late enough to be sent to the other replica too. It has no
- * timer, which would wake the loop: later requests and the router's tick find the late ones. Owned
- * by one loop, and shared by its shards.
+ * One loop's hedge delay, hedge budget and loss timeout. It has no timer, which would wake the
+ * loop: later lookups and the router's tick find the late ones. See journal/read-state-machine.md.
  */
 final class HedgeScheduler {
-  private static final double LATE_FRACTION = 0.05;
+  /** The hedges that may be spent at once. */
+  static final int MAX_TOKEN_COUNT = 100;
 
-  private record Request(ServerLink link, long correlationId, long sentNanos, Runnable onLate) {}
+  private static final double TOKENS_PER_LOOKUP = 0.1;
+
+  /** The delay converges to where this fraction of main attempts answer after it. */
+  private static final double LATE_FRACTION = 0.03;
+
+  private static final long MIN_LOSS_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int DELAYS_PER_LOSS_TIMEOUT = 4;
 
   private final EventLoop loop;
-  private final Queue<Request> requests = new ArrayDeque<>();
+  private final Admission admission;
+  private final Queue<ReadCall> lookups = new ArrayDeque<>();
+  private final Runnable hedgeTask = this::hedgeLateLookups;
   private final AdaptiveTimeout delay =
-      new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofSeconds(10), LATE_FRACTION);
+      new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofMillis(250), LATE_FRACTION);
+  private double tokenCount = MAX_TOKEN_COUNT;
+  private boolean scheduled;
 
-  HedgeScheduler(EventLoop loop) {
+  HedgeScheduler(EventLoop loop, Admission admission) {
     this.loop = loop;
+    this.admission = admission;
   }
 
-  /** Runs {@code onLate} if the request just sent on {@code link} outlasts the hedge delay. */
-  void addRequest(ServerLink link, long correlationId, Runnable onLate) {
-    long nowNanos = loop.nanoTime();
-    if (isOldestRequestLate(nowNanos)) {
+  /** Calls {@link ReadCall#onLate} if the attempt that was just sent outlasts the hedge delay. */
+  void addLookup(ReadCall lookup) {
+    tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + TOKENS_PER_LOOKUP);
+    if (!scheduled && isOldestLookupLate(lookup.getSentNanos())) {
       // Its response may be among the events of this iteration.
-      loop.executeAfterIteration(this::hedgeLateRequests);
+      scheduled = true;
+      loop.executeAfterIteration(hedgeTask);
     }
-    requests.add(new Request(link, correlationId, nowNanos, onLate));
+    lookups.add(lookup);
   }
 
-  long getDelayNanos() {
-    return delay.getNanos();
-  }
-
-  void hedgeLateRequests() {
-    long nowNanos = loop.nanoTime();
-    while (isOldestRequestLate(nowNanos)) {
+  /** Records a response to a main attempt. A lost one says nothing about latency. */
+  void recordLatency(long latencyNanos) {
+    if (latencyNanos > delay.getNanos()) {
       delay.recordExpiry();
-      requests.remove().onLate().run();
+    } else {
+      delay.recordTimelyResponse();
     }
   }
 
-  /** Discards the oldest requests while they are answered, and examines the next. */
-  private boolean isOldestRequestLate(long nowNanos) {
-    for (Request oldest = requests.peek(); oldest != null; oldest = requests.peek()) {
-      if (oldest.link().hasReceiver(oldest.correlationId())) {
-        return nowNanos - oldest.sentNanos() >= delay.getNanos();
+  /** Refunds a hedge that answered first, so that only useless ones exhaust the budget. */
+  void recordWin() {
+    tokenCount++;
+  }
+
+  boolean isLost(long ageNanos) {
+    return ageNanos >= Math.max(MIN_LOSS_TIMEOUT_NANOS, DELAYS_PER_LOSS_TIMEOUT * delay.getNanos());
+  }
+
+  void hedgeLateLookups() {
+    scheduled = false;
+    long nowNanos = loop.nanoTime();
+    while (isOldestLookupLate(nowNanos)) {
+      if (lookups.remove().onLate(tokenCount >= 1 && !admission.hasBacklog())) {
+        tokenCount--;
       }
-      requests.remove();
-      delay.recordTimelyResponse();
+    }
+  }
+
+  /** Discards the oldest lookups while they have ended, and examines the next. */
+  private boolean isOldestLookupLate(long nowNanos) {
+    for (ReadCall oldest = lookups.peek(); oldest != null; oldest = lookups.peek()) {
+      if (oldest.isHedgeable()) {
+        return nowNanos - oldest.getSentNanos() >= delay.getNanos();
+      }
+      lookups.remove();
     }
     return false;
   }

@@ -26,10 +26,10 @@ public final class QueryRouter {
 
   private final RoutingContext context;
   private final HedgeScheduler hedges;
-  private final HedgeScheduler relayHedges;
+  private final Admission admission;
   private final PollInterval pollInterval;
   private final List<ShardClient> shards;
-  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
+
   private long lastTransactionId;
   private int definitionShard;
   private int lastAnyShard;
@@ -44,13 +44,14 @@ public final class QueryRouter {
     this.context = context;
     this.pollInterval =
         new PollInterval(context.settings().maxPollInterval(), context.loop().nanoTime());
-    this.hedges = new HedgeScheduler(context.loop());
-    this.relayHedges = new HedgeScheduler(context.loop());
+    this.admission = new Admission(context.loop());
+    this.hedges = new HedgeScheduler(context.loop(), admission);
+    ReceiverTable receivers = new ReceiverTable();
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
     this.shards =
         IntStream.range(0, context.settings().shardCount())
-            .mapToObj(shard ->
-                new ShardClient(context, shard, sessionId, hedges, relayHedges, pingDelay, limiter))
+            .mapToObj(
+                shard -> new ShardClient(context, shard, sessionId, hedges, receivers, pingDelay))
             .toList();
     this.lastAnyShard = Math.floorMod(sessionId, shards.size());
   }
@@ -69,7 +70,7 @@ public final class QueryRouter {
   public void execute(Query query, QueryOptions options, Consumer<Outcome> listener) {
     RoutedStatement statement = new RoutedStatement(this, query, options, listener);
     if (!query.isLarge()) {
-      statement.start();
+      admit(statement, options.transaction());
       return;
     }
     Target target = options.target();
@@ -84,7 +85,7 @@ public final class QueryRouter {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure == null) {
-                statement.start();
+                admit(statement, options.transaction());
               } else {
                 listener.accept(new Outcome.Failed(RoutingErrors.toSqlException(failure)));
               }
@@ -191,20 +192,21 @@ public final class QueryRouter {
     return lastAnyShard;
   }
 
-  /** Returns the limiter of the loop's own queue. */
-  ConcurrencyLimiter getLimiter() {
-    return limiter;
-  }
-
-  ShardLimiters getLimiters(int shard) {
-    return shards.get(shard).getLimiters();
-  }
-
-  /** Returns a shard on which a call is about to start, and so makes sure of the tick. */
+  /** Returns a shard on which a call is about to start, and schedules the tick. */
   ShardClient getShardForCall(int shard) {
     pollInterval.recordCall();
+    admission.recordCall();
     scheduleTick();
     return shards.get(shard);
+  }
+
+  /** A transaction that has reached a shard never waits, since finishing it releases its locks. */
+  private void admit(RoutedStatement statement, @Nullable Transaction transaction) {
+    if (transaction == null || transaction.getShards().isEmpty()) {
+      admission.admit(statement);
+    } else {
+      statement.start();
+    }
   }
 
   private void scheduleTick() {
@@ -216,8 +218,7 @@ public final class QueryRouter {
 
   private void onTick() {
     ticking = false;
-    hedges.hedgeLateRequests();
-    relayHedges.hedgeLateRequests();
+    hedges.hedgeLateLookups();
     long now = context.loop().nanoTime();
     int newCallCount = 0;
     for (ShardClient shard : shards) {

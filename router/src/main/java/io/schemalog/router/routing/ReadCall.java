@@ -1,148 +1,332 @@
 package io.schemalog.router.routing;
 
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
-import java.time.Duration;
+import io.schemalog.sql.query.QueryPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read outside a transaction. It has no effect, so a cheap one may be sent best-effort and more
- * than once: a copy takes another path after the hedge delay, and another uses the connection after
- * the loss timeout. Every copy leaves after the read arrived, so any response to one is valid.
+ * A read outside a transaction; see docs/reads.md. It has no effect, and every request for it
+ * leaves after it arrived, so the first valid response to any of them is its result.
+ *
+ * <p>The main attempt handles every kind of response. A late lookup also sends one hedge, which
+ * bypasses each server of the main attempt, and of which only rows count. A datagram that stays
+ * unanswered is repeated on the connection.
  */
-abstract class ReadCall extends PlannedCall {
-  private static final long MIN_LOSS_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long MAX_LOSS_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
-  private static final int HEDGE_DELAYS_PER_LOSS_TIMEOUT = 4;
+final class ReadCall extends PlannedCall {
+  /** {@link ReadMode#REPLICA} or {@link ReadMode#READ_INDEX}. */
+  private final ReadMode mode;
 
-  private @Nullable Lookup lookup;
+  private List<Hedge> hedges = List.of();
 
-  ReadCall(ShardClient shard, QueryPart part, long deadlineNanos, Consumer<CallOutcome> listener) {
+  /** The server that received the main attempt, while that is a lookup in flight. */
+  private @Nullable ServerLink carrier;
+
+  private long sentNanos;
+  private boolean hedgeable;
+  private boolean holdsDatagramWindow;
+  private boolean bypassedSilentPrimary;
+
+  // What a replica read has tried since it last started over.
+  private int triedMembers;
+  private boolean triedOlderVersion;
+  private boolean shed;
+
+  ReadCall(
+      ShardClient shard,
+      QueryPart part,
+      boolean replica,
+      long deadlineNanos,
+      Consumer<CallOutcome> listener) {
     super(shard, part, deadlineNanos, listener);
+    this.mode = replica ? ReadMode.REPLICA : ReadMode.READ_INDEX;
   }
 
-  /** Returns the server that takes the hedge of a lookup on {@code carrier}, if there is one. */
-  abstract @Nullable ServerLink chooseHedgeCarrier(ServerLink carrier, ServerLink executor);
+  @Override
+  void attempt() {
+    ServerLink server =
+        !updatePlan() ? null : mode == ReadMode.REPLICA ? takeReplica() : takePrimary();
+    if (server == null) {
+      return;
+    }
+    if (!getPlan().isPointLookup() || !isRepeatable()) {
+      sendRead(server, mode, getPlan().definition().fingerprint());
+      return;
+    }
+    sentNanos = shard.getContext().loop().nanoTime();
+    ServerLink receiver = mode == ReadMode.REPLICA ? server : chooseRelay(server.getMemberBit());
+    holdsDatagramWindow = receiver != null && receiver.tryAcquireWindow(sentNanos);
+    long correlationId = beginAttempt(server);
+    if (holdsDatagramWindow) {
+      carrier = requireNonNull(receiver);
+      sendDatagram(carrier, server, createRead(correlationId, mode));
+    } else {
+      carrier = server;
+      server.send(createRead(correlationId, mode));
+    }
+    hedgeable = true;
+    shard.getHedges().addLookup(this);
+  }
 
-  /** Returns whether the current plan is cheap and small enough to be sent more than once. */
-  final boolean isLookup() {
-    return getPlan().isPointLookup() && canSendBestEffort();
+  @Override
+  void handleResponse(ServerLink source, QueryResponse response) {
+    if (mode != ReadMode.REPLICA) {
+      if (response instanceof QueryResponse.Rows) {
+        shard.markAvailable();
+      }
+      super.handleResponse(source, response);
+    } else if (response instanceof QueryResponse.ServerBehind behind) {
+      tryOlderVersion(source, behind.fingerprint());
+    } else if (response instanceof QueryResponse.Overloaded) {
+      shed = true;
+      attempt();
+    } else {
+      if (response instanceof QueryResponse.RouterBehind) {
+        triedMembers &= ~source.getMemberBit();
+      }
+      super.handleResponse(source, response);
+    }
+  }
+
+  @Override
+  void resume() {
+    super.resume();
+    ServerLink server = findLinkInFlight();
+    if (server == null) {
+      return;
+    }
+    if (mode != ReadMode.REPLICA && !server.isResponsive()) {
+      bypassSilentPrimary();
+    }
+    long nowNanos = shard.getContext().loop().nanoTime();
+    if (holdsDatagramWindow
+        && shard.getHedges().isLost(nowNanos - sentNanos)
+        && server.isWritable()) {
+      shard.getContext().metrics().countRetry(RoutingMetrics.Retry.DATAGRAM_LOST);
+      releaseWindow(/* answered= */ false);
+      requireNonNull(carrier).backOff(nowNanos);
+      server.probeDatagrams();
+      server.send(createRead(getCorrelationId(), mode));
+    }
+  }
+
+  @Override
+  boolean isSuperseded(ServerLink current) {
+    return mode == ReadMode.REPLICA
+        ? !current.isResponsive() && chooseReplica() != null
+        : super.isSuperseded(current);
+  }
+
+  @Override
+  void onAttemptEnded(boolean answered) {
+    if (carrier != null) {
+      if (answered) {
+        shard.getHedges().recordLatency(shard.getContext().loop().nanoTime() - sentNanos);
+      }
+      releaseWindow(answered);
+      carrier = null;
+      hedgeable = false;
+    }
+  }
+
+  @Override
+  void onFinished() {
+    for (int index = 0; index < hedges.size(); index++) {
+      hedges.get(index).cancel();
+    }
+  }
+
+  /** Returns whether the main attempt is a lookup in flight that has not been late yet. */
+  boolean isHedgeable() {
+    return hedgeable;
+  }
+
+  long getSentNanos() {
+    return sentNanos;
+  }
+
+  /** Sends the hedge if {@code allowed}, and returns whether any server could take it. */
+  boolean onLate(boolean allowed) {
+    hedgeable = false;
+    if (!allowed) {
+      return false;
+    }
+    ServerLink server = requireNonNull(findLinkInFlight());
+    ServerLink first = requireNonNull(carrier);
+    ServerLink other =
+        mode == ReadMode.REPLICA
+            ? shard.getReplicas().chooseHedgeReader(triedMembers)
+            : first.equals(server)
+                ? null
+                : chooseRelay(first.getMemberBit() | server.getMemberBit());
+    boolean bypassesCarrier = other != null && other.isWritable();
+    if (bypassesCarrier) {
+      shard.getContext().metrics().countRetry(RoutingMetrics.Retry.REPLICA_SLOW);
+      Hedge hedge = addHedge(mode == ReadMode.REPLICA ? requireNonNull(other) : server, first);
+      sendDatagram(requireNonNull(other), hedge.link, createRead(hedge.correlationId, mode));
+    }
+    return (mode != ReadMode.REPLICA && askBothReplicas(/* bestEffort= */ true)) || bypassesCarrier;
   }
 
   /** A locking read waits for locks on the primary, so it is sent once, on the connection. */
-  final boolean canSendBestEffort() {
+  private boolean isRepeatable() {
     return !getPlan().isLocking() && fitsInDatagram();
   }
 
-  /** Sends the current plan to {@code replica}, as a datagram if its link admits one. */
-  final void sendReplicaLookup(ServerLink replica) {
-    boolean bestEffort = replica.usesDatagrams() && replica.tryAcquireWindow();
-    new Lookup(replica, replica, ReadMode.REPLICA, shard.getHedges(), bestEffort).start();
+  private @Nullable ServerLink takePrimary() {
+    if (shard.findPrimary() == null) {
+      bypassSilentPrimary();
+      if (hedges.stream().anyMatch(Hedge::isPending)) {
+        return null;
+      }
+    }
+    return findWritablePrimary();
   }
 
-  /** Sends the current plan to {@code primary} through {@code witness}, if its link admits that. */
-  final boolean trySendRelayedLookup(ServerLink witness, ServerLink primary) {
-    if (!witness.isWritable() || !witness.tryAcquireWindow()) {
-      return false;
+  private @Nullable ServerLink takeReplica() {
+    ServerLink server = chooseReplica();
+    if (server == null) {
+      // The next tick starts over with all of them.
+      triedMembers = 0;
+      if (shed) {
+        failAsOverloaded("its servers shed the statement");
+      } else {
+        holdForPrimary();
+      }
+    } else if (server.isWritable()) {
+      triedMembers |= server.getMemberBit();
+      triedOlderVersion = false;
+      return server;
     }
-    witness.prepareDatagrams();
-    primary.prepareDatagrams();
-    new Lookup(witness, primary, ReadMode.READ_INDEX, shard.getRelayHedges(), true).start();
-    return true;
+    return null;
   }
 
-  @Override
-  final void onAttemptEnded(boolean answered) {
-    if (lookup != null) {
-      lookup.end(answered);
-      lookup = null;
+  /** Returns an untried replica, or else the primary. */
+  private @Nullable ServerLink chooseReplica() {
+    ServerLink replica = shard.getReplicas().chooseReader(triedMembers, getPlan().isPointLookup());
+    if (replica != null) {
+      return replica;
     }
+    ServerLink primary = shard.findPrimary();
+    return primary == null || (triedMembers & primary.getMemberBit()) != 0 ? null : primary;
   }
 
-  @Override
-  void review() {
-    super.review();
-    if (lookup != null) {
-      lookup.repeatIfLost();
-    }
+  private @Nullable ServerLink chooseRelay(int excludedMembers) {
+    ServerLink relay =
+        shard.getContext().settings().usesDatagrams()
+            ? shard.getReplicas().chooseWitness(excludedMembers)
+            : null;
+    return relay != null && relay.isWritable() ? relay : null;
   }
 
   /**
-   * One attempt, which {@code carrier} receives and {@code executor} answers. As a receiver, it
-   * awaits the attempt's hedge, of which only rows count.
+   * A replica that has yet to apply a change serves the read if the plan's columns are unchanged.
    */
-  private final class Lookup implements Runnable, ServerLink.Receiver {
-    private final ServerLink carrier;
-    private final ServerLink executor;
-    private final ReadMode mode;
-    private final HedgeScheduler hedges;
-    private final long sentNanos = shard.getContext().loop().nanoTime();
-    private boolean holdsWindow;
-    private @Nullable ServerLink hedgeExecutor;
-    private long hedgeCorrelationId;
-
-    Lookup(
-        ServerLink carrier,
-        ServerLink executor,
-        ReadMode mode,
-        HedgeScheduler hedges,
-        boolean bestEffort) {
-      this.carrier = carrier;
-      this.executor = executor;
-      this.mode = mode;
-      this.hedges = hedges;
-      this.holdsWindow = bestEffort;
+  private void tryOlderVersion(ServerLink source, @Nullable Fingerprint fingerprint) {
+    if (fingerprint != null && !triedOlderVersion) {
+      TableDefinition older = shard.getContext().view().findDefinition(fingerprint);
+      if (older == null) {
+        // For later reads; this one does not wait for it.
+        shard.getContext().tracker().fetchDefinition(source.getNode(), fingerprint);
+      } else if (getPlan().canRunOn(older)) {
+        triedOlderVersion = true;
+        sendRead(source, mode, fingerprint);
+        return;
+      }
     }
+    retry(RoutingMetrics.Retry.SERVER_BEHIND);
+  }
 
-    void start() {
-      long correlationId = beginAttempt(executor);
-      lookup = this;
-      if (holdsWindow) {
-        sendBestEffort(carrier, executor, correlationId);
+  private void bypassSilentPrimary() {
+    if (!bypassedSilentPrimary && isRepeatable() && (getPlan().isPointLookup() || !isExpensive())) {
+      bypassedSilentPrimary = askBothReplicas(/* bestEffort= */ false);
+    }
+  }
+
+  /** Starts a {@link ReadMode#QUORUM} read, and returns whether both replicas could take it. */
+  private boolean askBothReplicas(boolean bestEffort) {
+    ServerLink first = shard.getReplicas().chooseWitness(0);
+    ServerLink second =
+        first == null ? null : shard.getReplicas().chooseWitness(first.getMemberBit());
+    if (first == null || second == null || !first.isWritable() || !second.isWritable()) {
+      return false;
+    }
+    shard.getContext().metrics().countRetry(RoutingMetrics.Retry.PRIMARY_SLOW);
+    List<Hedge> halves = List.of(addHedge(first, null), addHedge(second, null));
+    for (int index = 0; index < halves.size(); index++) {
+      Hedge half = halves.get(index);
+      half.otherHalf = halves.get(1 - index);
+      QueryRequest.Execute read = createRead(half.correlationId, ReadMode.QUORUM);
+      if (bestEffort) {
+        half.link.sendDatagram(read);
       } else {
-        executor.send(createRead(correlationId, mode));
-      }
-      hedges.addRequest(executor, correlationId, this);
-    }
-
-    /** Sends the hedge. */
-    @Override
-    public void run() {
-      ServerLink other = chooseHedgeCarrier(carrier, executor);
-      if (other != null && other.isWritable()) {
-        shard.getContext().metrics().countRetry(RoutingMetrics.Retry.REPLICA_SLOW);
-        hedgeExecutor = carrier.equals(executor) ? other : executor;
-        hedgeCorrelationId = hedgeExecutor.addReceiver(this);
-        other.prepareDatagrams();
-        sendBestEffort(other, hedgeExecutor, hedgeCorrelationId);
+        half.link.send(read);
       }
     }
+    return true;
+  }
 
-    void repeatIfLost() {
-      long timeoutNanos =
-          Math.clamp(
-              HEDGE_DELAYS_PER_LOSS_TIMEOUT * hedges.getDelayNanos(),
-              MIN_LOSS_TIMEOUT_NANOS,
-              MAX_LOSS_TIMEOUT_NANOS);
-      if (holdsWindow
-          && shard.getContext().loop().nanoTime() - sentNanos >= timeoutNanos
-          && executor.isWritable()) {
-        shard.getContext().metrics().countRetry(RoutingMetrics.Retry.DATAGRAM_LOST);
-        releaseWindow(false);
-        carrier.backOff();
-        executor.probeDatagrams();
-        executor.send(createRead(getCorrelationId(), mode));
-      }
+  /** Sends {@code read} to {@code receiver}, which relays it unless it is {@code server}. */
+  private void sendDatagram(ServerLink receiver, ServerLink server, QueryRequest.Execute read) {
+    server.prepareDatagrams();
+    receiver.sendDatagram(
+        receiver.equals(server)
+            ? read
+            : new QueryRequest.Relay(shard.getSessionId(), server.getMember(), read));
+  }
+
+  private void releaseWindow(boolean answered) {
+    if (holdsDatagramWindow) {
+      holdsDatagramWindow = false;
+      requireNonNull(carrier).releaseWindow(answered);
+    }
+  }
+
+  private Hedge addHedge(ServerLink link, @Nullable ServerLink bypassed) {
+    hedges = hedges.isEmpty() ? new ArrayList<>(3) : hedges;
+    hedges.add(new Hedge(link, bypassed));
+    return hedges.getLast();
+  }
+
+  /** One request beside the main attempt, which {@code link} answers. */
+  private final class Hedge implements ServerLink.Receiver {
+    final ServerLink link;
+    final long correlationId;
+    private final @Nullable ServerLink bypassed;
+    private final QueryPlan plan = getPlan();
+    private boolean failed;
+    private QueryResponse.@Nullable Rows rows;
+
+    /** Set in a two-replica read, whose halves must return the same rows in the same term. */
+    @Nullable Hedge otherHalf;
+
+    Hedge(ServerLink link, @Nullable ServerLink bypassed) {
+      this.link = link;
+      this.bypassed = bypassed;
+      this.correlationId = link.addReceiver(this);
     }
 
-    void end(boolean answered) {
-      releaseWindow(answered);
-      if (hedgeExecutor != null) {
-        hedgeExecutor.removeReceiver(hedgeCorrelationId);
-      }
+    /** Returns whether this is half of a two-replica read that may still succeed. */
+    boolean isPending() {
+      return otherHalf != null
+          && rows == null
+          && !failed
+          && !otherHalf.failed
+          && link.isResponsive();
+    }
+
+    void cancel() {
+      link.removeReceiver(correlationId);
     }
 
     @Override
@@ -151,29 +335,33 @@ abstract class ReadCall extends PlannedCall {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public void onResponse(ServerLink source, QueryResponse response) {
-      if (response instanceof QueryResponse.Rows rows) {
-        shard.getReplicas().markSlow(carrier);
-        finishWithRows(rows);
+      if (!(response instanceof QueryResponse.Rows received) || plan != getPlan()) {
+        failed = true;
+        return;
+      }
+      rows = received;
+      if (otherHalf == null || isSameResult(received, otherHalf.rows)) {
+        if (bypassed != null) {
+          shard.getReplicas().markSlow(bypassed);
+        }
+        shard.getHedges().recordWin();
+        finishWithRows(received);
       }
     }
 
     @Override
-    public void onConnectionLost() {}
-
-    private void sendBestEffort(ServerLink first, ServerLink last, long correlationId) {
-      QueryRequest.Execute read = createRead(correlationId, mode);
-      first.sendDatagram(
-          first.equals(last)
-              ? read
-              : new QueryRequest.Relay(shard.getSessionId(), last.getNode().member(), read));
+    public void onConnectionLost() {
+      failed = true;
     }
 
-    private void releaseWindow(boolean answered) {
-      if (holdsWindow) {
-        holdsWindow = false;
-        carrier.releaseWindow(answered);
-      }
+    private static boolean isSameResult(
+        QueryResponse.Rows rows, QueryResponse.@Nullable Rows other) {
+      return other != null
+          && rows.term() == other.term()
+          && rows.rowCount() == other.rowCount()
+          && Arrays.equals(rows.rows(), other.rows());
     }
   }
 }

@@ -22,9 +22,6 @@ final class ReplicaSelector {
   static final Duration SLOW_DURATION = Duration.ofSeconds(1);
   static final Duration WARM_UP_DURATION = Duration.ofSeconds(30);
 
-  /** Bounds the load that quorum reads add when all servers are slow. */
-  private static final int MAX_QUORUM_READ_COUNT = 64;
-
   private final RoutingContext context;
   private final int shard;
   private final List<ServerLink> links;
@@ -34,7 +31,6 @@ final class ReplicaSelector {
   private long slowUntilNanos;
   private @Nullable ServerLink coldLink;
   private long warmUpStartNanos;
-  private int quorumReadCount;
 
   ReplicaSelector(RoutingContext context, int shard, List<ServerLink> links) {
     this.context = context;
@@ -90,27 +86,14 @@ final class ReplicaSelector {
     return null;
   }
 
-  /** Returns whether a {@link QuorumRead} may start, which {@link #releaseQuorumRead} then ends. */
-  boolean tryAcquireQuorumRead() {
-    if (quorumReadCount == MAX_QUORUM_READ_COUNT) {
-      return false;
-    }
-    quorumReadCount++;
-    return true;
-  }
-
-  void releaseQuorumRead() {
-    quorumReadCount--;
-  }
-
   private int getLastChoiceMember() {
     if (slowLink != null && context.loop().nanoTime() - slowUntilNanos >= 0) {
       slowLink = null;
     }
     if (slowLink != null) {
-      return slowLink.getNode().member();
+      return slowLink.getMember();
     }
-    return coldLink == null ? primaryMember : drawLastChoiceMember(coldLink.getNode().member());
+    return coldLink == null ? primaryMember : drawLastChoiceMember(coldLink.getMember());
   }
 
   private int drawLastChoiceMember(int coldMember) {

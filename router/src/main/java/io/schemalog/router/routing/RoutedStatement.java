@@ -5,6 +5,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.Route;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * concludes again after refreshing them before it tells the client.
  */
 final class RoutedStatement implements Consumer<CallOutcome> {
+  /** Error 9004 is sent no sooner after the statement arrived, so that retries cannot spin. */
+  static final Duration MIN_REFUSAL_DELAY = Duration.ofMillis(50);
+
   private final QueryRouter router;
   private final RoutingContext context;
   private final Query query;
@@ -22,11 +26,6 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private final long startNanos;
   private final ResultReservation reservation;
   private boolean viewsRefreshed;
-  private boolean admitted;
-  private boolean countedByLoopLimiter;
-
-  /** Null unless the statement was admitted to one shard. */
-  private @Nullable ConcurrencyLimiter shardLimiter;
 
   RoutedStatement(
       QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
@@ -37,6 +36,10 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     this.listener = listener;
     this.reservation = new ResultReservation(context.resultBudget());
     this.startNanos = context.loop().nanoTime();
+  }
+
+  long getStartNanos() {
+    return startNanos;
   }
 
   void start() {
@@ -111,9 +114,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       finish(new Outcome.Failed(RoutingErrors.createCrossShard("The transaction")));
       return;
     }
-    if (!tryAdmit(selectLimiter(shard))) {
-      return;
-    }
+
     QueryPart part =
         new QueryPart(
             query, routedWith, /* partial= */ false, options.countFoundRows(), reservation);
@@ -132,8 +133,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
               SqlError.CROSS_SHARD_WRITE,
               "LIMIT of a write cannot span shards, since each would apply it separately; restrict the write to one"
                   + " value of the first primary-key column, or run it on each shard's target, such as orders:0"));
-    } else if (!tryAdmit(null)) {
-      return;
+
     } else if (query.kind().isWrite()) {
       String partialEffect =
           transaction == null ? "was applied on the others" : "the transaction was rolled back";
@@ -166,42 +166,6 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     }
   }
 
-  private ConcurrencyLimiter selectLimiter(int shard) {
-    ShardLimiters limiters = router.getLimiters(shard);
-    if (options.transaction() != null || query.kind().isWrite()) {
-      return limiters.writes();
-    }
-    return options.target().replica() ? limiters.replicaReads() : limiters.primaryReads();
-  }
-
-  /**
-   * Counts the statement as unfinished, or sheds it before any shard has seen it. A transaction
-   * that has reached a shard is never shed, since finishing it releases its locks.
-   */
-  private boolean tryAdmit(@Nullable ConcurrencyLimiter limiter) {
-    if (admitted) {
-      return true;
-    }
-    Transaction transaction = options.transaction();
-    if ((transaction == null || transaction.getShards().isEmpty())
-        && ((limiter != null && limiter.shouldRefuse()) || router.getLimiter().shouldRefuse())) {
-      finish(new Outcome.Failed(RoutingErrors.createShed()));
-      return false;
-    }
-    admitted = true;
-    shardLimiter = limiter;
-    // A backlog is left to its own limiter. Otherwise one busy shard would look like a saturated
-    // router, and the statements of all other shards would be shed.
-    countedByLoopLimiter = limiter == null || !limiter.hasBacklog();
-    if (countedByLoopLimiter) {
-      router.getLimiter().onStarted();
-    }
-    if (limiter != null) {
-      limiter.onStarted();
-    }
-    return true;
-  }
-
   private ShardCall createCall(
       int shardNumber,
       QueryPart part,
@@ -215,9 +179,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     if (query.kind().isWrite()) {
       return new AutocommitWrite(shard, part, deadlineNanos, callListener);
     }
-    return options.target().replica()
-        ? new ReplicaRead(shard, part, deadlineNanos, callListener)
-        : new PrimaryRead(shard, part, deadlineNanos, callListener);
+    return new ReadCall(shard, part, options.target().replica(), deadlineNanos, callListener);
   }
 
   private void explainFailure(CallOutcome.Unplannable failure) {
@@ -255,20 +217,20 @@ final class RoutedStatement implements Consumer<CallOutcome> {
 
   private void finish(Outcome outcome) {
     reservation.release();
-    long nowNanos = context.loop().nanoTime();
-    context.metrics().countQuery(query.kind(), nowNanos - startNanos);
-    if (countedByLoopLimiter) {
-      router.getLimiter().onFinished(startNanos, nowNanos);
-    }
-    if (shardLimiter != null) {
-      shardLimiter.onFinished(startNanos, nowNanos);
-    }
+    long elapsedNanos = context.loop().nanoTime() - startNanos;
+    context.metrics().countQuery(query.kind(), elapsedNanos);
     if (outcome instanceof Outcome.Failed(SqlException failure)) {
       SqlError error = failure.error();
       context.metrics().countError(error);
       Transaction transaction = options.transaction();
       if (transaction != null && (error.isRetryable() || error == SqlError.PARTIAL_FAILURE)) {
         transaction.rollBack();
+      }
+      if (error == SqlError.OVERLOADED && elapsedNanos < MIN_REFUSAL_DELAY.toNanos()) {
+        context
+            .loop()
+            .schedule(MIN_REFUSAL_DELAY.minusNanos(elapsedNanos), () -> listener.accept(outcome));
+        return;
       }
     }
     listener.accept(outcome);

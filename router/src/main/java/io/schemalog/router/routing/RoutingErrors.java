@@ -54,7 +54,7 @@ public final class RoutingErrors {
   static SqlException createShed() {
     return new SqlException(
         SqlError.OVERLOADED,
-        "Overloaded: statements are queueing, so this one was not run; retry after a delay");
+        "The router is overloaded, and did not run the statement; retry after a delay");
   }
 
   static SqlException createOutcomeUnknown(int shard) {

@@ -23,7 +23,7 @@ public final class RoutingMetrics {
     SERVER_BEHIND,
     NOT_PRIMARY,
     ATTEMPT_LOST,
-    WITNESS_FAILED,
+
     REPLICA_SLOW,
     PRIMARY_SLOW,
     DATAGRAM_LOST

@@ -9,7 +9,7 @@ public record RoutingSettings(
     Duration queryTimeout,
     Duration maxReplicaLag,
     Duration maxPollInterval,
-    Settings.PrimaryReadMode primaryReadMode,
+    boolean usesDatagrams,
     boolean allowsMultiShardWrites) {
   public static RoutingSettings of(int shardCount, Settings settings) {
     return new RoutingSettings(
@@ -19,18 +19,7 @@ public record RoutingSettings(
         settings.get(Settings.ROUTER_POLL_BATCHING) == Settings.PollBatchingMode.AUTO
             ? PollInterval.DEFAULT_MAXIMUM
             : Duration.ZERO,
-        choosePrimaryReadMode(settings),
+        settings.usesDatagrams(),
         settings.get(Settings.TRANSACTION_MODE) == Settings.TransactionMode.MULTI);
-  }
-
-  /** Never returns {@code AUTO}. See journal/linearizable-reads.md. */
-  private static Settings.PrimaryReadMode choosePrimaryReadMode(Settings settings) {
-    Settings.PrimaryReadMode mode = settings.get(Settings.PRIMARY_READ_MODE);
-    if (mode != Settings.PrimaryReadMode.AUTO) {
-      return mode;
-    }
-    return settings.usesDatagrams()
-        ? Settings.PrimaryReadMode.RELAY
-        : Settings.PrimaryReadMode.TERM_WITNESS;
   }
 }

@@ -12,10 +12,8 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
-import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,16 +52,16 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     BACKING_OFF
   }
 
-  private final EventLoop loop;
   private final DatagramWindow window = new DatagramWindow();
   private final NodeName node;
   private final ShardClient shard;
   private final AdaptiveTimeout pingDelay;
   private final Backoff backoff = new Backoff(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
-  private Map<Long, Receiver> receivers = new HashMap<>();
+  private final ReceiverTable receivers;
+  private final int member;
   private State state = State.IDLE;
   private @Nullable Connection<QueryMessage> connection;
-  private long lastCorrelationId;
+  private int receiverCount;
   private int connectionCount;
   private boolean datagramsPrepared;
   private int silentTicks;
@@ -71,8 +69,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   /** The value of {@link #silentTicks} when the unanswered ping was sent; 0 if there is none. */
   private int pingTick;
 
-  ServerLink(EventLoop loop, NodeName node, ShardClient shard, AdaptiveTimeout pingDelay) {
-    this.loop = loop;
+  ServerLink(NodeName node, ShardClient shard, ReceiverTable receivers, AdaptiveTimeout pingDelay) {
+    this.member = node.member();
+    this.receivers = receivers;
     this.node = node;
     this.shard = shard;
     this.pingDelay = pingDelay;
@@ -88,7 +87,11 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Returns this server's bit in a set of its shard's members. */
   int getMemberBit() {
-    return 1 << node.member();
+    return 1 << member;
+  }
+
+  int getMember() {
+    return member;
   }
 
   NodeName getNode() {
@@ -117,16 +120,15 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Returns the correlation id for a request whose response goes to {@code receiver}. */
   long addReceiver(Receiver receiver) {
-    receivers.put(++lastCorrelationId, receiver);
-    return lastCorrelationId;
+    receiverCount++;
+    return receivers.add(this, receiver);
   }
 
-  boolean hasReceiver(long correlationId) {
-    return receivers.containsKey(correlationId);
-  }
-
-  void removeReceiver(long correlationId) {
-    receivers.remove(correlationId);
+  /** Returns the receiver, if it was still waiting. */
+  @Nullable Receiver removeReceiver(long correlationId) {
+    Receiver receiver = receivers.remove(this, correlationId);
+    receiverCount -= receiver == null ? 0 : 1;
+    return receiver;
   }
 
   void send(QueryRequest request) {
@@ -134,6 +136,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   }
 
   void sendDatagram(QueryRequest request) {
+    prepareDatagrams();
     requireNonNull(connection).sendDatagram(request);
   }
 
@@ -145,18 +148,14 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     }
   }
 
-  boolean usesDatagrams() {
-    prepareDatagrams();
-    return requireNonNull(connection).usesDatagrams();
-  }
-
   void probeDatagrams() {
     requireNonNull(connection).probeDatagrams();
   }
 
   /** Returns whether a best-effort request may be sent, which {@link #releaseWindow} then ends. */
-  boolean tryAcquireWindow() {
-    return window.tryAcquire(loop.nanoTime());
+  boolean tryAcquireWindow(long nowNanos) {
+    prepareDatagrams();
+    return requireNonNull(connection).usesDatagrams() && window.tryAcquire(nowNanos);
   }
 
   void releaseWindow(boolean answered) {
@@ -166,14 +165,14 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   }
 
   /** Reacts to a best-effort request that has timed out. */
-  void backOff() {
-    window.backOff(loop.nanoTime());
+  void backOff(long nowNanos) {
+    window.backOff(nowNanos);
     probeDatagrams();
   }
 
   /** Counts ticks, not time, so that a pause of the router itself blames no server. */
   void onTick() {
-    boolean awaitsResponse = !receivers.isEmpty() || pingTick > 0;
+    boolean awaitsResponse = receiverCount > 0 || pingTick > 0;
     if (state != State.OPEN || !awaitsResponse) {
       silentTicks = 0;
     } else {
@@ -182,7 +181,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
         pingTick = silentTicks;
       }
       if (pingTick > 0 && (silentTicks - pingTick) % PING_INTERVAL_TICKS == 0) {
-        send(new QueryRequest.GetTerm(++lastCorrelationId));
+        send(new QueryRequest.GetTerm(receivers.createId()));
       }
     }
   }
@@ -202,7 +201,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (connectionCount > 1) {
       shard.getReplicas().startWarmUp(this);
     }
-    shard.getLimiters().restartWarmUp();
+
     opened.send(new QueryRequest.Identify(shard.getSessionId()));
     shard.onLinkRecovered(this);
   }
@@ -211,7 +210,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   @Override
   public boolean admitLargeMessage(int length, ByteReader prefix) {
     long correlationId = QueryResponse.readCorrelationId(prefix);
-    Receiver receiver = receivers.get(correlationId);
+    Receiver receiver = receivers.find(this, correlationId);
     SqlException refusal = receiver == null ? null : receiver.reserveResponse(length);
     if (refusal != null) {
       onMessage(requireNonNull(connection), new QueryResponse.Failed(correlationId, refusal));
@@ -224,7 +223,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (!(message instanceof QueryResponse response)) {
       throw new MalformedDataException(node + " sent a request to a router");
     }
-    Receiver receiver = receivers.remove(response.correlationId());
+    Receiver receiver = removeReceiver(response.correlationId());
     if (pingTick == 0) {
       pingDelay.recordTimelyResponse();
     } else if (receiver != null) {
@@ -244,20 +243,26 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   @Override
   public void onWritable(Connection<QueryMessage> writable) {
-    shard.reviewCalls();
+    shard.resumeCalls();
   }
 
   @Override
   public void onClose(Connection<QueryMessage> closed, @Nullable Throwable cause) {
     state = State.BACKING_OFF;
-    loop.schedule(
-        backoff.nextDelay(),
-        () -> {
-          state = State.IDLE;
-          shard.connectToReachableServers();
-        });
-    Map<Long, Receiver> lost = receivers;
-    receivers = new HashMap<>();
-    lost.values().forEach(Receiver::onConnectionLost);
+    shard
+        .getContext()
+        .loop()
+        .schedule(
+            backoff.nextDelay(),
+            () -> {
+              state = State.IDLE;
+              shard.connectToReachableServers();
+            });
+    for (long correlationId : receiverCount == 0 ? List.<Long>of() : receivers.listIds(this)) {
+      Receiver receiver = removeReceiver(correlationId);
+      if (receiver != null) {
+        receiver.onConnectionLost();
+      }
+    }
   }
 }

@@ -32,7 +32,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   final ShardClient shard;
   private final long deadlineNanos;
   private final Consumer<CallOutcome> listener;
-  private WriteSequence.@Nullable Ticket ticket;
+  private WriteSequence.@Nullable PendingWrite pendingWrite;
   private State state = State.HELD;
   private @Nullable ServerLink link;
   private long correlationId;
@@ -64,15 +64,15 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
 
   /** Returns whether an earlier attempt may have had an effect, so that 40001 would be wrong. */
   final boolean isOutcomeUnknown() {
-    return ticket != null && ticket.isOutcomeUnknown();
+    return pendingWrite != null && pendingWrite.isOutcomeUnknown();
   }
 
   /** Returns the id for an attempt that can take effect. All attempts of a call are one request. */
   final RequestId createRequestId() {
-    if (ticket == null) {
-      ticket = shard.getWrites().issueTicket();
+    if (pendingWrite == null) {
+      pendingWrite = shard.getWrites().beginWrite();
     }
-    return ticket.createRequestId(shard.getTerm());
+    return pendingWrite.createRequestId(shard.getTerm());
   }
 
   /** Returns whether to stop waiting for the attempt on {@code current}. */
@@ -89,8 +89,8 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     }
   }
 
-  /** Reacts to a change of the shard's servers. */
-  void review() {
+  /** Sends a held call, or moves one whose server is superseded. */
+  void resume() {
     if (state == State.HELD) {
       attempt();
     } else if (state == State.IN_FLIGHT && isSuperseded(requireNonNull(link))) {
@@ -107,7 +107,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   final void onTick(long nowNanos) {
     tickCount++;
     if (state == State.FINISHED || nowNanos - deadlineNanos < 0) {
-      review();
+      resume();
       return;
     }
     boolean serverAnswers = state == State.IN_FLIGHT && requireNonNull(link).isResponsive();
@@ -127,8 +127,8 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   public final void onResponse(ServerLink source, QueryResponse response) {
     state = State.HELD;
     onAttemptEnded(true);
-    if (ticket != null) {
-      ticket.onResponse(response);
+    if (pendingWrite != null) {
+      pendingWrite.onResponse(response);
     }
     handleResponse(source, response);
   }
@@ -161,8 +161,8 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     }
     state = State.FINISHED;
     shard.getCalls().remove(this);
-    if (ticket != null) {
-      ticket.release();
+    if (pendingWrite != null) {
+      pendingWrite.release();
     }
     onFinished();
   }
@@ -198,6 +198,11 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     attemptTerm = shard.getTerm();
     correlationId = target.addReceiver(this);
     return correlationId;
+  }
+
+  /** Returns the server that is to answer the attempt in flight, if there is one. */
+  final @Nullable ServerLink findLinkInFlight() {
+    return state == State.IN_FLIGHT ? link : null;
   }
 
   /** Returns the correlation id of the latest attempt. */
@@ -261,15 +266,15 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
 
   /** An attempt will get no response, although the server may have executed it. */
   private void onAttemptLost() {
-    if (ticket != null) {
-      ticket.onAttemptLost();
+    if (pendingWrite != null) {
+      pendingWrite.onAttemptLost();
     }
   }
 
   private void followRedirect(QueryResponse.NotPrimary redirect) {
     shard.getContext().metrics().countRetry(RoutingMetrics.Retry.NOT_PRIMARY);
     if (shard.observePrimary(redirect.term(), redirect.primaryMember())) {
-      shard.reviewCalls();
+      shard.resumeCalls();
     } else if (shard.getTerm() > attemptTerm) {
       attempt();
     } else {

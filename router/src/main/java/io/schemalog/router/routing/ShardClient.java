@@ -31,10 +31,9 @@ final class ShardClient {
   private final WriteSequence writes;
   private final ReplicaSelector replicas;
   private final HedgeScheduler hedges;
-  private final HedgeScheduler relayHedges;
+
   private final long sessionId;
-  private final TermWitness witness;
-  private final ShardLimiters limiters;
+
   private final CallList calls = new CallList();
 
   /** Never lowered: {@link RequestId} relies on it. */
@@ -50,22 +49,21 @@ final class ShardClient {
       int number,
       long sessionId,
       HedgeScheduler hedges,
-      HedgeScheduler relayHedges,
-      AdaptiveTimeout pingDelay,
-      ConcurrencyLimiter loopLimiter) {
-    this.limiters = new ShardLimiters(loopLimiter);
+      ReceiverTable receivers,
+      AdaptiveTimeout pingDelay) {
+
     this.context = context;
     this.number = number;
     this.links =
         NodeName.serversOf(number).stream()
-            .map(node -> new ServerLink(context.loop(), node, this, pingDelay))
+            .map(node -> new ServerLink(node, this, receivers, pingDelay))
             .toList();
     this.writes = new WriteSequence(sessionId);
     this.replicas = new ReplicaSelector(context, number, links);
     this.hedges = hedges;
-    this.relayHedges = relayHedges;
+
     this.sessionId = sessionId;
-    this.witness = new TermWitness(this);
+
     this.nextCheckNanos = context.loop().nanoTime();
   }
 
@@ -93,21 +91,8 @@ final class ShardClient {
     return hedges;
   }
 
-  /** Returns the scheduler for relayed reads, which take half a round trip longer. */
-  HedgeScheduler getRelayHedges() {
-    return relayHedges;
-  }
-
   long getSessionId() {
     return sessionId;
-  }
-
-  TermWitness getWitness() {
-    return witness;
-  }
-
-  ShardLimiters getLimiters() {
-    return limiters;
   }
 
   CallList getCalls() {
@@ -123,13 +108,15 @@ final class ShardClient {
     return primary.isResponsive() ? primary : null;
   }
 
-  /** Records that {@code member} leads in {@code newTerm}, and returns whether that is news. */
+  /**
+   * Records that {@code member} leads in {@code newTerm}, and returns whether the primary changed.
+   */
   boolean observePrimary(long newTerm, int member) {
     if (newTerm <= term || member < 0 || member >= links.size()) {
       return false;
     }
     term = newTerm;
-    limiters.restartWarmUp();
+
     primary = links.get(member);
     replicas.setPrimaryMember(member);
     markAvailable();
@@ -160,7 +147,7 @@ final class ShardClient {
       observePrimary(announced.term(), announced.node().member());
     }
     connectToReachableServers();
-    reviewCalls();
+    resumeCalls();
   }
 
   /** Opens connections before a query needs them. */
@@ -176,12 +163,12 @@ final class ShardClient {
     if (link.equals(primary)) {
       markAvailable();
     }
-    reviewCalls();
+    resumeCalls();
   }
 
   /** Lets held calls try again, and calls on a superseded server move. */
-  void reviewCalls() {
-    calls.copy().forEach(ShardCall::review);
+  void resumeCalls() {
+    calls.copy().forEach(ShardCall::resume);
   }
 
   void onTick(long nowNanos) {

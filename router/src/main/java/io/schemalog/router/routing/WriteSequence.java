@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 /** Issues the request ids of one loop's writes to one shard. */
 final class WriteSequence {
   /** The identity of one write, and what is known about its attempts. */
-  final class Ticket {
+  final class PendingWrite {
     private final long sequence = nextSequence++;
     private long lastTerm;
 
@@ -60,8 +60,8 @@ final class WriteSequence {
     this.sessionId = sessionId;
   }
 
-  Ticket issueTicket() {
+  PendingWrite beginWrite() {
     openSequences.add(nextSequence);
-    return new Ticket();
+    return new PendingWrite();
   }
 }

@@ -18,7 +18,7 @@ final class LookupRoutingTest {
   private static final String LOOKUP = "SELECT a FROM item WHERE id = 1";
   private static final Duration LOSS_TIMEOUT = Duration.ofMillis(50);
 
-  private final RoutingFixture fixture = new RoutingFixture("relay");
+  private final RoutingFixture fixture = new RoutingFixture();
   private final ScriptedQueryServer primary = fixture.getServer(0, 0);
   private final ScriptedQueryServer firstReplica = fixture.getServer(0, 1);
   private final ScriptedQueryServer secondReplica = fixture.getServer(0, 2);

@@ -1,114 +1,76 @@
 package io.schemalog.router.routing;
 
 import static io.schemalog.router.routing.RoutingFixture.PRIMARY;
-import static io.schemalog.router.routing.RoutingFixture.REPLICA;
 import static io.schemalog.router.routing.RoutingFixture.assertFailed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
-import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** What a router admits while the writes of shard 0 have a standing queue. */
+/** What a router admits while its own loop lags, and while only a shard does. */
 final class OverloadRoutingTest {
   private static final String UPDATE = "UPDATE item SET a = 1 WHERE id = 1";
   private static final Target OTHER_SHARD = new Target(1, false);
+  private static final int BATCH_SIZE = Admission.MAX_CALLS_PER_ITERATION;
 
   private final RoutingFixture fixture = new RoutingFixture();
   private final ScriptedQueryServer primary = fixture.getServer(0, 0);
-  private final Transaction transaction = fixture.router.beginTransaction(false);
+  private final ScriptedQueryServer otherPrimary = fixture.getServer(1, 0);
 
-  @BeforeEach
-  void overloadWrites() {
-    fixture.execute(PRIMARY, transaction, UPDATE);
-    answerWrite(primary);
-    for (int round = 0; round <= ConcurrencyLimiter.WARM_UP_INTERVAL_COUNT; round++) {
-      runRound(1, 1, ConcurrencyLimiter.INTERVAL);
-    }
-    for (int round = 0; round < 150; round++) {
-      runRound(10, 2, Duration.ofMillis(20));
-    }
-    runRound(10, 0, Duration.ZERO);
-    assertFailed(fixture.execute(PRIMARY, UPDATE), SqlError.OVERLOADED);
+  @Test
+  void aBurstIsStartedInBatchesAndNothingIsRefused() {
+    var outcomes = submitWrites(3 * BATCH_SIZE);
+
+    fixture.loop.runIteration();
+    assertThat(primary.requests).hasSize(BATCH_SIZE);
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    assertThat(primary.requests).hasSize(3 * BATCH_SIZE);
+    assertThat(outcomes).noneMatch(CompletableFuture::isDone);
   }
 
   @Test
-  void aTransactionContinuesAndCommitsButNoneBegins() {
-    primary.requests.clear();
-    assertFailed(
-        fixture.execute(PRIMARY, fixture.router.beginTransaction(false), UPDATE),
-        SqlError.OVERLOADED);
-    assertThat(primary.requests).isEmpty();
+  void aLaggingLoopRefusesOnlyStatementsThatItHasNotStarted() {
+    Transaction transaction = fixture.router.beginTransaction(false);
+    fixture.execute(OTHER_SHARD, transaction, UPDATE);
+    answerWrite(otherPrimary);
+    var outcomes = submitWrites(BATCH_SIZE + 1);
+    var continuing = fixture.submit(OTHER_SHARD, transaction, UPDATE);
+    var beginning = fixture.submit(OTHER_SHARD, fixture.router.beginTransaction(false), UPDATE);
 
-    var statement = fixture.execute(PRIMARY, transaction, UPDATE);
-    var commit = new CompletableFuture<Outcome>();
-    long correlationId = primary.takeExecute().correlationId();
-    primary.respond(new QueryResponse.Written(correlationId, 1, 0));
-    assertThat(statement).isCompletedWithValue(new Outcome.Written(1, 0));
-    fixture.router.commit(transaction, commit::complete);
-    primary.takeRequest(QueryRequest.Commit.class);
-    assertThat(commit).isNotDone();
+    fixture.loop.advanceClock(Admission.MAX_WAIT.plusMillis(1));
+    answerWrite(otherPrimary);
+
+    assertThat(continuing).isCompletedWithValue(new Outcome.Written(1, 0));
+    assertFailed(beginning, SqlError.OVERLOADED);
+    assertFailed(outcomes.getLast(), SqlError.OVERLOADED);
+    assertThat(outcomes.subList(0, BATCH_SIZE)).noneMatch(CompletableFuture::isDone);
+    assertThat(primary.requests).hasSize(BATCH_SIZE);
+    assertThat(fixture.execute(PRIMARY, UPDATE)).isNotDone();
   }
 
   @Test
-  void readsAndOtherShardsAreAdmitted() {
-    assertThat(fixture.execute(OTHER_SHARD, UPDATE)).isNotDone();
-    assertThat(fixture.execute(PRIMARY, "SELECT a FROM item WHERE id = 1")).isNotDone();
-    assertThat(fixture.execute(REPLICA, "SELECT a FROM item WHERE id = 1")).isNotDone();
-  }
-
-  @Test
-  void aQueueWithMostOfTheTrafficShedsNothingOfAnother() {
-    for (int round = 0; round < 500; round++) {
-      for (int count = 0; count < 10; count++) {
-        fixture.execute(PRIMARY, UPDATE);
-      }
-      assertThat(fixture.execute(OTHER_SHARD, UPDATE)).as("round %d", round).isNotDone();
-      answerWrite(fixture.getServer(1, 0));
-      for (int count = 0; count < 4; count++) {
-        answerWrite(primary);
+  void readsOfAllShardsBesideASlowOneGetNoOtherStatementRefused() {
+    for (int round = 0; round < 4_000; round++) {
+      fixture.execute(Target.DEFAULT, "SELECT a FROM item");
+      otherPrimary.respondWithNoRows(otherPrimary.takeExecute());
+      var write = fixture.execute(OTHER_SHARD, UPDATE);
+      answerWrite(otherPrimary);
+      assertThat(write).isCompletedWithValue(new Outcome.Written(1, 0));
+      // Once a minute has passed, shard 0 answers after 2 s.
+      while (primary.requests.size() > (round < 3_200 ? 0 : 100)) {
+        primary.respondWithNoRows(primary.takeExecute());
       }
       fixture.loop.runFor(Duration.ofMillis(20));
     }
   }
 
-  @Test
-  void shortQueuesThatAreAllSlowAreShedTogether() {
-    List<String> statements = List.of(UPDATE, "SELECT a FROM item WHERE id = 1");
-    for (int count = 0; count < 20; count++) {
-      statements.forEach(statement -> fixture.execute(OTHER_SHARD, statement));
-    }
-    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    for (int round = 0; round < 1_500 && !outcome.isDone(); round++) {
-      fixture.loop.runFor(Duration.ofMillis(2));
-      answerWrite(fixture.getServer(1, 0));
-      outcome = fixture.execute(OTHER_SHARD, statements.get(round % 2));
-    }
-    assertFailed(outcome, SqlError.OVERLOADED);
-  }
-
-  @Test
-  void aNewPrimaryStartsWithoutALimit() {
-    fixture.getServer(0, 1).promote(2);
-    assertThat(fixture.execute(PRIMARY, UPDATE)).isNotDone();
-  }
-
-  /** Shard 1 answers more writes than shard 0, and at once, so the router itself has no queue. */
-  private void runRound(int sentCount, int answeredCount, Duration duration) {
-    for (int count = 0; count < sentCount; count++) {
-      fixture.execute(PRIMARY, UPDATE);
-      fixture.execute(OTHER_SHARD, UPDATE);
-      answerWrite(fixture.getServer(1, 0));
-    }
-    for (int count = 0; count < answeredCount; count++) {
-      answerWrite(primary);
-    }
-    fixture.loop.runFor(duration);
+  private List<CompletableFuture<Outcome>> submitWrites(int count) {
+    return Stream.generate(() -> fixture.submit(PRIMARY, null, UPDATE)).limit(count).toList();
   }
 
   private static void answerWrite(ScriptedQueryServer server) {

@@ -16,7 +16,7 @@ final class QuorumReadRoutingTest {
   private static final String SCAN = "SELECT a FROM item";
   private static final Duration DELAY = Duration.ofMillis(100);
 
-  private final RoutingFixture fixture = new RoutingFixture("read_index");
+  private final RoutingFixture fixture = new RoutingFixture();
   private final ScriptedQueryServer primary = fixture.getServer(0, 0);
   private final ScriptedQueryServer first = fixture.getServer(0, 1);
   private final ScriptedQueryServer second = fixture.getServer(0, 2);
@@ -56,18 +56,34 @@ final class QuorumReadRoutingTest {
   }
 
   @Test
-  void readsOfASilentPrimaryGoToTheReplicasAtOnceAndAreBounded() {
+  void readsOfASilentPrimaryGoToTheReplicasAtOnceAndOutsideTheBudget() {
     primary.silent = true;
     startSlowLookup();
-    for (int count = 0; count < 100; count++) {
+    fixture.loop.runFor(DELAY);
+    first.quorumReads.clear();
+
+    for (int count = 0; count < 2 * HedgeScheduler.MAX_TOKEN_COUNT; count++) {
       fixture.execute(PRIMARY, LOOKUP);
     }
-    assertThat(first.quorumReads).hasSize(64);
+    assertThat(first.quorumReads).hasSize(2 * HedgeScheduler.MAX_TOKEN_COUNT);
+  }
+
+  @Test
+  void halvesOfTwoReadsDoNotCombine() {
+    primary.silent = true;
+    var outcome = startSlowLookup();
+    fixture.loop.runFor(DELAY);
+
+    first.respondWithNoRows(first.quorumReads.remove());
+    first.respondWithNoRows(first.quorumReads.remove());
+    assertThat(outcome).isNotDone();
+    second.respondWithNoRows(second.quorumReads.removeLast());
+    assertColumns(outcome, "a");
   }
 
   private CompletableFuture<Outcome> startSlowLookup() {
     var outcome = fixture.execute(PRIMARY, LOOKUP);
-    fixture.loop.runFor(DELAY);
+    fixture.loop.runFor(QueryRouter.TICK);
     return outcome;
   }
 

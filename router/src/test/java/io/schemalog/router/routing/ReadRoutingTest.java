@@ -25,30 +25,14 @@ class ReadRoutingTest {
   private final ScriptedQueryServer secondReplica = fixture.getServer(0, 2);
 
   @Test
-  void rowsOfADeposedPrimaryAreDiscarded() {
-    firstReplica.term = 2;
+  void aReadLeavesADeposedPrimary() {
     var outcome = fixture.execute(PRIMARY, SELECT);
-    Execute witnessed = primary.takeExecute();
-    assertThat(witnessed.readMode()).isEqualTo(ReadMode.TERM_WITNESS);
-    primary.respondWithNoRows(witnessed);
-    assertThat(outcome).isNotDone();
 
     Execute confirmed = primary.takeExecute();
     assertThat(confirmed.readMode()).isEqualTo(ReadMode.READ_INDEX);
     primary.respond(new QueryResponse.NotPrimary(confirmed.correlationId(), 2, 1, false));
     firstReplica.respondWithNoRows(firstReplica.takeExecute());
     assertColumns(outcome, "a");
-  }
-
-  @Test
-  void aWitnessAnswerIsNeverReusedForALaterRead() {
-    var first = fixture.execute(PRIMARY, SELECT);
-    firstReplica.silent = true;
-    var second = fixture.execute(PRIMARY, SELECT);
-    primary.respondWithNoRows(primary.takeExecute());
-    primary.respondWithNoRows(primary.takeExecute());
-    assertColumns(first, "a");
-    assertThat(second).isNotDone();
   }
 
   @Test
@@ -59,50 +43,11 @@ class ReadRoutingTest {
     primary.closeQueryConnection();
     firstReplica.promote(2);
 
+    fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
     assertFailed(expensive, SqlError.OVERLOADED);
     assertThat(ordinary).isNotDone();
     firstReplica.takeExecute();
     assertThat(firstReplica.requests).isEmpty();
-  }
-
-  @Test
-  void aSilentWitnessIsReplaced() {
-    firstReplica.silent = true;
-    var outcome = fixture.execute(PRIMARY, SELECT);
-    primary.respondWithNoRows(primary.takeExecute());
-    assertThat(outcome).isNotDone();
-    fixture.loop.runFor(QueryRouter.TICK);
-    assertColumns(outcome, "a");
-
-    var next = fixture.execute(PRIMARY, SELECT);
-    Execute request = primary.takeExecute();
-    assertThat(request.readMode()).isEqualTo(ReadMode.TERM_WITNESS);
-    primary.respondWithNoRows(request);
-    assertColumns(next, "a");
-  }
-
-  @Test
-  void twoSilentWitnessesLeaveTheConfirmationToThePrimary() {
-    firstReplica.silent = true;
-    secondReplica.silent = true;
-    assertReadIsRepeatedWithReadIndex(Duration.ofMillis(150));
-  }
-
-  @Test
-  void aHedgedWitnessInALaterTermDiscardsTheRows() {
-    firstReplica.silent = true;
-    secondReplica.term = 2;
-    assertReadIsRepeatedWithReadIndex(QueryRouter.TICK);
-  }
-
-  @Test
-  void aLateWitnessIsHedgedOnlyOnceRowsWaitForIt() {
-    firstReplica.silent = true;
-    var outcome = fixture.execute(PRIMARY, SELECT);
-    fixture.loop.runFor(QueryRouter.TICK);
-    assertThat(secondReplica.termRequestCount).isZero();
-    primary.respondWithNoRows(primary.takeExecute());
-    assertColumns(outcome, "a");
   }
 
   @Test
@@ -145,6 +90,24 @@ class ReadRoutingTest {
     assertThat(outcome).isNotDone();
     firstReplica.respondWithNoRows(replanned);
     assertColumns(outcome, "id", "a", "b");
+  }
+
+  @Test
+  void uselessHedgesExhaustTheBudgetAndWinningOnesDoNot() {
+    for (int count = 0; count < 3 * HedgeScheduler.MAX_TOKEN_COUNT; count++) {
+      fixture.loop.runFor(ReplicaSelector.SLOW_DURATION);
+      var outcome = fixture.execute(REPLICA, POINT_SELECT);
+      fixture.loop.runFor(QueryRouter.TICK);
+      secondReplica.respondWithNoRows(secondReplica.takeExecute());
+      assertColumns(outcome, "a");
+    }
+    fixture.loop.runFor(ReplicaSelector.SLOW_DURATION);
+
+    for (int count = 0; count < 3 * HedgeScheduler.MAX_TOKEN_COUNT; count++) {
+      fixture.execute(REPLICA, POINT_SELECT);
+    }
+    fixture.loop.runFor(QueryRouter.TICK);
+    assertThat(secondReplica.requests).hasSize(HedgeScheduler.MAX_TOKEN_COUNT);
   }
 
   @Test
@@ -226,17 +189,6 @@ class ReadRoutingTest {
       firstReplica.respondWithNoRows(firstReplica.takeExecute());
       assertColumns(outcome, "a");
     }
-  }
-
-  private void assertReadIsRepeatedWithReadIndex(Duration timeout) {
-    var outcome = fixture.execute(PRIMARY, SELECT);
-    primary.respondWithNoRows(primary.takeExecute());
-    fixture.loop.runFor(timeout);
-    assertThat(outcome).isNotDone();
-    Execute repeated = primary.takeExecute();
-    assertThat(repeated.readMode()).isEqualTo(ReadMode.READ_INDEX);
-    primary.respondWithNoRows(repeated);
-    assertColumns(outcome, "a");
   }
 
   private void setLags(long firstMillis, long secondMillis) {

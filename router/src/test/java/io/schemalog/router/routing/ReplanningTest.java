@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.row.ShardHash;
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
@@ -126,7 +127,7 @@ class ReplanningTest {
 
   @Test
   void aNameMeansOneColumnOnAllShardsOfATransaction() {
-    RoutingFixture multi = new RoutingFixture("read_index", "multi");
+    RoutingFixture multi = new RoutingFixture(Settings.DEFAULTS.with("transaction_mode", "multi"));
     multi.apply(0, "ALTER TABLE item ADD b INT");
     multi.apply(1, "ALTER TABLE item ADD b INT");
     multi.apply(1, "ALTER TABLE item DROP a, RENAME COLUMN b TO a");

@@ -43,14 +43,10 @@ final class RoutingFixture {
   private long lastLogIndex;
 
   RoutingFixture() {
-    this("term_witness");
+    this(Settings.DEFAULTS);
   }
 
-  RoutingFixture(String primaryReadMode) {
-    this(primaryReadMode, "single");
-  }
-
-  RoutingFixture(String primaryReadMode, String transactionMode) {
+  RoutingFixture(Settings clusterSettings) {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       NodeName.serversOf(shard)
           .forEach(name -> servers.put(name, new ScriptedQueryServer(loop, name)));
@@ -60,12 +56,7 @@ final class RoutingFixture {
     SchemaSubscriber tracker = new SchemaSubscriber(loop, SHARD_COUNT);
     tracker.start();
     RoutingSettings settings =
-        RoutingSettings.of(
-            SHARD_COUNT,
-            Settings.DEFAULTS
-                .with("query_timeout", "10s")
-                .with("transaction_mode", transactionMode)
-                .with("primary_read_mode", primaryReadMode));
+        RoutingSettings.of(SHARD_COUNT, clusterSettings.with("query_timeout", "10s"));
     router =
         new QueryRouter(
             new RoutingContext(
@@ -110,6 +101,13 @@ final class RoutingFixture {
   }
 
   CompletableFuture<Outcome> execute(Target target, Transaction transaction, String sql) {
+    CompletableFuture<Outcome> outcome = submit(target, transaction, sql);
+    loop.runFor(Duration.ZERO);
+    return outcome;
+  }
+
+  /** Passes a statement to the router within the loop's current iteration. */
+  CompletableFuture<Outcome> submit(Target target, Transaction transaction, String sql) {
     byte[] text = sql.getBytes(UTF_8);
     Query query = new QueryParser(plans, InstantSource.system()).parse(text, 0, text.length);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
@@ -117,7 +115,6 @@ final class RoutingFixture {
         query,
         new QueryOptions(target, transaction, false),
         result -> assertThat(outcome.complete(result)).isTrue());
-    loop.runFor(Duration.ZERO);
     return outcome;
   }
 

@@ -64,6 +64,8 @@ class WriteRoutingTest {
   void overloadIsRetryableOnlyIfNoAttemptMayHaveApplied() {
     var shed = fixture.execute(PRIMARY, UPDATE);
     primary.respond(new QueryResponse.Overloaded(primary.takeExecute().correlationId()));
+    assertThat(shed).isNotDone();
+    fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
     assertFailed(shed, SqlError.OVERLOADED);
 
     var unknown = fixture.execute(PRIMARY, UPDATE);
@@ -147,7 +149,9 @@ class WriteRoutingTest {
     for (int count = 0; count < ShardClient.MAX_CALL_COUNT; count++) {
       assertThat(fixture.execute(PRIMARY, UPDATE)).isNotDone();
     }
-    assertFailed(fixture.execute(PRIMARY, UPDATE), SqlError.OVERLOADED);
+    var shed = fixture.execute(PRIMARY, UPDATE);
+    fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
+    assertFailed(shed, SqlError.OVERLOADED);
     assertThat(fixture.execute(new Target(1, false), UPDATE)).isNotDone();
     assertThat(fixture.getServer(1, 0).requests).hasSize(1);
   }

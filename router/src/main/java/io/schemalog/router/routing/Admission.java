@@ -1,0 +1,83 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Backpressure for one loop. Each iteration starts a bounded number of calls, and then the loop
+ * reads their responses, so a statement waits here only while the loop itself lags. The time that
+ * servers take has no influence. See journal/overload.md.
+ */
+final class Admission {
+  /** More would share more packets, and lengthen the time for which started calls hold locks. */
+  static final int MAX_CALLS_PER_ITERATION = Integer.getInteger("calls", 256);
+
+  /** A refusal costs about as much as an answer, so only a statement this late is refused. */
+  static final Duration MAX_WAIT = Duration.ofMillis(750);
+
+  private final EventLoop loop;
+  private final Queue<RoutedStatement> waiting = new ArrayDeque<>();
+  private final Runnable endIterationTask = this::endIteration;
+  private final Runnable startWaitingTask = this::startWaitingStatements;
+  private int callCount;
+
+  Admission(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Starts {@code statement}, now or after those that arrived before it, or refuses it. */
+  void admit(RoutedStatement statement) {
+    if (waiting.isEmpty() && callCount < MAX_CALLS_PER_ITERATION) {
+      statement.start();
+    } else {
+      waiting.add(statement);
+    }
+  }
+
+  void recordCall() {
+    if (callCount++ == 0) {
+      loop.executeAfterIteration(endIterationTask);
+    }
+  }
+
+  boolean hasBacklog() {
+    return !waiting.isEmpty();
+  }
+
+  private void endIteration() {
+    callCount = 0;
+    if (hasBacklog()) {
+      // Runs after the next poll of the sockets.
+      loop.execute(startWaitingTask);
+    }
+  }
+
+  private void startWaitingStatements() {
+    long oldestNanos = loop.nanoTime() - MAX_WAIT.toNanos();
+    try {
+      while (hasBacklog() && callCount < MAX_CALLS_PER_ITERATION) {
+        RoutedStatement statement = waiting.remove();
+        if (statement.getStartNanos() - oldestNanos < 0) {
+          statement.accept(new Outcome.Failed(RoutingErrors.createShed()));
+        } else {
+          startLate(statement);
+        }
+      }
+    } finally {
+      if (hasBacklog() && callCount == 0) {
+        endIteration();
+      }
+    }
+  }
+
+  /** No caller is left to turn an exception into the statement's reply. */
+  private static void startLate(RoutedStatement statement) {
+    try {
+      statement.start();
+    } catch (RuntimeException e) {
+      statement.accept(new Outcome.Failed(RoutingErrors.toSqlException(e)));
+    }
+  }
+}
