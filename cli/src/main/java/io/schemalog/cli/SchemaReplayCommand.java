@@ -35,6 +35,11 @@ public final class SchemaReplayCommand implements Runnable {
     SchemaReplay replay = new SchemaReplay(skipsCalls);
     List<ScriptStatement> statements = new ArrayList<>();
     for (Path file : files) {
+      Path upFile = Path.of(file.toString().replaceFirst("\\bdown\\.sql$", "up.sql"));
+      if (files.indexOf(upFile) > files.indexOf(file)) {
+        throw new CommandException(
+            ExitStatus.FAILURE, file + " undoes " + upFile + "; pass only the up.sql files");
+      }
       statements.addAll(replayFile(replay, file).statements());
     }
     MigrationScript all = new MigrationScript(statements);

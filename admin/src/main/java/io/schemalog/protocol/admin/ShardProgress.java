@@ -41,6 +41,10 @@ public record ShardProgress(
         shard, state == State.FAILED ? State.QUEUED : state, completedStatements, null, holdReason);
   }
 
+  public ShardProgress withFailure(String failureReason) {
+    return new ShardProgress(shard, State.FAILED, completedStatements, null, failureReason);
+  }
+
   public boolean isHeld() {
     return reason != null && state != State.FAILED;
   }

@@ -1,5 +1,6 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
@@ -93,7 +94,16 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
     return groupSteps(steps.subList(0, aliasStepCount), aliasStepCount);
   }
 
-  List<ColumnRename> listColumnRenames() {
+  /** Returns the renames that aliases must cover, or throws if a table is renamed too. */
+  List<ColumnRename> listAliasedRenames() {
+    for (Step step : steps) {
+      if (step.resolver() instanceof DdlResolver ddl && ddl.renamesTable()) {
+        throw step.addLineTo(
+            new SqlException(
+                SqlError.NOT_SUPPORTED,
+                "--keep-old-names cannot keep the old name of a table; rename it in a rollout of its own, with --allow-breaking"));
+      }
+    }
     return steps.stream().flatMap(step -> step.listColumnRenames().stream()).toList();
   }
 

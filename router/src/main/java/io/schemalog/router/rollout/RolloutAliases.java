@@ -3,6 +3,7 @@ package io.schemalog.router.rollout;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ControlRequest;
@@ -11,6 +12,7 @@ import io.schemalog.sql.ddl.ColumnRename;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
@@ -47,30 +49,45 @@ record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
         reader.readBoolean());
   }
 
-  /** Asks every shard for the old names that rollout {@code id} has kept and that still exist. */
-  static RolloutAliases findRemoval(RolloutContext context, String id) {
+  /**
+   * The aliases of one rollout that still exist.
+   *
+   * @param unrenamedShards the shards on which one of their columns still has its old stored name
+   */
+  record Remaining(RolloutAliases removal, List<Integer> unrenamedShards) {}
+
+  /** Asks every shard for the aliases of rollout {@code id}. */
+  static Remaining findRemaining(RolloutContext context, String id) {
     Set<ColumnRename> renames =
         new ConcurrentSkipListSet<>(
             Comparator.comparing(ColumnRename::table)
                 .thenComparing(ColumnRename::oldName)
                 .thenComparing(ColumnRename::newName));
+    Set<Integer> unrenamedShards = new ConcurrentSkipListSet<>();
     context
         .scheduler()
         .forEachConcurrently(
             IntStream.range(0, context.shardCount()).boxed().toList(),
             MAX_CONCURRENT_SHARDS,
-            shard -> {
-              context
-                  .control()
-                  .callPrimary(
-                      shard,
-                      new ControlRequest.DescribeAliasedTables(),
-                      ControlResponse.Tables.class)
-                  .tables()
-                  .forEach((table, version) ->
-                      renames.addAll(listRenames(id, table, version.definition())));
-            });
-    return new RolloutAliases(List.copyOf(renames), true);
+            shard ->
+                fetchAliasedTables(context.control(), shard)
+                    .forEach((table, version) -> {
+                      for (ColumnRename rename : listRenames(id, table, version.definition())) {
+                        renames.add(rename);
+                        if (version.definition().findColumn(rename.newName()) == null) {
+                          unrenamedShards.add(shard);
+                        }
+                      }
+                    }));
+    return new Remaining(
+        new RolloutAliases(List.copyOf(renames), true), List.copyOf(unrenamedShards));
+  }
+
+  static Map<String, TableVersion> fetchAliasedTables(PrimaryCaller control, int shard) {
+    return control
+        .callPrimary(
+            shard, new ControlRequest.DescribeAliasedTables(), ControlResponse.Tables.class)
+        .tables();
   }
 
   private static List<ColumnRename> listRenames(

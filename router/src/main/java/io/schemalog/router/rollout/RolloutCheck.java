@@ -13,8 +13,6 @@ import io.schemalog.catalog.row.AlterEffects;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.UsageSubject;
-import io.schemalog.protocol.control.ControlRequest;
-import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.AliasChange;
 import io.schemalog.sql.ddl.BreakingChange;
 import io.schemalog.sql.ddl.BreakingChanges;
@@ -150,13 +148,7 @@ record RolloutCheck(
       RolloutContext context, RolloutPlan plan, int shard) {
     try {
       Map<String, TableVersion> tables =
-          context
-              .control()
-              .callPrimary(
-                  shard,
-                  new ControlRequest.DescribeTables(plan.spec().tables()),
-                  ControlResponse.Tables.class)
-              .tables();
+          context.control().describeTables(shard, plan.spec().tables()).tables();
       if (plan.spec().origin() == RolloutSpec.Origin.SESSION && plan.scriptsByShard().size() > 1) {
         // A client expects a failed statement to change nothing, on any shard.
         new ShardMigration(context, shard, plan.getScript(shard), null, 0).validate(tables);

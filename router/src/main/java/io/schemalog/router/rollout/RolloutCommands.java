@@ -9,6 +9,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
@@ -188,10 +189,11 @@ final class RolloutCommands {
 
   /** Removes the old names that rollout {@code id} has kept, in a new rollout. */
   RouterResponse.Rollouts complete(String id, boolean dryRun) {
-    RolloutAliases removal = RolloutAliases.findRemoval(context, id);
+    RolloutAliases.Remaining remaining = RolloutAliases.findRemaining(context, id);
+    RolloutAliases removal = remaining.removal();
     // Aliases can outlast the record of their rollout.
     if (removal.renames().isEmpty() || store.find(id).isPresent()) {
-      requireCompletable(id);
+      requireCompletable(id, remaining.unrenamedShards());
     }
     if (removal.renames().isEmpty()) {
       return new RouterResponse.Rollouts(
@@ -252,15 +254,20 @@ final class RolloutCommands {
     }
   }
 
-  private void requireCompletable(String id) {
+  /** A cancelled rollout can be completed once other DDL has renamed its remaining shards. */
+  private void requireCompletable(String id, List<Integer> unrenamedShards) {
     if (!store.getSpec(id).aliases().keepsOldNames()) {
       throw new RolloutException(
           "cannot complete rollout " + id + ": it renames no column with --keep-old-names");
     }
     store.requireNotReverted(id);
     Rollout rollout = store.get(id).rollout();
-    if (rollout.status() != RolloutStatus.DONE) {
+    if (rollout.status() != RolloutStatus.DONE && rollout.status() != RolloutStatus.CANCELLED) {
       throw createRefusal("complete", rollout);
+    } else if (!unrenamedShards.isEmpty()) {
+      throw new RolloutException(
+          "cannot complete rollout %s: it is %s, and shards %s are not renamed; run 'rollout revert %1$s', or its DDL on those shards"
+              .formatted(id, rollout.status().getLabel(), ShardRanges.format(unrenamedShards)));
     }
   }
 

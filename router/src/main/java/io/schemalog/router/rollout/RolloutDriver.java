@@ -234,12 +234,41 @@ final class RolloutDriver {
     if (failure.get() != null) {
       lease.setStatus(RolloutStatus.FAILED, failure.get());
     } else {
-      lease.setStatus(
-          listUnsaved(lease.getRollout().shards()).isEmpty()
-              ? RolloutStatus.DONE
-              : RolloutStatus.PAUSED,
-          null);
+      finish(RolloutStatus.PAUSED, isPaced || epoch > FIRST_EPOCH);
     }
+  }
+
+  /**
+   * Stores DONE if every shard has the change, and otherwise {@code stoppedStatus} or FAILED.
+   *
+   * @param audits whether other DDL has had time to undo the change on a shard
+   */
+  private void finish(RolloutStatus stoppedStatus, boolean audits) {
+    List<ShardProgress> shards = lease.getRollout().shards();
+    if (!listUnsaved(shards).isEmpty()) {
+      lease.setStatus(stoppedStatus, null);
+      return;
+    }
+    AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+    scheduler.forEachConcurrently(
+        audits ? shards : List.<ShardProgress>of(),
+        plan.getInspectionConcurrency(),
+        saved ->
+            retryWhileUnreachable(() ->
+                ShardAudit.findUndone(context, id, plan.spec().tables(), saved)
+                    .ifPresent(error -> failure.set(recordFailure(saved, error)))));
+    if (failure.get() == null) {
+      lease.setStatus(RolloutStatus.DONE, null);
+    } else if (stoppedStatus == RolloutStatus.CANCELLED) {
+      lease.setStatus(stoppedStatus, null);
+    } else {
+      lease.setStatus(RolloutStatus.FAILED, failure.get());
+    }
+  }
+
+  private SqlException recordFailure(ShardProgress progress, SqlException error) {
+    lease.setProgress(progress.withFailure(String.valueOf(error.getMessage())));
+    return RolloutPlan.addShard(progress.shard(), error);
   }
 
   /** Gives every shard the new names before any is renamed. Returns false if the rollout failed. */
@@ -281,13 +310,12 @@ final class RolloutDriver {
     Optional<SqlException> failure = runTask(task, known);
     if (failure.isEmpty()) {
       lease.updateRollout(
-          rollout -> stopIfSaved(rollout.withProgress(task.getProgress()), endIndex));
+          rollout -> pauseAfterCanary(rollout.withProgress(task.getProgress()), endIndex));
     }
     return failure;
   }
 
   private Optional<SqlException> runTask(ShardTask task, ShardProgress known) {
-    int shard = known.shard();
     try {
       retryWhileUnreachable(() -> {
         if (epoch > FIRST_EPOCH) {
@@ -296,27 +324,18 @@ final class RolloutDriver {
         task.apply(alignment);
       });
     } catch (SqlException e) {
-      lease.setProgress(
-          new ShardProgress(
-              shard,
-              ShardProgress.State.FAILED,
-              task.getProgress().completedStatements(),
-              null,
-              e.getMessage()));
-      return Optional.of(RolloutPlan.addShard(shard, e));
+      return Optional.of(recordFailure(task.getProgress(), e));
     }
     return Optional.empty();
   }
 
   /**
-   * Ends the run once the shards before {@code endIndex} are saved. A stored state that is RUNNING
-   * with a saved canary means "resumed", so the last shard and the status change together.
+   * Pauses once the canary, the shards before {@code endIndex}, is saved. A stored state that is
+   * RUNNING with a saved canary means "resumed", so the last shard and the status change together.
    */
-  private static Rollout stopIfSaved(Rollout rollout, int endIndex) {
-    if (listUnsaved(rollout.shards()).isEmpty()) {
-      return rollout.withStatus(RolloutStatus.DONE, null);
-    }
+  private static Rollout pauseAfterCanary(Rollout rollout, int endIndex) {
     return listUnsaved(rollout.shards().subList(0, endIndex)).isEmpty()
+            && !listUnsaved(rollout.shards()).isEmpty()
         ? rollout.withStatus(RolloutStatus.PAUSED, null)
         : rollout;
   }
@@ -334,8 +353,7 @@ final class RolloutDriver {
             lease.setProgress(task.getProgress());
           }
         });
-    lease.setStatus(
-        listUnsaved(lease.getRollout().shards()).isEmpty() ? RolloutStatus.DONE : status, null);
+    finish(status, /* audits= */ true);
   }
 
   private ShardTask createTask(int shard) {

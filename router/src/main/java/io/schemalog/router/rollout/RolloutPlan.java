@@ -38,7 +38,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
     DdlRules rules = DdlRules.forCluster(shardCount);
     ParsedScript ddl = ParsedScript.parse(statements, rules);
     RolloutAliases aliases =
-        keepOldNames ? new RolloutAliases(ddl.listColumnRenames(), false) : RolloutAliases.NONE;
+        keepOldNames ? new RolloutAliases(ddl.listAliasedRenames(), false) : RolloutAliases.NONE;
     ParsedScript parsed = ddl.withAliases(aliases);
     List<Integer> shards =
         selectedShards.isEmpty()

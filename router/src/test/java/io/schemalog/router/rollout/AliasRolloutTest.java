@@ -57,6 +57,8 @@ class AliasRolloutTest {
           ALTER TABLE blue RENAME COLUMN b TO c; ALTER TABLE blue RENAME COLUMN c TO d | no such column
           ALTER TABLE blue DROP b, ADD b INT; ALTER TABLE blue RENAME COLUMN b TO c | replaced the column
           ALTER TABLE blue CHANGE b c TINYINT | narrows column
+          RENAME TABLE blue TO red | cannot keep the old name of a table
+          ALTER TABLE blue RENAME COLUMN b TO c, RENAME TO red | cannot keep the old name of a table
           """)
   void refusesWhatAliasesCannotMakeCompatible(String script, String reason) {
     cluster.run(() -> {
@@ -134,6 +136,24 @@ class AliasRolloutTest {
 
       assertThat(revert.notes()).containsExactly("the name c of column blue.b stops working");
       assertThat(listNames("blue")).containsOnly("b");
+    });
+  }
+
+  @Test
+  void cancelledRenameIsCompletedOnceOtherDdlHasRenamedEveryShard() {
+    cluster.run(() -> {
+      Router router = cluster.startRouter();
+      String id = startRename(router, RENAME, Duration.ZERO, 1);
+      cluster.waitUntilStopped(id);
+      router.commands().cancel(id);
+      cluster.shards.get(1).execute(RENAME);
+      assertThatThrownBy(() -> router.commands().complete(id, false))
+          .hasMessageContaining("shards 2 are not renamed");
+
+      cluster.shards.get(2).execute(RENAME);
+      waitUntilDone(router.commands().complete(id, false));
+
+      assertThat(listNames("blue")).containsOnly("c");
     });
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leases, the queue and cleanup, each under one specific fault. */
@@ -110,6 +111,38 @@ class RolloutControllerTest {
       assertThat(cluster.shards)
           .extracting(shard -> shard.getTables().get("blue").definition().toString())
           .containsOnly("(id int, b int)");
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE blue ADD note TEXT   | ALTER TABLE blue DROP note     | column note of table blue
+          ALTER TABLE blue DROP b          | ALTER TABLE blue ADD b INT     | column b of table blue
+          ALTER TABLE blue MODIFY b BIGINT | ALTER TABLE blue MODIFY b INT  | column b of table blue
+          ALTER TABLE blue ADD KEY k (b)   | ALTER TABLE blue DROP KEY k    | index k of table blue
+          CREATE TABLE red LIKE blue       | DROP TABLE red                 | table red
+          RENAME TABLE blue TO x, green TO blue, x TO green | RENAME TABLE blue TO x, green TO blue, x TO green | table blue
+          """)
+  void rolloutIsNotDoneWhileOtherDdlHasUndoneItsCanary(String sql, String undo, String part) {
+    cluster.run(() -> {
+      Router router = cluster.startRouter();
+      SimulatedShard canary = cluster.shards.getFirst();
+      cluster.waitUntilStopped(router.startRollout(sql, Duration.ZERO, 1));
+      canary.execute(undo);
+      canary.prune();
+
+      router.commands().resume(new RouterRequest.ResumeRollout("r1"));
+      assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.FAILED);
+      assertThat(cluster.getRollout("r1").error())
+          .hasMessageStartingWith("shard 0: other DDL has changed " + part);
+
+      canary.execute(sql);
+      canary.execute("ALTER TABLE blue ADD unrelated INT");
+      router.commands().resume(new RouterRequest.ResumeRollout("r1"));
+      assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
     });
   }
 

@@ -60,7 +60,7 @@ final class Aliases {
     }
     throw DdlErrors.create(
         SqlError.ROLLOUT_STOPPED,
-        "Column %s.%s has the alias '%s'; complete or revert rollout %s before it is renamed to '%s'",
+        "Column %s.%s has the alias '%s'; complete or revert rollout %s before it is renamed to '%s'; 'rollout show %4$s' says which is possible",
         table,
         predecessor.name(),
         alias.name(),

@@ -9,6 +9,8 @@ public record BreakingChange(Kind kind, String description) {
     REORDER,
     NARROWING,
     REQUIRED_COLUMN,
+    /** An existing statement still succeeds, and stores something else. */
+    CHANGED_EFFECT,
     TRUNCATE
   }
 }

@@ -67,6 +67,7 @@ public final class BreakingChanges {
         TableDefinition old = requireNonNull(tables.get(alter.sourceName())).definition();
         List<BreakingChange> found = new ArrayList<>();
         findReorder(alter.name(), old, alter.definition(), found);
+        WriteEffects.findLostUniqueKeys(alter.name(), old, alter.definition(), found);
         if (alter.isRename()
             || !found.isEmpty()
             || alter.definition().columns().stream()
@@ -75,7 +76,12 @@ public final class BreakingChanges {
           action.accept(alter.sourceName(), null);
         }
         for (Column column : old.columns()) {
-          listAffectedNames(column, alter.definition().findColumnById(column.id()))
+          Column successor = alter.definition().findColumnById(column.id());
+          if (successor != null && WriteEffects.changesOmittedValue(column, successor)) {
+            // The statements that are affected are those that do not name the column.
+            action.accept(alter.sourceName(), null);
+          }
+          listAffectedNames(column, successor)
               .forEach(name -> action.accept(alter.sourceName(), name));
         }
       } else if (change.expectedIndex() != TableChange.ABSENT) {
@@ -124,6 +130,7 @@ public final class BreakingChanges {
       }
     }
     findReorder(table, old, current, found);
+    WriteEffects.findLostUniqueKeys(table, old, current, found);
     for (Column column : current.columns()) {
       if (isRequired(column) && old.findColumnById(column.id()) == null) {
         String description =
@@ -190,7 +197,10 @@ public final class BreakingChanges {
     } else if (isRequired(current) && !isRequired(old)) {
       String description = "makes column " + name + " required by removing its default";
       found.add(new BreakingChange(Kind.REQUIRED_COLUMN, description));
+    } else if (!isRequired(old)) {
+      WriteEffects.findChangedDefault(name, old, current, found);
     }
+    WriteEffects.findChangedOnUpdate(name, old, current, found);
   }
 
   static String describeType(Column column, Column other) {

@@ -79,6 +79,12 @@ public final class DdlResolver implements ChangeResolver {
     return namespace.computeChanges(now);
   }
 
+  public boolean renamesTable() {
+    return statement instanceof RenameTables
+        || (statement instanceof AlterTable alter
+            && !alter.newName().name().equals(alter.table().name()));
+  }
+
   /** Returns the renames of columns that the statement contains. */
   public List<ColumnRename> listColumnRenames() {
     List<ColumnRename> renames = new ArrayList<>();

@@ -38,14 +38,15 @@ final class ScriptSplitter {
 
   static List<ScriptStatement> splitStatements(String script, long maxTokenCount) {
     // Concatenated files have a byte-order mark at the start of a later line.
-    String text = script.replaceAll("\r\n?", "\n").replaceAll("(?m)^\uFEFF", "");
-    ScriptSplitter splitter = new ScriptSplitter(text, maxTokenCount);
+    ToolDirectives directives =
+        new ToolDirectives(script.replaceAll("\r\n?", "\n").replaceAll("(?m)^\uFEFF", ""));
+    ScriptSplitter splitter = new ScriptSplitter(directives.getForwardText(), maxTokenCount);
     for (Token first = splitter.lexer.readToken();
         first.kind() != Kind.END;
         first = splitter.lexer.readToken()) {
       splitter.readStatementOrCommand(first);
     }
-    return splitter.statements;
+    return directives.addSkippedSections(splitter.statements);
   }
 
   private void readStatementOrCommand(Token first) {

@@ -16,7 +16,7 @@ public record ScriptStatement(
   /** What a statement means for table definitions. */
   public enum Kind {
     TABLE_DDL,
-    /** Session settings and locks, which change neither tables nor rows themselves. */
+    /** Session settings, locks and skipped sections, which change neither tables nor rows. */
     DUMP_BOILERPLATE,
     OTHER
   }

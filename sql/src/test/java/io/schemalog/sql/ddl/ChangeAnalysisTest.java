@@ -17,6 +17,11 @@ class ChangeAnalysisTest {
           4,
           "CREATE TABLE t (id INT PRIMARY KEY, a INT, b VARCHAR(9) NOT NULL DEFAULT '', e ENUM('x','y'), KEY (a))",
           "CREATE TABLE tagged (id INT PRIMARY KEY, s SET('x','y'))",
+          """
+          CREATE TABLE job (id INT AUTO_INCREMENT, day DATE, code CHAR(9) NOT NULL, tries INT DEFAULT 3,
+            state VARCHAR(9) DEFAULT 'new', seen DATETIME DEFAULT NOW() ON UPDATE NOW(),
+            PRIMARY KEY (id, day), UNIQUE by_code (id, code), UNIQUE implied (id, day, tries))\
+          """,
           "CREATE TABLE u (id BIGINT PRIMARY KEY)",
           "CREATE TABLE v (id CHAR(2) PRIMARY KEY)");
 
@@ -25,7 +30,9 @@ class ChangeAnalysisTest {
       strings = {
         "CREATE TABLE w LIKE t",
         "ALTER TABLE t ADD c INT FIRST, ADD d INT NOT NULL DEFAULT 0, ADD KEY (b), DROP KEY a",
-        "ALTER TABLE t MODIFY a BIGINT, MODIFY b TEXT",
+        "ALTER TABLE t MODIFY a BIGINT, MODIFY b TEXT NOT NULL DEFAULT ('')",
+        "ALTER TABLE job MODIFY tries DECIMAL(14,2) DEFAULT 3, ALTER code SET DEFAULT 'x'",
+        "ALTER TABLE job DROP KEY by_code, ADD UNIQUE renamed (code(4), id), DROP KEY implied",
         "ALTER TABLE t MODIFY a DECIMAL(12,2), MODIFY e ENUM('w','x','z','y')",
         "ALTER TABLE tagged MODIFY s SET('x','z','y')"
       })
@@ -53,6 +60,15 @@ class ChangeAnalysisTest {
           ALTER TABLE t MODIFY a INT NOT NULL  | NARROWING       | t.a to NOT NULL
           ALTER TABLE t ADD c INT NOT NULL     | REQUIRED_COLUMN | t.c
           ALTER TABLE t ALTER b DROP DEFAULT   | REQUIRED_COLUMN | t.b
+          ALTER TABLE job MODIFY state VARCHAR(20)        | CHANGED_EFFECT | job.state from 'new' to NULL
+          ALTER TABLE job ALTER state SET DEFAULT 'old'   | CHANGED_EFFECT | from 'new' to 'old'
+          ALTER TABLE t ALTER a SET DEFAULT 1             | CHANGED_EFFECT | from NULL to '1'
+          ALTER TABLE job MODIFY id INT DEFAULT 0         | CHANGED_EFFECT | from AUTO_INCREMENT to '0'
+          ALTER TABLE job MODIFY seen DATETIME DEFAULT NOW() | CHANGED_EFFECT | removes ON UPDATE
+          ALTER TABLE job MODIFY seen DATETIME ON UPDATE NOW() | CHANGED_EFFECT | CURRENT_TIMESTAMP to NULL
+          DROP INDEX by_code ON job                       | CHANGED_EFFECT | unique key by_code
+          ALTER TABLE job DROP KEY by_code, ADD KEY by_code (id, code) | CHANGED_EFFECT | unique key by_code
+          ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, b) | CHANGED_EFFECT | unique key PRIMARY
           """)
   void namesBreakingChange(String sql, BreakingChange.Kind kind, String description) {
     assertThat(BreakingChanges.find(schema.getTables(), schema.resolve(sql)))
