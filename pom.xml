@@ -19,6 +19,7 @@
     <module>monitoring</module>
     <module>tracker</module>
     <module>sql</module>
+    <module>agent</module>
     <module>server</module>
     <module>stream</module>
     <module>mysql</module>
@@ -114,6 +115,11 @@
       <dependency>
         <groupId>io.schemalog</groupId>
         <artifactId>schemalog-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-agent</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

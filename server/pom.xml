@@ -39,15 +39,11 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-admin</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-monitoring</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
-      <artifactId>schemalog-tracker</artifactId>
+      <artifactId>schemalog-agent</artifactId>
     </dependency>
     <dependency>
       <groupId>org.pcollections</groupId>

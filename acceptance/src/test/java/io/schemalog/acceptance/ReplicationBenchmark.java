@@ -1,6 +1,7 @@
 package io.schemalog.acceptance;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
@@ -16,7 +17,6 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
-import io.schemalog.server.replica.ReplicaHost;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

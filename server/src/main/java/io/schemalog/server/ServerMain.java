@@ -1,72 +1,13 @@
 package io.schemalog.server;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.transport.IoThread;
-import io.schemalog.protocol.transport.NettyEventLoop;
-import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.schemalog.agent.AgentProcess;
 
-/** Runs one server, or the servers of a packed process, until the process is terminated. */
+/** Runs stand-in servers until the process is terminated. */
 public final class ServerMain {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
-  private static final long STOP_TIMEOUT_SECONDS = 10;
-
   private ServerMain() {}
 
   /** Takes the cluster directory and the servers' names. */
   public static void main(String[] arguments) throws InterruptedException {
-    if (arguments.length < 2) {
-      System.err.println("usage: ServerMain CLUSTER_DIRECTORY SERVER...");
-      System.exit(2);
-    }
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
-    ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
-    List<NodeName> names = Arrays.stream(arguments).skip(1).map(NodeName::parse).toList();
-    Supplier<CompletableFuture<Void>> stop;
-    if (names.size() > 1 || directory.config().settings().isPacked()) {
-      PackedProcess process = new PackedProcess(directory, names, ServerMain::halt);
-      process.start();
-      stop = process::stop;
-    } else {
-      stop = startServer(directory, names.getFirst())::handOver;
-    }
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitStop(stop.get()), "shutdown"));
-    // The other threads are daemons.
-    new CountDownLatch(1).await();
-  }
-
-  private static DatabaseServer startServer(ClusterDirectory directory, NodeName name) {
-    NettyEventLoop loop =
-        new NettyEventLoop(new IoThread("event-loop"), directory, Credential.NODE, name.toString());
-    ServerExecutors executors =
-        new ServerExecutors(name, new ServerExecutors.Limits(1), ServerMain::halt);
-    DatabaseServer server =
-        new DatabaseServer(name, loop, executors, HeapLimiter::getUsedBytes, ServerMain::halt);
-    loop.listen(name, server.start());
-    new HeapLimiter(loop, server::getStoredBytes).start();
-    return server;
-  }
-
-  private static void awaitStop(CompletableFuture<Void> stopped) {
-    stopped.completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
-    LOG.info("stopped");
-  }
-
-  /** After an unexpected failure the state in memory cannot be trusted, whereas the log can. */
-  private static void halt(Throwable failure) {
-    try {
-      LOG.error("stopping after a failure", failure);
-    } finally {
-      Runtime.getRuntime().halt(1);
-    }
+    AgentProcess.run(arguments, StandInBackend::create);
   }
 }

@@ -2,6 +2,7 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.MalformedDataException;
@@ -10,7 +11,6 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.SystemRecord;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.replication.LogEntry;
-import io.schemalog.server.log.LogRecord;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;

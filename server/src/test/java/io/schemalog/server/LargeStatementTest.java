@@ -130,7 +130,7 @@ class LargeStatementTest {
     }
     assertThat(iterationCount).isGreaterThan(1);
     assertNegatedRowCount(replica, ROW_COUNT);
-    assertThat(replica.state.rows().sizeBytes()).isEqualTo(server.state.rows().sizeBytes());
+    assertThat(replica.context.rows().sizeBytes()).isEqualTo(server.context.rows().sizeBytes());
   }
 
   @Test
@@ -241,7 +241,7 @@ class LargeStatementTest {
   }
 
   private static boolean isStoring(ServerFixture target) {
-    return target.state.rows().findTable("item").isBuilding();
+    return target.context.rows().findTable("item").isBuilding();
   }
 
   private static List<String> readEnds(RouterFixture reader) {

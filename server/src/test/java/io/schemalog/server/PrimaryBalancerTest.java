@@ -2,6 +2,8 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.agent.replica.PrimaryBalancer;
+import io.schemalog.agent.replica.PrimaryRanking;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -9,8 +11,6 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.server.replica.PrimaryBalancer;
-import io.schemalog.server.replica.PrimaryRanking;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

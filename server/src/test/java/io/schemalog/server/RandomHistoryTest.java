@@ -79,7 +79,8 @@ class RandomHistoryTest {
     assertThat(primary.applyDdl("DROP TABLE item")).isInstanceOf(ChangeOutcome.Saved.class);
     replica.replicateFrom(primary);
     replica.runUntilIdle();
-    assertThat(List.of(primary, replica)).allMatch(server -> server.state.rows().sizeBytes() == 0);
+    assertThat(List.of(primary, replica))
+        .allMatch(server -> server.context.rows().sizeBytes() == 0);
   }
 
   private static CompletableFuture<ChangeOutcome> submitApplicableChange(

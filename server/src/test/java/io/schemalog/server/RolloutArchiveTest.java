@@ -38,10 +38,10 @@ class RolloutArchiveTest {
         .isEqualTo(changes);
 
     server.runUntilIdle();
-    long archivedBytes = server.state.rows().getBudget().getHistoryBytes();
+    long archivedBytes = server.context.rows().getBudget().getHistoryBytes();
     server.call(new ControlRequest.ReleaseRollouts(List.of("r1")));
     server.runUntilIdle();
-    assertThat(server.state.rows().getBudget().getHistoryBytes()).isLessThan(archivedBytes - 900);
+    assertThat(server.context.rows().getBudget().getHistoryBytes()).isLessThan(archivedBytes - 900);
     assertThat(server.call(new ControlRequest.ListArchivedRollouts()))
         .isEqualTo(new ControlResponse.RolloutIds(List.of("r2")));
   }

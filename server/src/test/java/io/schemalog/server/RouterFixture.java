@@ -51,7 +51,7 @@ final class RouterFixture implements Connection<QueryMessage> {
 
   RouterFixture(ServerFixture server) {
     this.server = server;
-    this.handler = server.machine.queries().newConnectionHandler();
+    this.handler = server.backend.getQueries().newConnectionHandler();
     handler.onOpen(this);
   }
 

@@ -2,18 +2,22 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.agent.ShardStateMachine;
+import io.schemalog.agent.memory.MemoryLimits;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.AgentOptions;
+import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.plan.HeapLimits;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.transport.SteppedLoop;
-import io.schemalog.server.memory.MemoryLimits;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
-import io.schemalog.server.state.ShardState;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import java.io.ByteArrayInputStream;
@@ -37,30 +41,31 @@ final class ServerFixture {
   /** While not null, receives the worker thread's tasks, which otherwise run on the loop. */
   Queue<Runnable> heldWorkerTasks;
 
-  final ServerContext context =
-      ServerContext.create(
+  private final AgentContext agent =
+      AgentContext.create(
           0,
           loop,
           loop,
-          this::runOnWorker,
           log,
-          new ServerOptions(
-              1,
-              MAX_TABLES,
+          new AgentOptions(
               new MemoryLimits(
                   MAX_STORED_BYTES, 16 << 20, 512 << 20, HeapLimits.MAX_STATEMENT_BYTES),
-              Duration.ofSeconds(10),
               Duration.ofHours(24),
               Long.MAX_VALUE,
-              Duration.ZERO,
-              1),
+              Duration.ZERO));
+  final ServerContext context =
+      ServerContext.create(
+          agent,
+          this::runOnWorker,
+          new ServerOptions(1, MAX_TABLES, Duration.ofSeconds(10), 1),
           () -> 0);
+  final StandInBackend backend = new StandInBackend(context, NodeName.server(0, 0), loop);
   final ShardState state = context.state();
   final ShardStateMachine machine =
       new ShardStateMachine(
-          context,
+          agent,
           0,
-          loop,
+          backend,
           failure -> {
             throw new AssertionError(failure);
           });

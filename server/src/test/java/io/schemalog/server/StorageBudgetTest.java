@@ -29,10 +29,10 @@ class StorageBudgetTest {
   void checkThatNothingIsReservedAndTheLogFits() throws IOException {
     server.runUntilIdle();
     assertThat(server.context.memory().getReservedBytes()).isZero();
-    assertThat(server.state.rows().getSnapshotBytes()).isZero();
+    assertThat(server.context.rows().getSnapshotBytes()).isZero();
     ServerFixture restored =
         ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
-    assertThat(restored.state.rows().sizeBytes()).isLessThan(ServerFixture.MAX_STORED_BYTES);
+    assertThat(restored.context.rows().sizeBytes()).isLessThan(ServerFixture.MAX_STORED_BYTES);
   }
 
   @Test
@@ -100,7 +100,7 @@ class StorageBudgetTest {
                 .collect(Collectors.joining(",", "ALTER TABLE note ", "")));
     server.runWithoutCommitting();
     do {
-      assertThat(server.state.rows().sizeBytes())
+      assertThat(server.context.rows().sizeBytes())
           .isLessThan(ServerFixture.MAX_STORED_BYTES * 9 / 8);
     } while (server.log.commitAndConfirm() || server.loop.runIteration());
     assertFull(change.join());

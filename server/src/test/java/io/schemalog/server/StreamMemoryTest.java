@@ -2,13 +2,13 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
-import io.schemalog.server.memory.MemoryBudget;
-import io.schemalog.server.memory.Reservation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,9 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.state.ShardState;
+import io.schemalog.agent.state.Timeline;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableVersion;
@@ -10,9 +13,7 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.control.SystemRecord;
 import io.schemalog.protocol.stream.TableFilter;
-import io.schemalog.server.log.LogRecord;
-import io.schemalog.server.state.ShardState;
-import io.schemalog.server.state.Timeline;
+import io.schemalog.replication.LogEntry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -39,14 +40,14 @@ final class TimelineTest {
         server.runWithoutCommitting();
       }
     }
-    assertThat(server.state.rows().getBudget().getHistoryBytes())
+    assertThat(server.context.rows().getBudget().getHistoryBytes())
         .isBetween(ServerFixture.MAX_STORED_BYTES / 9, ServerFixture.MAX_STORED_BYTES / 7);
 
     ShardState restored =
         ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition())
             .state;
-    assertThat(restored.rows().getBudget().getHistoryBytes())
-        .isEqualTo(server.state.rows().getBudget().getHistoryBytes());
+    assertThat(restored.getHistoryBytes())
+        .isEqualTo(server.context.rows().getBudget().getHistoryBytes());
     int refusalCount = 0;
     for (int number = 1; number <= changeCount; number++) {
       VersionLookup lookup =
@@ -83,7 +84,10 @@ final class TimelineTest {
   }
 
   private static void applyAt(ServerFixture server, long timeMillis, SchemaChange change) {
-    server.state.apply(
-        1, server.state.appliedIndex() + 1, timeMillis, new LogRecord.SchemaChanged(change));
+    byte[] payload = LogRecord.CODEC.toBytes(new LogRecord.SchemaChanged(change));
+    assertThat(
+            server.machine.apply(
+                new LogEntry(1, server.state.appliedIndex() + 1, timeMillis, payload)))
+        .isTrue();
   }
 }

@@ -136,7 +136,7 @@ class TransactionTest {
     second.disconnect();
     first.write(createIncrement(1));
     assertThat(first.queryRows("SELECT balance FROM account")).containsExactly("1", "0");
-    assertThat(server.machine.queries().counters().pendingCount()).isZero();
+    assertThat(server.backend.getQueries().counters().pendingCount()).isZero();
   }
 
   @Test
@@ -144,7 +144,7 @@ class TransactionTest {
     var stale = first.begin().plan(createIncrement(1));
     server.applyDdl("ALTER TABLE account ADD note INT");
     assertThat(server.await(first.submit(stale))).isInstanceOf(QueryResponse.RouterBehind.class);
-    assertThat(server.machine.queries().getOpenTransactionCount()).isZero();
+    assertThat(server.backend.getQueries().getOpenTransactionCount()).isZero();
   }
 
   @Test

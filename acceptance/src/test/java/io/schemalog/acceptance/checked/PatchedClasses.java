@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /** Compiles modified copies of product classes, which shadow the originals on a class path. */
@@ -32,13 +33,22 @@ final class PatchedClasses {
         "$0" + Matcher.quoteReplacement(code));
   }
 
-  /** Replaces the only match of {@code regex} in a class of module {@code server}. */
+  /**
+   * Replaces the only match of {@code regex} in a class of module {@code agent} or {@code server}.
+   */
   PatchedClasses replace(String className, String regex, String replacement) {
     Path file =
-        Path.of(
-            System.getProperty("schemalog.home"),
-            "server/src/main/java/io/schemalog/server",
-            className + ".java");
+        Stream.of("agent", "server")
+            .map(module ->
+                Path.of(
+                    System.getProperty("schemalog.home"),
+                    module,
+                    "src/main/java/io/schemalog",
+                    module,
+                    className + ".java"))
+            .filter(Files::exists)
+            .findFirst()
+            .orElseThrow();
     String source = sources.computeIfAbsent(file, PatchedClasses::readSource);
     assertThat(Pattern.compile(regex).matcher(source).results())
         .as("matches of %s in %s", regex, file)

@@ -1,6 +1,8 @@
 package io.schemalog.acceptance.stream;
 
 import io.schemalog.acceptance.ShardKeys;
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
@@ -20,8 +22,6 @@ import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
-import io.schemalog.server.log.LogRecord;
-import io.schemalog.server.replica.ReplicaHost;
 import io.schemalog.stream.ChangeEvent;
 import java.math.BigDecimal;
 import java.nio.file.Path;

@@ -1,5 +1,9 @@
 package io.schemalog.acceptance.stream;
 
+import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.memory.MemoryLimits;
+import io.schemalog.agent.stream.StreamService;
+import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -13,10 +17,6 @@ import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
-import io.schemalog.server.memory.MemoryBudget;
-import io.schemalog.server.memory.MemoryLimits;
-import io.schemalog.server.stream.StreamService;
-import io.schemalog.server.stream.StreamSource;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;

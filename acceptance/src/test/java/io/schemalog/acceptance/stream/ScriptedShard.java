@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.stream;
 
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
@@ -13,7 +14,6 @@ import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.replication.LogEntry;
-import io.schemalog.server.log.LogRecord;
 import io.schemalog.stream.ChangeEvent;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.stream;
 
+import io.schemalog.agent.stream.StreamService;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.Connection;
@@ -7,7 +8,6 @@ import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.SimulatedEndpoint;
 import io.schemalog.protocol.transport.SteppedLoop;
-import io.schemalog.server.stream.StreamService;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

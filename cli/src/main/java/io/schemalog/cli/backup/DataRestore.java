@@ -2,6 +2,7 @@ package io.schemalog.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
@@ -11,7 +12,6 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.replication.storage.MemberFile;
-import io.schemalog.server.replica.ReplicaHost;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

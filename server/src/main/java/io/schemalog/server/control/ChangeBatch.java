@@ -1,5 +1,6 @@
 package io.schemalog.server.control;
 
+import io.schemalog.agent.control.ControlService;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;

@@ -2,6 +2,10 @@ package io.schemalog.server.control;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.primary.TableGates;
+import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
@@ -9,10 +13,6 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.protocol.control.ChangeOutcome;
-import io.schemalog.server.log.LogRecord;
-import io.schemalog.server.primary.PrimaryTerm;
-import io.schemalog.server.primary.TableGates;
-import io.schemalog.server.state.ShardState;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.StorageGrowth;
 import io.schemalog.server.storage.StoredTable;
@@ -107,7 +107,7 @@ final class PendingChange {
     }
     for (TableChange.Alter alter : alters) {
       Validation validation =
-          state.rows().startValidation(getSource(alter), alter, requiresExactValues);
+          changer.context().rows().startValidation(getSource(alter), alter, requiresExactValues);
       if (validation != null) {
         validations.add(validation);
         if (validateOnly) {
@@ -145,14 +145,14 @@ final class PendingChange {
    * Returns what the change adds to the store, or null if it is refused or {@code retry} will run.
    */
   private @Nullable StorageGrowth admitGrowth(Runnable retry) {
-    SpaceAdmission admission = SpaceAdmission.evaluate(state, change);
+    SpaceAdmission admission = SpaceAdmission.evaluate(changer.context(), change);
     SqlException refusal = admission.refusal();
     if (refusal == null) {
       return admission.growth();
     }
     if (admission.isRedundant()) {
       finish(new ChangeOutcome.NoEffect());
-    } else if (!state.rows().getBudget().waitForMaintenance(retry)) {
+    } else if (!changer.context().rows().getBudget().waitForMaintenance(retry)) {
       finish(new ChangeOutcome.Rejected(refusal));
     }
     return null;
@@ -177,7 +177,7 @@ final class PendingChange {
     if (growth == null) {
       return;
     }
-    StorageBudget storage = state.rows().getBudget();
+    StorageBudget storage = changer.context().rows().getBudget();
     storage.reserve(growth);
     int addedTableCount = countAddedTables();
     changer.reserveTables(addedTableCount);
@@ -206,8 +206,8 @@ final class PendingChange {
       return new ChangeOutcome.Pending();
     }
     String rolloutId = change.rolloutId();
-    if (rolloutId != null && epoch < changer.getFenceEpoch(rolloutId)) {
-      return new ChangeOutcome.Fenced(changer.getFenceEpoch(rolloutId));
+    if (rolloutId != null && epoch < term.getFenceEpoch(rolloutId)) {
+      return new ChangeOutcome.Fenced(term.getFenceEpoch(rolloutId));
     }
     for (Validation validation : validations) {
       SqlException violation = validation.findViolation();
@@ -246,7 +246,7 @@ final class PendingChange {
   }
 
   private StoredTable getSource(TableChange.Alter alter) {
-    return requireNonNull(state.rows().findTable(alter.sourceName()));
+    return requireNonNull(changer.context().rows().findTable(alter.sourceName()));
   }
 
   private boolean tryAcquire(TableGates gates, Runnable retry) {

@@ -2,12 +2,12 @@ package io.schemalog.server.control;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.state.HistorySize;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.server.state.HistorySize;
-import io.schemalog.server.state.ShardState;
+import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.StorageGrowth;
 import io.schemalog.server.storage.StoredTable;
@@ -26,8 +26,8 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, bool
   private static final int FREE_DDL_CHARACTERS_PER_TABLE = 256;
 
   /** The validations of {@code change} must have ended. */
-  static SpaceAdmission evaluate(ShardState state, SchemaChange change) {
-    StorageBudget budget = state.rows().getBudget();
+  static SpaceAdmission evaluate(ServerContext context, SchemaChange change) {
+    StorageBudget budget = context.rows().getBudget();
     long rowBytes = 0;
     long affectedRowCount = 0;
     boolean freesMemory = true;
@@ -38,7 +38,7 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, bool
         case TableChange.Drop _ -> isRedundant = false;
         // With a table to replace, this is TRUNCATE.
         case TableChange.Create create -> {
-          StoredTable replaced = state.rows().findTable(create.name());
+          StoredTable replaced = context.rows().findTable(create.name());
           boolean isUnchanged = replaced != null && isEqualTo(replaced, create);
           isRedundant &= isUnchanged;
           discardsTables &= replaced != null && !isUnchanged;
@@ -46,17 +46,17 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, bool
           affectedRowCount += replaced == null ? 0 : replaced.getRowCount();
         }
         case TableChange.Alter alter -> {
-          StoredTable source = requireNonNull(state.rows().findTable(alter.sourceName()));
+          StoredTable source = requireNonNull(context.rows().findTable(alter.sourceName()));
           isRedundant = false;
           discardsTables = false;
           affectedRowCount += source.getRowCount();
-          rowBytes += state.rows().computeGrowthBytes(source, alter);
+          rowBytes += context.rows().computeGrowthBytes(source, alter);
           freesMemory &= countParts(alter.definition()) < countParts(source.version().definition());
         }
       }
     }
 
-    long historyBytes = HistorySize.estimateGrowth(state.getHistory(), change);
+    long historyBytes = HistorySize.estimateGrowth(context.state().getHistory(), change);
     SqlException refusal = null;
     if (rowBytes > 0 && !budget.hasRoomForRewrite(rowBytes + historyBytes)) {
       refusal = budget.createFullError(change.tables().getFirst().name());

@@ -1,7 +1,4 @@
-/**
- * Serves control requests: schema changes, system records, history, pruning and leadership
- * transfer.
- */
+/** Validates and logs schema changes on the primary. */
 @NullMarked
 package io.schemalog.server.control;
 

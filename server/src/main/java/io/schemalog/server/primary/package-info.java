@@ -1,7 +1,4 @@
-/**
- * What a server holds only while it is the primary: its proposals, and the order of work on a
- * table.
- */
+/** What the stand-in's services share. */
 @NullMarked
 package io.schemalog.server.primary;
 

@@ -66,7 +66,7 @@ final class AutocommitRead extends StatementRun {
       respondNotPrimary();
       return;
     }
-    RowStore rows = context.state().rows();
+    RowStore rows = context.rows();
     StoredTable table = rows.findTable(request.table());
     boolean rekeying = table != null && table.layout().isRekeying();
     QueryResponse refusal =

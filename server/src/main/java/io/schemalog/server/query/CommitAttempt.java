@@ -1,9 +1,9 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.primary.TableGates;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.server.primary.TableGates;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.StoreSnapshot;
 import java.util.List;
@@ -43,7 +43,7 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
       return;
     }
     SqlException conflict = transaction.abortReason();
-    StorageBudget storage = path.context().state().rows().getBudget();
+    StorageBudget storage = path.context().rows().getBudget();
     if (conflict == null
         && !storage.hasRoomForWrite(transaction.writes().getGrowth().byteCount())) {
       if (storage.waitForMaintenance(this)) {
@@ -81,7 +81,7 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
   private void checkKeysOnWorker(UniqueKeyCheck check) {
     TableGates gates = path.term().writeGates();
     check.getTables().forEach(gates::acquire);
-    StoreSnapshot snapshot = path.context().state().rows().takeSnapshot();
+    StoreSnapshot snapshot = path.context().rows().takeSnapshot();
     path.context()
         .worker()
         .execute(() -> {

@@ -1,12 +1,12 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.server.memory.MemoryBudget;
-import io.schemalog.server.memory.Reservation;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
-import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.TableLayout;
 import java.util.HashSet;

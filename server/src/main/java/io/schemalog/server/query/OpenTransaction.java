@@ -1,5 +1,6 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -10,7 +11,6 @@ import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.RowChange;
-import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.WriteSet;

@@ -2,6 +2,7 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanKind;
@@ -14,7 +15,6 @@ import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.RowChange;
 import io.schemalog.server.execution.RowPredicate;
-import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.LargeWrites;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StorageBudget;
@@ -77,7 +77,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       connection.respond(new QueryResponse.Overloaded(request.correlationId()));
       return;
     }
-    table = path.context().state().rows().findTable(request.table());
+    table = path.context().rows().findTable(request.table());
     QueryResponse refusal = findRefusal(table);
     if (refusal instanceof QueryResponse.ServerBehind && !confirmed) {
       // Either this primary is deposed, or it has yet to apply what a replica has announced.
@@ -137,7 +137,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private void readSnapshot(OpenTransaction transaction, StoredTable table) {
     ReadSnapshot snapshot = transaction.snapshot();
     if (snapshot == null) {
-      snapshot = new ReadSnapshot(path.context().state().rows());
+      snapshot = new ReadSnapshot(path.context().rows());
       transaction.setSnapshot(snapshot);
     }
     if (snapshot.canRead(table.layout())) {
@@ -278,7 +278,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     } catch (SqlException e) {
       memory.release(memory.getSizeBytes() - earlierBytes);
       if (e.error() != SqlError.TABLE_FULL
-          || !path.context().state().rows().getBudget().waitForMaintenance(this)) {
+          || !path.context().rows().getBudget().waitForMaintenance(this)) {
         onError(e);
       }
       return;
@@ -301,7 +301,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private WriteSet stageWrites(
       ExecutionResult.Changes result, @Nullable WriteStaging staged, Reservation memory) {
     WriteSet writes = (staged != null ? staged : createStaging(result)).finish(memory);
-    StorageBudget storage = path.context().state().rows().getBudget();
+    StorageBudget storage = path.context().rows().getBudget();
     long growthBytes = writes.getGrowth().byteCount();
     boolean storesRows = kind != PlanKind.DELETE && !result.changes().isEmpty();
     if (storesRows && !(storage.hasRoomForWrite(growthBytes) && storage.hasRoomForUpdates())) {

@@ -2,6 +2,7 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -20,7 +21,6 @@ import io.schemalog.protocol.transport.Connector;
 import io.schemalog.replication.LogTail;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.execution.PlanExecutor;
-import io.schemalog.server.primary.PrimaryTerm;
 import io.schemalog.server.primary.ServerContext;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,7 @@ public final class QueryService {
   /** Tells the open transactions of {@code change}, which has been applied. */
   public void onSchemaChanged(SchemaChange change) {
     if (writePath != null) {
-      writePath.transactions().onSchemaChanged(change, context.state().rows());
+      writePath.transactions().onSchemaChanged(change, context.rows());
     }
   }
 

@@ -27,7 +27,7 @@ final class QuorumReadPart extends StatementRun {
 
   void start() {
     ServerContext context = service.context();
-    RowStore rows = context.state().rows();
+    RowStore rows = context.rows();
     StoredTable table = rows.findTable(request.table());
     LogTail tail = context.log().role() == Role.RECOVERING ? null : context.log().findTail();
     if (tail == null

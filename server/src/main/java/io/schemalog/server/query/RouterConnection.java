@@ -1,9 +1,9 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.transport.Connection;
-import io.schemalog.server.memory.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

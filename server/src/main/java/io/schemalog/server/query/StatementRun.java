@@ -2,6 +2,8 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanCodec;
@@ -13,8 +15,6 @@ import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.PlanExecutor;
 import io.schemalog.server.execution.TableReader;
-import io.schemalog.server.memory.MemoryBudget;
-import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.StoreSnapshot;
@@ -98,7 +98,7 @@ abstract class StatementRun implements SliceScheduler.Task {
       deadlineNanos = context.loop().nanoTime() + (long) (FRACTION_OF_QUERY_TIMEOUT * timeoutNanos);
     }
     // The execution's view must now outlive the writes between its slices.
-    snapshot = context.state().rows().takeSnapshot();
+    snapshot = context.rows().takeSnapshot();
     context.slices().add(this);
     return false;
   }

@@ -1,11 +1,11 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogTail;
-import io.schemalog.server.log.LogRecord;
 import io.schemalog.server.storage.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -11,7 +12,6 @@ import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.RowPredicate;
-import io.schemalog.server.memory.MemoryBudget;
 import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.TableLayout;
 import java.util.LinkedHashSet;

@@ -30,7 +30,7 @@ final class UniqueKeyCheck {
 
   UniqueKeyCheck(WritePath path, List<OpenTransaction.TableWrites> tableWrites) {
     for (OpenTransaction.TableWrites writes : tableWrites) {
-      StoredTable table = requireNonNull(path.context().state().rows().findTable(writes.table()));
+      StoredTable table = requireNonNull(path.context().rows().findTable(writes.table()));
       changesByTable
           .computeIfAbsent(
               writes.table(),

@@ -51,7 +51,7 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
             .distinct()
             .toList();
     for (String name : tables) {
-      StoredTable table = requireNonNull(path.context().state().rows().findTable(name));
+      StoredTable table = requireNonNull(path.context().rows().findTable(name));
       if (table.isBuilding()) {
         table.awaitBuild(retry);
         return;
@@ -95,8 +95,7 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
         return false;
       }
       OpenTransaction.TableWrites batch = batches.get(batchIndex);
-      TableLayout layout =
-          requireNonNull(path.context().state().rows().findTable(batch.table())).layout();
+      TableLayout layout = requireNonNull(path.context().rows().findTable(batch.table())).layout();
       RowChange change =
           convertChange(
               batch.changes().get(rowIndex), transaction.findPendingConverter(batch.table()));

@@ -1,14 +1,14 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.memory.Reservation;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.RequestResults;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
 import io.schemalog.replication.ReplicatedLog;
-import io.schemalog.server.log.LogRecord;
-import io.schemalog.server.memory.Reservation;
-import io.schemalog.server.primary.PrimaryTerm;
 import io.schemalog.server.primary.ServerContext;
-import io.schemalog.server.state.RequestResults;
 import io.schemalog.server.storage.LargeWrites;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StorageBudget;
@@ -60,7 +60,7 @@ final class WritePath {
 
   /** Returns the rows as they will be when everything logged is applied. */
   SortedView getLatestView() {
-    return overlay.overlay(context.state().rows().getCurrentView());
+    return overlay.overlay(context.rows().getCurrentView());
   }
 
   /**
@@ -118,9 +118,9 @@ final class WritePath {
       Reservation memory) {
     WriteKey key = new WriteKey(id);
     Reservation entryMemory = memory.transferToNewReservation();
-    StorageBudget storage = context.state().rows().getBudget();
+    StorageBudget storage = context.rows().getBudget();
     storage.reserve(writes.getGrowth());
-    LargeWrites largeWrites = context.state().rows().getLargeWrites();
+    LargeWrites largeWrites = context.rows().getLargeWrites();
     boolean large = largeWrites.isLarge(batches);
     long index = context.log().lastIndex() + 1;
     if (large) {
@@ -162,7 +162,7 @@ final class WritePath {
 
   private void releaseGateWhenStored(String table) {
     Runnable release = () -> term.writeGates().release(table);
-    if (!context.state().rows().getLargeWrites().waitIfStoring(table, release)) {
+    if (!context.rows().getLargeWrites().waitIfStoring(table, release)) {
       release.run();
     }
   }

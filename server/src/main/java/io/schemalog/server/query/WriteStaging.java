@@ -1,9 +1,9 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.server.execution.ExecutionResult;
-import io.schemalog.server.memory.Reservation;
 import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.WriteSet;

@@ -1,9 +1,9 @@
 package io.schemalog.server.storage;
 
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
-import io.schemalog.server.memory.Reservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -2,13 +2,13 @@ package io.schemalog.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.RowChange;
-import io.schemalog.server.memory.MemoryBudget;
-import io.schemalog.server.memory.Reservation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.schemalog.server.storage;
 
-import io.schemalog.server.memory.MemoryLimits;
+import io.schemalog.agent.memory.MemoryLimits;
 import java.lang.ref.WeakReference;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;

@@ -2,6 +2,7 @@ package io.schemalog.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
@@ -9,7 +10,6 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.transport.EventLoop;
-import io.schemalog.server.memory.MemoryLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.schemalog.server.storage;
 
+import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.transport.EventLoop;
-import io.schemalog.server.memory.MemoryLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -3,8 +3,8 @@ package io.schemalog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.server.memory.MemoryLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

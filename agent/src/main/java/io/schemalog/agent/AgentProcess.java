@@ -1,0 +1,76 @@
+package io.schemalog.agent;
+
+import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one server, or the servers of a packed process, until the process is terminated. */
+public final class AgentProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(AgentProcess.class);
+  private static final long STOP_TIMEOUT_SECONDS = 10;
+
+  private AgentProcess() {}
+
+  /** {@code arguments} are the cluster directory and the servers' names. */
+  public static void run(String[] arguments, ShardBackend.Factory backends)
+      throws InterruptedException {
+    if (arguments.length < 2) {
+      System.err.println("expected the arguments CLUSTER_DIRECTORY SERVER...");
+      System.exit(2);
+    }
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+    ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
+    List<NodeName> names = Arrays.stream(arguments).skip(1).map(NodeName::parse).toList();
+    Supplier<CompletableFuture<Void>> stop;
+    if (names.size() > 1 || directory.config().settings().isPacked()) {
+      PackedProcess process = new PackedProcess(directory, names, backends, AgentProcess::halt);
+      process.start();
+      stop = process::stop;
+    } else {
+      stop = startServer(directory, names.getFirst(), backends)::handOver;
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitStop(stop.get()), "shutdown"));
+    // The other threads are daemons.
+    new CountDownLatch(1).await();
+  }
+
+  private static ShardMember startServer(
+      ClusterDirectory directory, NodeName name, ShardBackend.Factory backends) {
+    NettyEventLoop loop =
+        new NettyEventLoop(new IoThread("event-loop"), directory, Credential.NODE, name.toString());
+    ServerExecutors executors =
+        new ServerExecutors(name, new ServerExecutors.Limits(1), AgentProcess::halt);
+    ShardMember server =
+        new ShardMember(
+            name, loop, executors, backends, HeapLimiter::getUsedBytes, AgentProcess::halt);
+    loop.listen(name, server.start());
+    new HeapLimiter(loop, server::getStoredBytes).start();
+    return server;
+  }
+
+  private static void awaitStop(CompletableFuture<Void> stopped) {
+    stopped.completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    LOG.info("stopped");
+  }
+
+  /** After an unexpected failure the state in memory cannot be trusted, whereas the log can. */
+  private static void halt(Throwable failure) {
+    try {
+      LOG.error("stopping after a failure", failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.schemalog.agent;
+
+import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The servers of a packed process, spread over a few event loops. */
+final class PackedProcess {
+  /** Every further loop costs wake-ups; see journal/packed-servers.md. */
+  private static final int SERVERS_PER_LOOP = 16;
+
+  private final List<NettyEventLoop> loops = new ArrayList<>();
+  private final List<PackedServer> servers = new ArrayList<>();
+
+  /**
+   * Creates the loops, and starts nothing.
+   *
+   * @param failureHandler called after a failure that is not one server's
+   */
+  PackedProcess(
+      ClusterDirectory directory,
+      List<NodeName> names,
+      ShardBackend.Factory backends,
+      Consumer<Throwable> failureHandler) {
+    int halfOfCores = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    int loopCount =
+        directory
+            .config()
+            .settings()
+            .get(Settings.SERVER_THREADS)
+            .orElse(Math.min(Math.ceilDiv(names.size(), SERVERS_PER_LOOP), halfOfCores));
+    ServerExecutors.Limits limits = new ServerExecutors.Limits(Math.max(2, halfOfCores));
+    // A process without another server exits, so that its supervisor notices.
+    Consumer<Throwable> serverFailureListener = names.size() == 1 ? failureHandler : _ -> {};
+    for (int index = 0; index < names.size(); index++) {
+      if (index < loopCount) {
+        NettyEventLoop loop =
+            new NettyEventLoop(
+                new IoThread("event-loop" + index),
+                directory,
+                Credential.NODE,
+                names.get(index).toString());
+        loop.setFailureHandler(failureHandler);
+        loops.add(loop);
+      }
+      servers.add(
+          new PackedServer(
+              names.get(index),
+              loops.get(index % loopCount),
+              limits,
+              backends,
+              serverFailureListener));
+    }
+  }
+
+  /** Listens only once every server has started or failed, which the launcher relies on. */
+  void start() {
+    applyToAll(PackedServer::startUnlessMarked).join();
+    servers.forEach(PackedServer::listen);
+    SoftHeapLimit.start(loops.getFirst());
+  }
+
+  CompletableFuture<Void> stop() {
+    return applyToAll(PackedServer::stopForExit);
+  }
+
+  private CompletableFuture<Void> applyToAll(Function<PackedServer, CompletableFuture<?>> action) {
+    return CompletableFuture.allOf(
+        servers.stream().map(action).toArray(CompletableFuture<?>[]::new));
+  }
+}

@@ -1,0 +1,79 @@
+package io.schemalog.agent;
+
+import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.stream.StreamSource;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.tracker.Heartbeat;
+import io.schemalog.tracker.PublisherHost;
+import java.time.Instant;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** The applied state as the schema publisher and the stream service see it. */
+record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplier applyDelayed)
+    implements PublisherHost, StreamSource {
+  static ServerRole toServerRole(Role role) {
+    return switch (role) {
+      case RECOVERING -> ServerRole.RECOVERING;
+      case REPLICA -> ServerRole.REPLICA;
+      case PRIMARY -> ServerRole.PRIMARY;
+    };
+  }
+
+  @Override
+  public SchemaHistory getHistory() {
+    return context.state().getHistory();
+  }
+
+  @Override
+  public Heartbeat getHeartbeat() {
+    ReplicatedLog log = context.log();
+    return new Heartbeat(
+        log.term(),
+        toServerRole(log.role()),
+        context.state().appliedIndex(),
+        context.state().schemaIndex(),
+        log.lagMillis());
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    context.log().confirmLeadership(callback::accept);
+  }
+
+  @Override
+  public LogPosition getAppliedPosition() {
+    return context.state().appliedPosition();
+  }
+
+  @Override
+  public LogPosition getPruneFloor() {
+    return context.state().pruneFloor();
+  }
+
+  @Override
+  public boolean hasApplyDelay() {
+    return applyDelayed.getAsBoolean();
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return context.memory();
+  }
+
+  @Override
+  public Instant getTime() {
+    return Instant.now();
+  }
+
+  @Override
+  public RowSnapshot takeRowSnapshot() {
+    return backend.openRowSnapshot();
+  }
+}

@@ -1,0 +1,192 @@
+package io.schemalog.agent;
+
+import io.netty.channel.Channel;
+import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.AgentOptions;
+import io.schemalog.agent.replica.PrimaryBalancer;
+import io.schemalog.agent.replica.PrimaryRanking;
+import io.schemalog.agent.replica.ReplicaHost;
+import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.monitoring.MonitoringServer;
+import io.schemalog.monitoring.ProcessMetrics;
+import io.schemalog.protocol.backup.BackupRequest;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.datagram.DatagramEndpoint;
+import io.schemalog.protocol.rpc.RpcClient;
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.tracker.SchemaTimestamps;
+import io.schemalog.tracker.TrackerMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One member of one shard: its log, its state, its backend and its services. */
+final class ShardMember {
+  /** Time for routers to learn of the new primary before this server's connections close. */
+  private static final Duration REDIRECT_DELAY = Duration.ofMillis(200);
+
+  private static final Duration PEER_CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  private final NodeName name;
+  private final NettyEventLoop loop;
+  private final ReplicaHost replica;
+  private final AgentContext context;
+  private final DatagramEndpoint datagrams;
+  private final ShardBackend backend;
+  private final ShardStateMachine machine;
+  private @Nullable Channel httpListener;
+  private boolean closed;
+
+  /**
+   * Opens the data directory.
+   *
+   * @param usedHeapBytes by whose growth maintenance limits its allocation
+   * @param failureHandler called if the server cannot continue
+   */
+  ShardMember(
+      NodeName name,
+      NettyEventLoop loop,
+      ServerExecutors executors,
+      ShardBackend.Factory backends,
+      LongSupplier usedHeapBytes,
+      Consumer<Throwable> failureHandler) {
+    Executor background = executors.getBackgroundExecutor();
+    ClusterDirectory directory = loop.getDirectory();
+    this.name = name;
+    this.loop = loop;
+    this.replica =
+        new ReplicaHost(
+            loop,
+            directory.config(),
+            name,
+            directory.getDataDirectory(name),
+            executors.getSyncExecutor(),
+            background);
+    this.context =
+        AgentContext.create(
+            name.shard(),
+            loop,
+            background,
+            replica.log(),
+            AgentOptions.of(directory.config().settings()));
+    this.datagrams = DatagramEndpoint.open(loop, name);
+    this.backend =
+        backends.createBackend(
+            context,
+            new ShardBackend.Environment(
+                name, directory, datagrams, executors.getWorkerExecutor(), usedHeapBytes));
+    this.machine = new ShardStateMachine(context, name.member(), backend, failureHandler::accept);
+    loop.setFailureHandler(failureHandler);
+  }
+
+  /** Begins to recover, listens for HTTP, and returns the services of the node protocol. */
+  ServiceRegistry start() {
+    loop.execute(() -> {
+      replica.start(machine);
+      machine.publisher().start();
+      startBalancer();
+    });
+    ServiceRegistry services =
+        new ServiceRegistry()
+            .add(ReplicaHost.PROTOCOL, replica::newConnectionHandler)
+            .add(TrackerMessage.PROTOCOL, machine.publisher()::newConnectionHandler)
+            .add(StreamMessage.PROTOCOL, machine.streams()::newHandler);
+    ControlRequest.PROTOCOL.register(services, machine.control());
+    BackupRequest.PROTOCOL.register(services, replica.createBackupService());
+
+    MetricRegistry metrics = new MetricRegistry();
+    AgentMetrics.register(metrics, context, machine);
+    backend.registerServices(services, datagrams, metrics);
+    ProcessMetrics.register(metrics, List.of(loop.getTraffic()));
+    httpListener =
+        new MonitoringServer(metrics, this::findHealthProblem)
+            .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.timestamps()::formatLines)
+            .addTextRoute(
+                SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, machine.acknowledgements()::formatLines)
+            .listen(loop, name);
+    return services;
+  }
+
+  /** Returns the heap that rows and indexes occupy. Called on the event loop. */
+  long getStoredBytes() {
+    return backend.getStoredBytes();
+  }
+
+  /** Hands the primary over if this server is it, and stops serving. Any thread may call this. */
+  CompletableFuture<Void> handOver() {
+    CompletableFuture<Void> stopped = new CompletableFuture<>();
+    Runnable close =
+        () -> {
+          machine.streams().close();
+          machine.publisher().close();
+          close();
+          stopped.complete(null);
+        };
+    loop.execute(() -> {
+      if (context.log().role() == Role.PRIMARY) {
+        machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
+      } else {
+        close.run();
+      }
+    });
+    return stopped;
+  }
+
+  /** Stops at once, and writes nothing more. Called on the event loop's thread. */
+  void close() {
+    if (!closed) {
+      closed = true;
+      loop.stop();
+      replica.close();
+    }
+  }
+
+  /** Blocks; not for the loop. */
+  void closeHttpListener() {
+    if (httpListener != null) {
+      httpListener.close().awaitUninterruptibly();
+    }
+  }
+
+  private void startBalancer() {
+    ClusterConfig config = loop.getDirectory().config();
+    RpcClient<ControlRequest, ControlResponse> peers =
+        new RpcClient<>(loop, ControlRequest.PROTOCOL);
+    new PrimaryBalancer(
+            loop,
+            context.log(),
+            name,
+            PrimaryRanking.rankMembers(config, name.shard()),
+            config.settings().get(Settings.REBALANCE_DELAY),
+            machine::mayRequestPrimaryRole,
+            (peer, request) -> peers.call(peer, request, PEER_CALL_TIMEOUT))
+        .start();
+  }
+
+  private Optional<String> findHealthProblem() {
+    if (closed) {
+      return Optional.of("the server is stopped");
+    }
+    if (context.log().role() == Role.RECOVERING) {
+      return Optional.of("the server is recovering");
+    }
+    return context.log().leader() == ReplicatedLog.NO_MEMBER
+        ? Optional.of("the server knows of no primary")
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,237 @@
+package io.schemalog.agent;
+
+import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.agent.control.ControlService;
+import io.schemalog.agent.control.ReaderRecorder;
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.CheckpointReader;
+import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.ShardState;
+import io.schemalog.agent.stream.StreamService;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import io.schemalog.replication.StateMachine;
+import io.schemalog.tracker.SchemaPublisher;
+import io.schemalog.tracker.SchemaTimestamps;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the shard's committed entries, and tells the services of them and of role changes. No
+ * service learns of an entry in any other way, so none can announce one that a failover may
+ * discard. Owned by the event loop.
+ */
+public final class ShardStateMachine implements StateMachine, ControlService.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
+  private static final int TIMESTAMP_COUNT = 1024;
+
+  private final AgentContext context;
+  private final ReplicatedLog log;
+  private final ShardState state;
+  private final Consumer<Exception> failureHandler;
+  private final ShardBackend backend;
+  private final ControlService control;
+  private final SchemaPublisher publisher;
+  private final StreamService streams;
+  private final ReaderRecorder readers;
+  private final SchemaTimestamps timestamps =
+      new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
+  private final SchemaTimestamps acknowledgements =
+      new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
+  private @Nullable PrimaryTerm primaryTerm;
+  private Duration applyDelay = Duration.ZERO;
+  private boolean handedOver;
+
+  public ShardStateMachine(
+      AgentContext context, int member, ShardBackend backend, Consumer<Exception> failureHandler) {
+    this.context = context;
+    this.log = context.log();
+    this.state = context.state();
+    this.failureHandler = failureHandler;
+    PublishedState published = new PublishedState(context, backend, () -> !applyDelay.isZero());
+    this.backend = backend;
+    this.control = new ControlService(context, backend, this);
+    this.publisher = new SchemaPublisher(context.loop(), published);
+    publisher.setAcknowledgementListener(index -> recordIfPrimary(acknowledgements, index));
+    this.streams =
+        new StreamService(
+            context.loop(),
+            context.background(),
+            member,
+            log,
+            published,
+            context.options().streamBatchDelay());
+    this.readers = new ReaderRecorder(context, streams::listObservedReaders, control);
+    streams.setReaderListener(readers::onObserved);
+  }
+
+  public ControlService control() {
+    return control;
+  }
+
+  SchemaPublisher publisher() {
+    return publisher;
+  }
+
+  /** Returns when this server, as the primary, saved its latest schema changes. */
+  SchemaTimestamps timestamps() {
+    return timestamps;
+  }
+
+  /** Returns when all routers had acknowledged those changes. */
+  SchemaTimestamps acknowledgements() {
+    return acknowledgements;
+  }
+
+  public StreamService streams() {
+    return streams;
+  }
+
+  public ReaderRecorder readers() {
+    return readers;
+  }
+
+  @Override
+  public boolean apply(LogEntry entry) {
+    LogRecord record = LogRecord.decode(entry.payload());
+    if (!backend.prepareEntry(entry, record)) {
+      return false;
+    }
+    state.apply(entry.term(), entry.index(), entry.timestampMillis(), record);
+    backend.applyEntry(entry, record);
+    streams.onApplied(entry);
+    if (record instanceof LogRecord.SchemaChanged) {
+      recordIfPrimary(timestamps, state.schemaIndex());
+      log.announceCommit();
+      publisher.onSchemaChanged();
+    } else if (record instanceof LogRecord.PruneFloor) {
+      pruneLog();
+    }
+    if (primaryTerm != null) {
+      primaryTerm.onApplied(entry.term(), entry.index());
+    }
+    return true;
+  }
+
+  @Override
+  public void onRoleChanged(Role role, long term, int leader) {
+    LOG.info(
+        "shard {}: {} in term {}, leader {}, applied {}",
+        state.shard(),
+        role,
+        term,
+        leader,
+        state.appliedPosition());
+    if (primaryTerm != null && (role != Role.PRIMARY || term != primaryTerm.number())) {
+      primaryTerm.end();
+      setPrimaryTerm(null);
+    }
+    if (primaryTerm == null && role == Role.PRIMARY) {
+      handedOver = false;
+      setPrimaryTerm(new PrimaryTerm(context, term));
+    }
+    publisher.onRoleChanged();
+  }
+
+  @Override
+  public Snapshot takeSnapshot() {
+    return CheckpointWriter.capture(state, backend.captureCheckpoint());
+  }
+
+  @Override
+  public Runnable readCheckpoint(long index, long term, InputStream input) throws IOException {
+    CheckpointReader reader = new CheckpointReader(input);
+    Runnable backendInstallation = backend.readCheckpoint(reader);
+    Runnable installation = state.prepareRestore(index, term, reader);
+    return () -> {
+      installation.run();
+      backendInstallation.run();
+      pruneLog();
+      publisher.onSchemaChanged();
+      streams.onStateReplaced();
+    };
+  }
+
+  @Override
+  public void onFailure(Exception cause) {
+    failureHandler.accept(cause);
+  }
+
+  @Override
+  public ControlResponse.Status getStatus() {
+    SchemaHistory history = state.getHistory();
+    return new ControlResponse.Status(
+        PublishedState.toServerRole(log.role()),
+        log.term(),
+        log.leader(),
+        ProcessHandle.current().pid(),
+        state.appliedPosition(),
+        history.schemaPosition(),
+        history.catalog().hash(),
+        state.pruneFloor(),
+        log.lagMillis(),
+        applyDelay.toMillis(),
+        history.catalog().size(),
+        log.reader().sizeBytes(),
+        streams.getStatus());
+  }
+
+  @Override
+  public Collection<ReaderRecord> listObservedReaders() {
+    return readers.listObserved();
+  }
+
+  @Override
+  public void setApplyDelay(Duration delay) {
+    applyDelay = delay;
+    log.setApplyDelay(delay);
+  }
+
+  @Override
+  public void handOver(int member, ReplicatedLog.Completion completion) {
+    backend.drainRequests(resume ->
+        log.transferLeadership(
+            member,
+            succeeded -> {
+              resume.run();
+              // Member 0 ranks first, so a transfer to it agrees with the balancing.
+              handedOver |= succeeded && member != 0;
+              completion.complete(succeeded);
+            }));
+  }
+
+  /** Returns false while this server is delayed, or has been asked to give its role up. */
+  public boolean mayRequestPrimaryRole() {
+    return applyDelay.isZero() && !handedOver;
+  }
+
+  /** Keeps the floor's own entry, by which a reader that resumes there is verified. */
+  private void pruneLog() {
+    log.pruneThrough(Math.max(0, state.pruneFloor().index() - 1));
+  }
+
+  private void recordIfPrimary(SchemaTimestamps target, long schemaIndex) {
+    if (log.role() == Role.PRIMARY) {
+      target.addIndex(state.shard(), schemaIndex);
+    }
+  }
+
+  private void setPrimaryTerm(@Nullable PrimaryTerm term) {
+    primaryTerm = term;
+    backend.setLeaderTerm(term);
+    control.setPrimaryTerm(term);
+  }
+}

@@ -1,0 +1,112 @@
+package io.schemalog.agent.backend;
+
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.CheckpointReader;
+import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.stream.StreamSource;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.datagram.DatagramEndpoint;
+import io.schemalog.protocol.transport.Connector;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.replication.LogEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The database whose changes one member logs. The member keeps the log, the schema history and the
+ * streams. The backend proposes transactions and schema changes while its member leads, and sees
+ * every committed entry once, in order. Called on the event loop, unless a method says otherwise.
+ */
+public interface ShardBackend {
+  /** Creates the backend of a member that starts. Not called on the event loop. */
+  interface Factory {
+    ShardBackend createBackend(AgentContext context, Environment environment);
+  }
+
+  /**
+   * What the process provides.
+   *
+   * @param worker a thread for the backend's own use, which runs one task at a time
+   * @param usedHeapBytes by whose growth maintenance limits its allocation
+   */
+  record Environment(
+      NodeName name,
+      ClusterDirectory directory,
+      Connector connector,
+      Executor worker,
+      LongSupplier usedHeapBytes) {}
+
+  /**
+   * Returns whether the committed {@code entry} can be applied now. After returning false, the
+   * backend calls the log's {@code resumeApply}, and is asked again.
+   */
+  boolean prepareEntry(LogEntry entry, LogRecord record);
+
+  /** Applies {@code entry}, which the shard's state already reflects and no reader has seen. */
+  void applyEntry(LogEntry entry, LogRecord record);
+
+  /**
+   * Starts a term in which this member leads, or ends it if {@code term} is null. At its start, all
+   * entries of earlier terms are applied.
+   */
+  void setLeaderTerm(@Nullable PrimaryTerm term);
+
+  /**
+   * Runs the changes of {@code request}. Called only during a term. {@code onFinished} gets their
+   * outcomes, or null if the term ends first.
+   */
+  void executeChanges(
+      ControlRequest.ApplySchemaChanges request,
+      Consumer<@Nullable List<ChangeOutcome>> onFinished);
+
+  /** Returns whether {@link #executeChanges} may still log the change in this term. */
+  boolean isChangePending(String changeId);
+
+  /** Returns the rows at the applied position. */
+  StreamSource.RowSnapshot openRowSnapshot();
+
+  /** Captures the backend's part of a checkpoint at the applied position, to be written later. */
+  CheckpointWriter.Content captureCheckpoint();
+
+  /**
+   * Reads a checkpoint's metadata and then all its blocks, on any thread. Returns the action that
+   * installs them on the loop, which runs after the shard's state is replaced.
+   */
+  Runnable readCheckpoint(CheckpointReader reader) throws IOException;
+
+  /** Adds the backend's own services and metrics. Called once, not on the loop. */
+  void registerServices(
+      ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics);
+
+  /**
+   * Returns whether there is room for a system record of {@code length} bytes. If not, the backend
+   * calls either {@code retry} or {@code onRefused}.
+   */
+  default boolean admitSystemRecord(int length, Runnable retry, Consumer<SqlException> onRefused) {
+    return true;
+  }
+
+  /**
+   * Lets work in progress finish before leadership is transferred. {@code onDrained} gets the
+   * action that resumes work after the transfer has ended.
+   */
+  default void drainRequests(Consumer<Runnable> onDrained) {
+    onDrained.accept(() -> {});
+  }
+
+  /** Returns the heap that rows and indexes occupy. */
+  default long getStoredBytes() {
+    return 0;
+  }
+}

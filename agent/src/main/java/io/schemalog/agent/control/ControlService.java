@@ -1,0 +1,310 @@
+package io.schemalog.agent.control;
+
+import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.ShardState;
+import io.schemalog.agent.state.SystemRecords;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ControlResponse.Done;
+import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the control requests of one server. Owned by the event loop. */
+public final class ControlService implements RpcProtocol.Handler<ControlRequest, ControlResponse> {
+  /** What the service needs from the server that hosts it. */
+  public interface Host {
+    ControlResponse.Status getStatus();
+
+    /** Returns the connected readers, and those whose exit is not logged yet. */
+    Collection<ReaderRecord> listObservedReaders();
+
+    void setApplyDelay(Duration delay);
+
+    /** Lets open transactions finish, then transfers leadership as the log does. */
+    void handOver(int member, ReplicatedLog.Completion completion);
+  }
+
+  private final AgentContext context;
+  private final Host host;
+  private final ShardBackend backend;
+  private @Nullable PrimaryTerm primaryTerm;
+
+  public ControlService(AgentContext context, ShardBackend backend, Host host) {
+    this.backend = backend;
+    this.context = context;
+    this.host = host;
+  }
+
+  /** Starts a term as the primary, or ends it if {@code term} is null. */
+  public void setPrimaryTerm(@Nullable PrimaryTerm term) {
+    primaryTerm = term;
+    if (term != null) {
+      new RetentionPolicy(context, term, InstantSource.system()).scheduleCheck();
+    }
+  }
+
+  @Override
+  public @Nullable ControlResponse findSizeRefusal(int length) {
+    long maxBytes = 2L * context.memory().getLimits().statementBytes();
+    return length > maxBytes
+        ? new ControlResponse.Failed(createSizeError("request", maxBytes))
+        : null;
+  }
+
+  @Override
+  public void handleRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    dispatch(
+        request,
+        response -> {
+          try {
+            responder.accept(response);
+          } catch (IllegalArgumentException e) {
+            // The transport refuses a response that exceeds its message limit.
+            responder.accept(
+                new ControlResponse.Failed(
+                    new SqlException(
+                        SqlError.LIMIT_EXCEEDED, "Cannot send the response: " + e.getMessage())));
+          }
+        });
+  }
+
+  public static SqlException createSizeError(String subject, long maxBytes) {
+    return new SqlException(
+        SqlError.LIMIT_EXCEEDED, "The " + subject + " exceeds the limit of " + maxBytes + " bytes");
+  }
+
+  private void dispatch(ControlRequest request, Consumer<ControlResponse> responder) {
+    ShardState state = context.state();
+    switch (request) {
+      case ControlRequest.GetStatus _ -> responder.accept(host.getStatus());
+      case ControlRequest.SetApplyDelay(long delayMillis) -> {
+        host.setApplyDelay(Duration.ofMillis(delayMillis));
+        responder.accept(new Done());
+      }
+      case ControlRequest.ListTables _ -> queryInBackground(HistoryQueries::listTables, responder);
+      case ControlRequest.GetHistory page ->
+          queryInBackground(
+              queries -> queries.getHistoryPage(page, context.log().reader()), responder);
+      case ControlRequest.GetDefinitionAtTime lookup ->
+          read(
+              responder,
+              _ ->
+                  queryInBackground(
+                      queries -> queries.getDefinitionAtTime(lookup, context.log().reader()),
+                      responder));
+      case ControlRequest.ListReaders _ -> {
+        ReaderQuery query = ReaderQuery.capture(context, host.listObservedReaders());
+        queryInBackground(_ -> query.listReaders(), responder);
+      }
+      case ControlRequest.DescribeTables(List<String> tables) ->
+          read(
+              responder,
+              _ -> responder.accept(HistoryQueries.capture(state).describeTables(tables)));
+      case ControlRequest.DescribeAliasedTables _ ->
+          read(
+              responder,
+              _ ->
+                  responder.accept(
+                      ControlResponse.Tables.ofAliased(
+                          state.getHistory(), state.appliedPosition())));
+      case ControlRequest.GetDefinition lookup ->
+          read(
+              responder,
+              _ ->
+                  responder.accept(
+                      HistoryQueries.capture(state).getDefinition(lookup, context.log().reader())));
+      case ControlRequest.ReadRecords(String keyPrefix) ->
+          read(
+              responder,
+              _ ->
+                  responder.accept(
+                      new ControlResponse.Records(state.systemRecords().findByPrefix(keyPrefix))));
+      case ControlRequest.GetChangeStatus(List<String> changeIds) ->
+          read(
+              responder,
+              _ ->
+                  responder.accept(
+                      new ControlResponse.ChangeOutcomes(
+                          changeIds.stream().map(this::getChangeStatus).toList())));
+      case ControlRequest.ApplySchemaChanges batch ->
+          write(
+              responder,
+              _ -> backend.executeChanges(batch, outcomes -> respondToBatch(outcomes, responder)));
+      case ControlRequest.FenceRollout(String rolloutId, long epoch) ->
+          write(
+              responder,
+              primary -> primary.fenceRollout(rolloutId, epoch, respondWhenDone(responder)));
+      case ControlRequest.GetRolloutChanges(String rolloutId) ->
+          read(
+              responder,
+              _ -> queryInBackground(queries -> queries.getRolloutChanges(rolloutId), responder));
+      case ControlRequest.ListArchivedRollouts _ ->
+          read(responder, _ -> queryInBackground(HistoryQueries::listArchivedRollouts, responder));
+      case ControlRequest.ReleaseRollouts(List<String> ids) ->
+          write(
+              responder,
+              primary ->
+                  primary.propose(new LogRecord.RolloutsReleased(ids), respondWhenDone(responder)));
+      case ControlRequest.WriteRecord write ->
+          writeRecords(new LogRecord.RecordWrite(write), write.key(), responder);
+      case ControlRequest.WriteRecords writes ->
+          writeRecords(new LogRecord.RecordWrites(writes), writes.guard().key(), responder);
+      case ControlRequest.Prune(LogPosition through) ->
+          read(responder, _ -> prune(through, responder));
+      case ControlRequest.TransferLeadership(int member) ->
+          write(responder, _ -> transferLeadership(member, responder));
+    }
+  }
+
+  /** Runs {@code action} as a linearizable read on the primary. */
+  private void read(Consumer<ControlResponse> responder, Consumer<PrimaryTerm> action) {
+    PrimaryTerm primary = primaryTerm;
+    if (primary == null) {
+      responder.accept(createNotPrimary());
+      return;
+    }
+    primary.confirm(confirmed -> {
+      if (confirmed) {
+        action.accept(primary);
+      } else {
+        responder.accept(createNotPrimary());
+      }
+    });
+  }
+
+  /** Runs {@code action} on a primary that accepts proposals. */
+  private void write(Consumer<ControlResponse> responder, Consumer<PrimaryTerm> action) {
+    if (primaryTerm == null || !primaryTerm.isActive()) {
+      responder.accept(createNotPrimary());
+    } else if (!primaryTerm.waitUnlessProposable(() -> write(responder, action))) {
+      action.accept(primaryTerm);
+    }
+  }
+
+  private ChangeOutcome getChangeStatus(String changeId) {
+    LogPosition position = context.state().findChangePosition(changeId);
+    if (position != null) {
+      return new ChangeOutcome.Saved(position);
+    }
+    return backend.isChangePending(changeId)
+        ? new ChangeOutcome.Pending()
+        : new ChangeOutcome.Absent();
+  }
+
+  private void respondToBatch(
+      @Nullable List<ChangeOutcome> outcomes, Consumer<ControlResponse> responder) {
+    if (outcomes == null) {
+      responder.accept(createNotPrimary());
+    } else if (outcomes.stream().allMatch(ChangeOutcome.Saved.class::isInstance)) {
+      responder.accept(new ControlResponse.ChangeOutcomes(outcomes));
+    } else {
+      // A deposed primary may have refused a change that its successor has saved.
+      read(responder, _ -> responder.accept(new ControlResponse.ChangeOutcomes(outcomes)));
+    }
+  }
+
+  private void writeRecords(
+      LogRecord record, String guardKey, Consumer<ControlResponse> responder) {
+    int length = LogRecord.CODEC.toBytes(record).length;
+    int maxBytes = context.memory().getLimits().statementBytes();
+    if (length > maxBytes) {
+      responder.accept(new ControlResponse.Failed(createSizeError("system record", maxBytes)));
+      return;
+    } else if (!backend.admitSystemRecord(
+        length,
+        () -> writeRecords(record, guardKey, responder),
+        error -> responder.accept(new ControlResponse.Failed(error)))) {
+      return;
+    }
+    write(
+        responder,
+        primary ->
+            primary.propose(
+                record,
+                applied -> {
+                  SystemRecords records = context.state().systemRecords();
+                  long index = context.state().appliedIndex();
+                  if (!applied) {
+                    responder.accept(createNotPrimary());
+                  } else if (records.wasWrittenAt(index)) {
+                    responder.accept(new ControlResponse.RecordWritten(index));
+                  } else {
+                    responder.accept(new ControlResponse.RecordConflict(records.find(guardKey)));
+                  }
+                }));
+  }
+
+  private void prune(LogPosition through, Consumer<ControlResponse> responder) {
+    switch (HistoryQueries.capture(context.state()).findRefusal(through, context.log().reader())) {
+      case null ->
+          write(
+              responder,
+              primary ->
+                  primary.propose(new LogRecord.PruneFloor(through), respondWhenDone(responder)));
+      case ControlResponse.PositionPruned _ -> responder.accept(new Done());
+      case ControlResponse refusal -> responder.accept(refusal);
+    }
+  }
+
+  private void transferLeadership(int member, Consumer<ControlResponse> responder) {
+    if (member >= ReplicatedLog.MEMBER_COUNT) {
+      responder.accept(
+          new ControlResponse.Failed(
+              new SqlException(SqlError.WRONG_ARGUMENTS, "Member " + member + " is outside 0..2")));
+    } else if (member == context.log().leader()) {
+      responder.accept(new Done());
+    } else {
+      host.handOver(
+          member,
+          succeeded ->
+              responder.accept(
+                  succeeded
+                      ? new Done()
+                      : new ControlResponse.Failed(
+                          new SqlException(
+                              SqlError.NO_PRIMARY,
+                              "No replica took over as the primary within the election timeout"))));
+    }
+  }
+
+  private void queryInBackground(
+      Function<HistoryQueries, ControlResponse> query, Consumer<ControlResponse> responder) {
+    if (context.log().role() == Role.RECOVERING) {
+      responder.accept(
+          new ControlResponse.Failed(
+              new SqlException(SqlError.NO_PRIMARY, "The server is recovering")));
+      return;
+    }
+    HistoryQueries queries = HistoryQueries.capture(context.state());
+    context
+        .background()
+        .execute(() -> {
+          ControlResponse response = query.apply(queries);
+          context.loop().execute(() -> responder.accept(response));
+        });
+  }
+
+  private ReplicatedLog.Completion respondWhenDone(Consumer<ControlResponse> responder) {
+    return applied -> responder.accept(applied ? new Done() : createNotPrimary());
+  }
+
+  private ControlResponse createNotPrimary() {
+    return new ControlResponse.NotPrimary(context.log().term(), context.log().leader());
+  }
+}

@@ -1,0 +1,95 @@
+package io.schemalog.agent.control;
+
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.ShardState;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.replication.LogReadException;
+import io.schemalog.replication.LogReader;
+import io.schemalog.replication.ReplicatedLog;
+import java.time.Duration;
+import java.time.InstantSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the primary raise the prune floor by age and by size. Owned by the event loop. */
+final class RetentionPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(RetentionPolicy.class);
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(10);
+
+  /** The floor moves once it is this fraction of the retention too old, so that it moves seldom. */
+  private static final int SLACK_DIVISOR = 24;
+
+  private final AgentContext context;
+  private final PrimaryTerm term;
+  private final InstantSource clock;
+  private final Duration slack;
+
+  /** The last floor entry of this term. Pruning it alone would only log another. */
+  private long lastFloorEntryIndex;
+
+  RetentionPolicy(AgentContext context, PrimaryTerm term, InstantSource clock) {
+    this.context = context;
+    this.term = term;
+    this.clock = clock;
+    this.slack = context.options().logRetention().dividedBy(SLACK_DIVISOR);
+  }
+
+  /** Checks periodically until the term ends. */
+  void scheduleCheck() {
+    context
+        .loop()
+        .schedule(
+            Duration.ofMillis(
+                Math.clamp(slack.toMillis(), MIN_INTERVAL.toMillis(), MAX_INTERVAL.toMillis())),
+            () -> {
+              if (term.isActive()) {
+                long floorIndex = context.state().pruneFloor().index();
+                long lastEventIndex = context.state().getLastEventIndex();
+                context
+                    .background()
+                    .execute(() -> {
+                      long newFloorIndex = findFloorIndex(floorIndex, lastEventIndex);
+                      context.loop().execute(() -> raiseFloor(newFloorIndex));
+                    });
+              }
+            });
+  }
+
+  /** Age does not prune past the last event, so a reader that has missed none can still resume. */
+  private long findFloorIndex(long floorIndex, long lastEventIndex) {
+    LogReader reader = context.log().reader();
+    long lastExcessIndex = reader.findPruneIndexForSize(context.options().logSizeLimit());
+    // The log keeps the floor's own entry, so only the entries before it free their segments.
+    long bySize = lastExcessIndex > reader.baseIndex() ? lastExcessIndex + 1 : 0;
+    long cutoffMillis = clock.millis() - context.options().logRetention().toMillis();
+    try {
+      return reader.findLastIndexBefore(cutoffMillis - slack.toMillis()) > floorIndex
+          ? Math.max(bySize, Math.min(lastEventIndex, reader.findLastIndexBefore(cutoffMillis)))
+          : bySize;
+    } catch (LogReadException e) {
+      LOG.warn("cannot find the entries to prune by age", e);
+      return bySize;
+    }
+  }
+
+  private void raiseFloor(long index) {
+    ShardState state = context.state();
+    long entryTerm = context.log().reader().findTerm(index);
+    if (term.isActive()
+        && context.log().canPropose()
+        && index > state.pruneFloor().index()
+        && index <= state.appliedIndex()
+        && entryTerm != ReplicatedLog.NO_TERM
+        && !(index == lastFloorEntryIndex && index == state.pruneFloor().index() + 1)) {
+      term.propose(
+          new LogRecord.PruneFloor(new LogPosition(state.shard(), entryTerm, index)),
+          _ -> scheduleCheck());
+      lastFloorEntryIndex = context.log().lastIndex();
+    } else {
+      scheduleCheck();
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.schemalog.agent.log;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.Codec;
+import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import io.schemalog.protocol.control.ControlRequest.WriteRecords;
+import java.util.List;
+
+/** The payload of one log entry. A tag names one layout for ever; a new layout gets a new tag. */
+public sealed interface LogRecord {
+  int TRANSACTION_TAG = 1;
+
+  Codec<LogRecord> CODEC =
+      TaggedCodec.builder(LogRecord.class)
+          .add(TRANSACTION_TAG, Transaction.class, Transaction::encode, Transaction::decode)
+          .add(
+              2,
+              SchemaChanged.class,
+              (record, writer) -> record.change().encode(writer),
+              reader -> new SchemaChanged(SchemaChange.decode(reader)))
+          .add(
+              3,
+              PruneFloor.class,
+              (record, writer) -> record.floor().encode(writer),
+              reader -> new PruneFloor(LogPosition.decode(reader)))
+          .add(
+              4,
+              RecordWrite.class,
+              (record, writer) -> record.write().encode(writer),
+              reader -> new RecordWrite(WriteRecord.decode(reader)))
+          .add(5, RolloutFence.class, RolloutFence::encode, RolloutFence::decode)
+          .add(
+              6,
+              RecordWrites.class,
+              (record, writer) -> record.writes().encode(writer),
+              reader -> new RecordWrites(WriteRecords.decode(reader)))
+          .add(
+              10,
+              RolloutsReleased.class,
+              (record, writer) -> writer.writeStrings(record.rolloutIds()),
+              reader -> new RolloutsReleased(reader.readStrings()))
+          .build();
+
+  /** Decodes the payload of any entry. Thread-safe. */
+  static LogRecord decode(byte[] payload) {
+    return payload.length == 0 ? new NoOp() : CODEC.fromBytes(payload);
+  }
+
+  /** The first entry of a term, which the log itself appends with an empty payload. */
+  record NoOp() implements LogRecord {}
+
+  /**
+   * The row changes of one transaction, with the request id and the result to remember for retries.
+   *
+   * @param batches in execution order; each has rows, and a table can recur
+   */
+  record Transaction(
+      long sessionId,
+      long sequence,
+      long lowWatermark,
+      long affectedRows,
+      long lastInsertId,
+      List<RowBatch> batches)
+      implements LogRecord {
+    /** If {@code payload} holds a transaction, advances to its batch count and returns true. */
+    public static boolean skipToBatches(ByteReader payload) {
+      if (payload.remaining() == 0 || payload.readByte() != TRANSACTION_TAG) {
+        return false;
+      }
+      payload.skip(Long.BYTES);
+      for (int field = 0; field < 4; field++) {
+        payload.readVarLong();
+      }
+      return true;
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeLong(sessionId);
+      writer.writeVarLong(sequence);
+      writer.writeVarLong(sequence - lowWatermark);
+      writer.writeVarLong(affectedRows);
+      writer.writeVarLong(lastInsertId);
+      writer.writeList(batches, RowBatch::encode);
+    }
+
+    private static Transaction decode(ByteReader reader) {
+      long sessionId = reader.readLong();
+      long sequence = reader.readVarLong();
+      return new Transaction(
+          sessionId,
+          sequence,
+          sequence - reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readList(RowBatch::decode));
+    }
+  }
+
+  /** A schema change. The primary has checked it, so it always makes new table versions. */
+  record SchemaChanged(SchemaChange change) implements LogRecord {}
+
+  /** From here on, {@code floor} is the earliest position at which a reader can resume. */
+  record PruneFloor(LogPosition floor) implements LogRecord {}
+
+  /** A compare-and-set of a system record, which is evaluated when the entry is applied. */
+  record RecordWrite(WriteRecord write) implements LogRecord {}
+
+  /** A {@link RecordWrite} with further updates that depend on its success. */
+  record RecordWrites(WriteRecords writes) implements LogRecord {}
+
+  /** The rollouts no longer exist, so the shard discards their pruned changes. */
+  record RolloutsReleased(List<String> rolloutIds) implements LogRecord {}
+
+  /** From here on, changes of the rollout with an epoch below {@code epoch} are refused. */
+  record RolloutFence(String rolloutId, long epoch) implements LogRecord {
+    private void encode(ByteWriter writer) {
+      writer.writeString(rolloutId);
+      writer.writeVarLong(epoch);
+    }
+
+    private static RolloutFence decode(ByteReader reader) {
+      return new RolloutFence(reader.readString(), reader.readVarLong());
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.schemalog.agent.primary;
+
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.state.RolloutFences;
+import io.schemalog.replication.ReplicatedLog.Completion;
+import io.schemalog.replication.Role;
+import java.time.Duration;
+import java.util.ArrayDeque;
+
+/**
+ * One term in which this server is the primary. Every completion is called exactly once, with false
+ * if the term ends first. Owned by the event loop.
+ */
+public final class PrimaryTerm {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(2);
+
+  private record Waiter(long index, Completion completion) {}
+
+  private final AgentContext context;
+  private final long number;
+  private final TableGates writeGates;
+
+  /** In index order. */
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /** The fences logged in this term, which bind before they are applied. */
+  private final RolloutFences loggedFences = new RolloutFences();
+
+  private boolean ended;
+
+  public PrimaryTerm(AgentContext context, long number) {
+    this.context = context;
+    this.number = number;
+    this.writeGates = new TableGates(context.loop());
+  }
+
+  public long number() {
+    return number;
+  }
+
+  /** Also asks the log, which announces a change of role only after the event that caused it. */
+  public boolean isActive() {
+    return !ended && context.log().term() == number && context.log().role() == Role.PRIMARY;
+  }
+
+  /**
+   * Returns the gates that every write to a table passes. One is held while a schema change is
+   * logged but not applied, and while a write statement runs in slices.
+   */
+  public TableGates writeGates() {
+    return writeGates;
+  }
+
+  /** If leadership is being handed over, runs {@code retry} shortly and returns true. */
+  public boolean waitUnlessProposable(Runnable retry) {
+    if (isActive() && context.log().canPropose()) {
+      return false;
+    }
+    retryShortly(retry);
+    return true;
+  }
+
+  public void retryShortly(Runnable retry) {
+    context.loop().schedule(RETRY_DELAY, retry);
+  }
+
+  /** Logs {@code record}, and completes directly after applying it. False means outcome unknown. */
+  public void propose(LogRecord record, Completion onApplied) {
+    waiters.add(new Waiter(context.log().propose(LogRecord.CODEC.toBytes(record)), onApplied));
+  }
+
+  /** Logs a fence. Changes that were logged before it are applied when it completes. */
+  public void fenceRollout(String rolloutId, long epoch, Completion completion) {
+    loggedFences.raise(rolloutId, epoch);
+    propose(new LogRecord.RolloutFence(rolloutId, epoch), completion);
+  }
+
+  public long getFenceEpoch(String rolloutId) {
+    return Math.max(loggedFences.getEpoch(rolloutId), context.state().fences().getEpoch(rolloutId));
+  }
+
+  /** Completes once everything logged so far is applied, which may be before it returns. */
+  public void awaitLogged(Completion completion) {
+    if (!isActive()) {
+      completion.complete(false);
+    } else if (context.log().lastIndex() <= context.state().appliedIndex()) {
+      completion.complete(true);
+    } else {
+      waiters.add(new Waiter(context.log().lastIndex(), completion));
+    }
+  }
+
+  /** Completes once a majority has confirmed this term after the call: the read index barrier. */
+  public void confirm(Completion completion) {
+    context.log().confirmLeadership(confirmed -> completion.complete(confirmed && isActive()));
+  }
+
+  /** Completes the proposals up to the entry that has just been applied. */
+  public void onApplied(long term, long index) {
+    while (term == number && !waiters.isEmpty() && waiters.element().index() <= index) {
+      waiters.remove().completion().complete(true);
+    }
+  }
+
+  public void end() {
+    ended = true;
+    while (!waiters.isEmpty()) {
+      waiters.remove().completion().complete(false);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** What a member's services share, and what it holds only while it is the primary. */
+@NullMarked
+package io.schemalog.agent.primary;
+
+import org.jspecify.annotations.NullMarked;

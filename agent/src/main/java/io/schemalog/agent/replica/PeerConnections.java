@@ -1,0 +1,204 @@
+package io.schemalog.agent.replica;
+
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.HandshakeException;
+import io.schemalog.replication.member.Member;
+import io.schemalog.replication.member.MemberConfig;
+import io.schemalog.replication.message.Envelope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections to the other two members. Owned by the event loop.
+ *
+ * <p>Either side dials when it has no connection, so a restarted or replaced member is reachable at
+ * once, at any address. Replies follow the latest request's connection, so a pair uses only one and
+ * its TCP acknowledgements travel with the data.
+ */
+final class PeerConnections {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
+  private static final Duration MIN_REDIAL_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_REDIAL_DELAY = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final NodeName name;
+  private final MemberConfig config;
+  private final Member member;
+  private final List<Peer> peers = new ArrayList<>();
+  private boolean running;
+
+  PeerConnections(EventLoop loop, NodeName name, MemberConfig config, Member member) {
+    this.loop = loop;
+    this.name = name;
+    this.config = config;
+    this.member = member;
+    NodeName.serversOf(name.shard()).forEach(server -> peers.add(new Peer(server)));
+  }
+
+  void start() {
+    running = true;
+    for (Peer peer : peers) {
+      if (!peer.name.equals(name)) {
+        peer.dialIfDisconnected();
+      }
+    }
+  }
+
+  void close() {
+    running = false;
+    peers.forEach(Peer::closeConnections);
+  }
+
+  ConnectionHandler<Envelope> createHandler() {
+    return new Handler(null);
+  }
+
+  void send(int peer, Envelope envelope) {
+    peers.get(peer).send(envelope);
+  }
+
+  private final class Peer {
+    private final NodeName name;
+
+    /** Open connections on which the peer has identified itself. Messages leave on the last. */
+    private final List<Connection<Envelope>> connections = new ArrayList<>();
+
+    private int generation;
+    private boolean dialing;
+    private Duration redialDelay = MIN_REDIAL_DELAY;
+    private boolean awaitingAnswer;
+    private long requestNanos;
+
+    Peer(NodeName name) {
+      this.name = name;
+    }
+
+    void dialIfDisconnected() {
+      if (running && !dialing && connections.isEmpty()) {
+        dialing = true;
+        loop.connect(name, ReplicaHost.PROTOCOL, new Handler(this));
+      }
+    }
+
+    void send(Envelope envelope) {
+      if (connections.isEmpty()) {
+        return;
+      }
+      connections.getLast().send(envelope);
+      if (!envelope.message().isRequest()) {
+        return;
+      }
+      if (!awaitingAnswer) {
+        awaitingAnswer = true;
+        requestNanos = loop.nanoTime();
+      } else if (loop.nanoTime() - requestNanos
+          > TimeUnit.MILLISECONDS.toNanos(2L * config.settings().electionTimeoutMillis())) {
+        // After a partition, a new connection works sooner than TCP's next retransmission.
+        closeConnections();
+      }
+    }
+
+    void receive(Connection<Envelope> connection, Envelope envelope, boolean first) {
+      if (envelope.senderGeneration() < generation) {
+        // The greeting on this or its next connection tells the sender that it is fenced.
+        connection.close();
+        return;
+      }
+      if (envelope.senderGeneration() > generation) {
+        generation = envelope.senderGeneration();
+        closeConnections();
+      }
+      boolean current = !connections.isEmpty() && connections.getLast().equals(connection);
+      if (first || (!current && envelope.message().isRequest() && connections.remove(connection))) {
+        connections.add(connection);
+      }
+      awaitingAnswer = false;
+      member.receive(envelope);
+      if (first) {
+        redialDelay = MIN_REDIAL_DELAY;
+        member.onPeerConnected(name.member());
+      }
+    }
+
+    void onClosed(Connection<Envelope> connection) {
+      if (!connections.isEmpty() && connections.getLast().equals(connection)) {
+        member.onPeerDisconnected(name.member());
+      }
+      connections.remove(connection);
+      if (running && connections.isEmpty()) {
+        loop.schedule(redialDelay, this::dialIfDisconnected);
+        redialDelay = Collections.min(List.of(redialDelay.multipliedBy(2), MAX_REDIAL_DELAY));
+      }
+    }
+
+    void closeConnections() {
+      connections.forEach(Connection::close);
+      connections.clear();
+      awaitingAnswer = false;
+    }
+  }
+
+  private final class Handler implements ConnectionHandler<Envelope> {
+    private final @Nullable Peer dialedPeer;
+    private @Nullable Peer identifiedPeer;
+
+    Handler(@Nullable Peer dialedPeer) {
+      this.dialedPeer = dialedPeer;
+    }
+
+    @Override
+    public void onOpen(Connection<Envelope> connection) {
+      if (running) {
+        connection.send(member.createHello());
+      } else {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onMessage(Connection<Envelope> connection, Envelope envelope) {
+      Peer peer = peers.get(envelope.sender());
+      boolean first = identifiedPeer == null;
+      if (!running) {
+        connection.close();
+      } else if (envelope.logId() != config.logId()
+          || envelope.sender() == config.member()
+          || !(first || peer.equals(identifiedPeer))) {
+        LOG.warn(
+            "{} refuses replication from {}, which is not its peer",
+            name,
+            connection.getPeerName());
+        connection.close();
+      } else {
+        identifiedPeer = peer;
+        if (first && dialedPeer != null) {
+          dialedPeer.dialing = false;
+        }
+        peer.receive(connection, envelope, first);
+      }
+    }
+
+    @Override
+    public void onClose(Connection<Envelope> connection, @Nullable Throwable cause) {
+      if (cause instanceof HandshakeException) {
+        LOG.warn(
+            "{} cannot replicate with {}: {}", name, connection.getPeerName(), cause.getMessage());
+      }
+      if (identifiedPeer != null) {
+        identifiedPeer.onClosed(connection);
+      } else if (dialedPeer != null) {
+        dialedPeer.dialing = false;
+        dialedPeer.onClosed(connection);
+      }
+    }
+  }
+}

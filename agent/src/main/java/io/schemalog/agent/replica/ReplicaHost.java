@@ -1,0 +1,176 @@
+package io.schemalog.agent.replica;
+
+import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
+
+import io.schemalog.protocol.backup.BackupRequest;
+import io.schemalog.protocol.backup.BackupResponse;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.Protocol;
+import io.schemalog.protocol.transport.Service;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.ReplicationSettings;
+import io.schemalog.replication.StateMachine;
+import io.schemalog.replication.member.Member;
+import io.schemalog.replication.member.MemberConfig;
+import io.schemalog.replication.member.MemberEnvironment;
+import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.message.Generations;
+import io.schemalog.replication.storage.LocalDisk;
+import io.schemalog.replication.storage.MemberFile;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One server's member of its shard's log. Owned by the event loop after construction. */
+public final class ReplicaHost {
+  public static final Protocol<Envelope> PROTOCOL =
+      new Protocol<>(Service.REPLICATION, Envelope.CODEC);
+
+  private final EventLoop loop;
+  private final Executor syncExecutor;
+  private final Executor backgroundExecutor;
+  private final LocalDisk disk;
+  private final Member member;
+  private final PeerConnections connections;
+  private EventLoop.@Nullable Timer timer;
+
+  /**
+   * Opens the files in {@code dataDirectory}. Each executor must be a single thread, which several
+   * servers may share.
+   *
+   * @throws IllegalStateException if the files belong to another server or an unknown format
+   */
+  public ReplicaHost(
+      EventLoop loop,
+      ClusterConfig cluster,
+      NodeName name,
+      Path dataDirectory,
+      Executor syncExecutor,
+      Executor backgroundExecutor) {
+    this.loop = loop;
+    this.syncExecutor = syncExecutor;
+    this.backgroundExecutor = backgroundExecutor;
+    MemberConfig config = createMemberConfig(cluster, name);
+    disk = new LocalDisk(dataDirectory);
+    try {
+      member = new Member(config, disk, new Environment());
+    } catch (RuntimeException e) {
+      disk.close();
+      throw e;
+    }
+    connections = new PeerConnections(loop, name, config, member);
+  }
+
+  /** Returns a log's id. The cluster id is random, and each shard's log is created only once. */
+  public static long computeLogId(ClusterConfig cluster, int shard) {
+    return (long) cluster.clusterId().hashCode() << Integer.SIZE | shard;
+  }
+
+  /**
+   * Makes a copy of the shard's files the data directory of server {@code name}, in {@code term}.
+   */
+  public static void adoptCopy(
+      ClusterConfig cluster, NodeName name, Path dataDirectory, long term) {
+    MemberConfig config = createMemberConfig(cluster, name);
+    try (LocalDisk copy = new LocalDisk(dataDirectory)) {
+      new MemberFile(copy, config.logId(), config.member(), config.generations()).saveTerm(term);
+    }
+  }
+
+  public RpcProtocol.Handler<BackupRequest, BackupResponse> createBackupService() {
+    return new BackupService(member, loop, backgroundExecutor);
+  }
+
+  public ReplicatedLog log() {
+    return member;
+  }
+
+  /** Restores the checkpoint, connects to the peers and begins to recover. */
+  public void start(StateMachine stateMachine) {
+    member.start(stateMachine);
+    connections.start();
+  }
+
+  /** Returns the handler for one accepted connection of {@link #PROTOCOL}. */
+  public ConnectionHandler<Envelope> newConnectionHandler() {
+    return connections.createHandler();
+  }
+
+  /** Stops. The directory is unlocked once the background thread has finished its current task. */
+  public void close() {
+    member.close();
+    connections.close();
+    backgroundExecutor.execute(disk::close);
+  }
+
+  private static MemberConfig createMemberConfig(ClusterConfig cluster, NodeName name) {
+    int[] generations = new int[MEMBER_COUNT];
+    Arrays.setAll(
+        generations, peer -> cluster.getNode(NodeName.server(name.shard(), peer)).generation());
+
+    return new MemberConfig(
+        computeLogId(cluster, name.shard()),
+        name.member(),
+        new Generations(generations[0], generations[1], generations[2]),
+        ReplicationSettings.withTimeouts(
+            cluster.settings().get(Settings.ELECTION_TIMEOUT),
+            cluster.settings().get(Settings.REPLICATION_HEDGE_DELAY)));
+  }
+
+  private final class Environment implements MemberEnvironment {
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+    @Override
+    public long monotonicMillis() {
+      return Math.floorDiv(loop.nanoTime(), 1_000_000);
+    }
+
+    @Override
+    public long wallClockMillis() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public void setTimer(long delayMillis, Runnable task) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      timer = loop.schedule(Duration.ofMillis(delayMillis), task);
+    }
+
+    @Override
+    public Executor syncExecutor() {
+      return syncExecutor;
+    }
+
+    @Override
+    public Executor backgroundExecutor() {
+      return backgroundExecutor;
+    }
+
+    @Override
+    public void send(int peer, Envelope envelope) {
+      connections.send(peer, envelope);
+    }
+  }
+}

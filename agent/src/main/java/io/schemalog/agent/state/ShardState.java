@@ -1,0 +1,225 @@
+package io.schemalog.agent.state;
+
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.memory.MemoryLimits;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.history.RolloutArchive;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.transport.EventLoop;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that the committed log determines, apart from the backend's. Owned by the event loop.
+ * Restoring a checkpoint replaces the parts, so callers do not keep them beyond one event.
+ */
+public final class ShardState {
+  /** Pruned schema changes may take this fraction of the storage. */
+  private static final int TIMELINE_DIVISOR = 8;
+
+  private final int shard;
+  private final EventLoop loop;
+  private final Executor background;
+  private final MemoryLimits limits;
+  private Runnable sizeListener = () -> {};
+
+  private long appliedTerm;
+  private long appliedIndex;
+  private long lastEventIndex;
+  private long pruneCount;
+  private LogPosition pruneFloor;
+  private SchemaHistory history;
+  private long historyBytes;
+  private RequestResults requestResults = new RequestResults();
+  private SystemRecords systemRecords = SystemRecords.EMPTY;
+  private RolloutFences fences = new RolloutFences();
+  private RolloutArchive rolloutArchive = RolloutArchive.EMPTY;
+  private Timeline timeline = Timeline.EMPTY;
+
+  public ShardState(int shard, EventLoop loop, Executor background, MemoryLimits limits) {
+    this.shard = shard;
+    this.loop = loop;
+    this.background = background;
+    this.limits = limits;
+    this.pruneFloor = LogPosition.startOf(shard);
+    this.history = SchemaHistory.empty(shard);
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  public LogPosition appliedPosition() {
+    return new LogPosition(shard, appliedTerm, appliedIndex);
+  }
+
+  /** Returns the index of the last applied schema change. */
+  public long schemaIndex() {
+    return history.schemaPosition().index();
+  }
+
+  /** Returns the earliest position at which a reader can resume. */
+  public LogPosition pruneFloor() {
+    return pruneFloor;
+  }
+
+  /** Returns the history through the applied index. It may briefly extend below the prune floor. */
+  public SchemaHistory getHistory() {
+    return history.advanceTo(appliedIndex);
+  }
+
+  /** Returns the estimated heap of the history, the timeline and the system records. */
+  public long getHistoryBytes() {
+    return historyBytes;
+  }
+
+  /** Sets what runs after {@link #getHistoryBytes} has changed. */
+  public void setSizeListener(Runnable listener) {
+    sizeListener = listener;
+  }
+
+  public RequestResults requestResults() {
+    return requestResults;
+  }
+
+  public SystemRecords systemRecords() {
+    return systemRecords;
+  }
+
+  public RolloutFences fences() {
+    return fences;
+  }
+
+  public RolloutArchive getRolloutArchive() {
+    return rolloutArchive;
+  }
+
+  public Timeline getTimeline() {
+    return timeline;
+  }
+
+  /** Returns an index after which no applied entry has rows or a schema change. */
+  public long getLastEventIndex() {
+    return lastEventIndex;
+  }
+
+  /** Returns where the change was saved. Pruning does not hide one of an existing rollout. */
+  public @Nullable LogPosition findChangePosition(String changeId) {
+    return rolloutArchive.findChangePosition(history, changeId);
+  }
+
+  /** Applies the committed entry that follows the applied position. */
+  public void apply(long term, long index, long timeMillis, LogRecord record) {
+    timeline = timeline.boundUnknownTimes(timeMillis);
+    switch (record) {
+      case LogRecord.NoOp _ -> {}
+      case LogRecord.Transaction transaction -> {
+        requestResults.add(transaction, term);
+        lastEventIndex = index;
+      }
+      case LogRecord.SchemaChanged(SchemaChange change) -> {
+        applySchemaChange(change, new LogPosition(shard, term, index));
+        timeline = timeline.addChange(index, timeMillis);
+        lastEventIndex = index;
+      }
+      case LogRecord.PruneFloor(LogPosition floor) -> raisePruneFloor(floor);
+      case LogRecord.RecordWrite recordWrite ->
+          setSystemRecords(systemRecords.apply(recordWrite.write(), List.of(), index));
+      case LogRecord.RecordWrites(var writes) ->
+          setSystemRecords(systemRecords.apply(writes.guard(), writes.updates(), index));
+      case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
+      case LogRecord.RolloutsReleased(List<String> ids) -> {
+        rolloutArchive = rolloutArchive.release(ids);
+        pruneAndMeasureHistory();
+      }
+    }
+    appliedTerm = term;
+    appliedIndex = index;
+  }
+
+  /**
+   * Returns the action that replaces this state on the loop, with the metadata that {@code reader}
+   * has read. Called on any thread.
+   */
+  public Runnable prepareRestore(long index, long term, CheckpointReader reader) {
+    CheckpointReader.Metadata metadata = reader.getMetadata();
+    long restoredHistoryBytes = metadata.estimateHistoryBytes();
+    return () -> {
+      appliedTerm = term;
+      appliedIndex = index;
+      pruneFloor = metadata.pruneFloor();
+      history = metadata.history();
+      historyBytes = restoredHistoryBytes;
+      requestResults = metadata.requestResults();
+      systemRecords = metadata.systemRecords();
+      fences = metadata.fences();
+      rolloutArchive = metadata.rolloutArchive();
+      timeline = metadata.timeline();
+      lastEventIndex = index;
+      // Voids the measurement of a pruning in progress.
+      pruneCount++;
+    };
+  }
+
+  private void applySchemaChange(SchemaChange change, LogPosition position) {
+    addHistoryBytes(HistorySize.estimateGrowth(history, change));
+    // Pruning forgets change ids, so it must be complete for all servers to decide alike.
+    history = history.pruneThrough(pruneFloor.index()).apply(change, position);
+    if (history.findChange(position.index()) == null) {
+      throw new IllegalStateException(
+          "schema change %s at %s does not apply: %s"
+              .formatted(change.changeId(), position, history.check(change)));
+    }
+  }
+
+  private void setSystemRecords(SystemRecords records) {
+    addHistoryBytes(records.getSizeBytes() - systemRecords.getSizeBytes());
+    systemRecords = records;
+  }
+
+  private void addHistoryBytes(long byteCount) {
+    historyBytes = Math.max(0, historyBytes + byteCount);
+    sizeListener.run();
+  }
+
+  private void raisePruneFloor(LogPosition floor) {
+    if (floor.index() <= pruneFloor.index()) {
+      return;
+    }
+    pruneFloor = floor;
+    rolloutArchive = rolloutArchive.addThrough(history, floor.index());
+    long oldTimelineBytes = timeline.getSizeBytes();
+    timeline =
+        timeline.pruneThrough(history, floor.index(), limits.storageBytes() / TIMELINE_DIVISOR);
+    addHistoryBytes(timeline.getSizeBytes() - oldTimelineBytes);
+    pruneAndMeasureHistory();
+  }
+
+  /** Pruning a history rebuilds it, which takes too long for the event loop. */
+  @SuppressWarnings("ReferenceEquality")
+  private void pruneAndMeasureHistory() {
+    long floorIndex = pruneFloor.index();
+    RolloutArchive archive = rolloutArchive;
+    SchemaHistory unpruned = history;
+    long unprunedBytes = historyBytes - systemRecords.getSizeBytes() - timeline.getSizeBytes();
+    long sequence = ++pruneCount;
+    background.execute(() -> {
+      SchemaHistory pruned = unpruned.pruneThrough(floorIndex);
+      long prunedBytes = HistorySize.estimateBytes(pruned, archive);
+      loop.execute(() -> {
+        if (sequence == pruneCount) {
+          addHistoryBytes(prunedBytes - unprunedBytes);
+        }
+        if (history == unpruned) {
+          history = pruned;
+        }
+      });
+    });
+  }
+}

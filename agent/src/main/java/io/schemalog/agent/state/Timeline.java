@@ -1,0 +1,206 @@
+package io.schemalog.agent.state;
+
+import io.schemalog.catalog.DefinitionDictionary;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.VersionLookup;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The times of a shard's schema changes, and the changes that its history has pruned. It is an undo
+ * log: a pruned change keeps the versions that it replaced, so the oldest can be evicted without a
+ * baseline. Immutable; no operation but a lookup takes time in proportion to its size.
+ */
+public final class Timeline {
+  /** The time of a change that a checkpoint of a release before 0.3.0 covers. */
+  public static final long UNKNOWN_TIME = 0;
+
+  private static final long UNBOUNDED = Long.MAX_VALUE;
+
+  static final Timeline EMPTY = new Timeline(TreePMap.empty(), PrunedChanges.EMPTY, 0, null, 0);
+
+  /** The times of the changes after {@link #floorIndex}, by log index. */
+  private final PSortedMap<Long, Long> retainedTimes;
+
+  private final PrunedChanges pruned;
+  private final long floorIndex;
+  private final @Nullable LogPosition lastEvicted;
+
+  /** No change that is evicted or has {@link #UNKNOWN_TIME} is later than this. */
+  private final long completeSinceMillis;
+
+  private Timeline(
+      PSortedMap<Long, Long> retainedTimes,
+      PrunedChanges pruned,
+      long floorIndex,
+      @Nullable LogPosition lastEvicted,
+      long completeSinceMillis) {
+    this.retainedTimes = retainedTimes;
+    this.pruned = pruned;
+    this.floorIndex = floorIndex;
+    this.lastEvicted = lastEvicted;
+    this.completeSinceMillis = completeSinceMillis;
+  }
+
+  /** Returns the timeline of a checkpoint that has only {@code history}. */
+  static Timeline createWithoutTimes(SchemaHistory history) {
+    return new Timeline(
+        TreePMap.empty(),
+        PrunedChanges.EMPTY,
+        history.oldestIndex(),
+        history.findLastPrunedPosition(),
+        UNBOUNDED);
+  }
+
+  /** Returns the latest change that is no longer kept, or null if all are. */
+  public @Nullable LogPosition findLastEvicted() {
+    return lastEvicted;
+  }
+
+  /** Estimates the heap of the pruned changes. */
+  long getSizeBytes() {
+    return pruned.sizeBytes();
+  }
+
+  /** Records the time of the change at {@code index}. */
+  Timeline addChange(long index, long timeMillis) {
+    return new Timeline(
+        retainedTimes.plus(index, timeMillis),
+        pruned,
+        floorIndex,
+        lastEvicted,
+        completeSinceMillis);
+  }
+
+  /** Records that every change so far was logged by {@code timeMillis}. */
+  Timeline boundUnknownTimes(long timeMillis) {
+    return completeSinceMillis != UNBOUNDED
+        ? this
+        : new Timeline(retainedTimes, pruned, floorIndex, lastEvicted, timeMillis);
+  }
+
+  /**
+   * Takes over the changes through {@code index} before {@code history} is pruned there, and evicts
+   * the oldest beyond {@code maxBytes}.
+   */
+  Timeline pruneThrough(SchemaHistory history, long index, long maxBytes) {
+    PSortedMap<Long, Long> times = retainedTimes;
+    PrunedChanges changes = pruned;
+    for (SavedChange change : history.getChangesAfter(floorIndex)) {
+      if (change.index() > index) {
+        break;
+      }
+      changes = changes.add(addTime(change));
+      times = times.minus(change.index());
+    }
+    LogPosition evicted = lastEvicted;
+    long sinceMillis = completeSinceMillis;
+    while (changes.sizeBytes() > maxBytes) {
+      TimedChange oldest = changes.getOldest();
+      evicted = oldest.position();
+      sinceMillis = Math.max(sinceMillis, oldest.timeMillis());
+      changes = changes.removeOldest();
+    }
+    return new Timeline(times, changes, index, evicted, sinceMillis);
+  }
+
+  /** Returns the pruned and the retained changes after {@code index}, oldest first. */
+  public Iterable<TimedChange> getChangesAfter(SchemaHistory history, long index) {
+    return () ->
+        Stream.concat(
+                pruned.byIndex().tailMap(index, false).values().stream(),
+                history.getChangesAfter(Math.max(index, floorIndex)).stream().map(this::addTime))
+            .iterator();
+  }
+
+  /**
+   * Returns the version of {@code table} after the last change at or before {@code timeMillis}, or
+   * {@link VersionLookup.Pruned} if the changes around that time are not known.
+   *
+   * @param logTimes gives the time of an entry that is still in the log, or {@link #UNKNOWN_TIME}
+   */
+  public VersionLookup findVersion(
+      SchemaHistory history, String table, long timeMillis, LongUnaryOperator logTimes) {
+    boolean isCertain = timeMillis >= completeSinceMillis || lastEvicted == null;
+    TableVersion version = history.findCurrent(table);
+    for (TimedChange change : getChangesAfter(history, 0)) {
+      TimedChange.Table touched = change.findTable(table);
+      long changeMillis = change.timeMillis();
+      if (changeMillis == UNKNOWN_TIME) {
+        if (touched == null || timeMillis >= completeSinceMillis) {
+          continue;
+        }
+        changeMillis = logTimes.applyAsLong(change.position().index());
+        if (changeMillis == UNKNOWN_TIME) {
+          isCertain = false;
+          continue;
+        }
+      }
+      if (changeMillis <= timeMillis) {
+        isCertain = true;
+      } else if (touched != null) {
+        version = touched.before();
+        break;
+      }
+    }
+    if (!isCertain) {
+      return new VersionLookup.Pruned(floorIndex);
+    }
+    return version == null ? new VersionLookup.Absent() : new VersionLookup.Found(version);
+  }
+
+  /** Runs {@code afterChange}, which may drain {@code writer}, after each pruned change. */
+  void encode(ByteWriter writer, Runnable afterChange) {
+    writer.writeList(
+        retainedTimes.entrySet(),
+        (entry, _) -> {
+          writer.writeVarLong(entry.getKey());
+          writer.writeVarLong(entry.getValue());
+        });
+    DefinitionDictionary dictionary = new DefinitionDictionary();
+    writer.writeList(
+        pruned.byIndex().values(),
+        (change, _) -> {
+          change.encode(dictionary, writer);
+          afterChange.run();
+        });
+    writer.writeVarLong(floorIndex);
+    writer.writeNullable(lastEvicted, LogPosition::encode);
+    writer.writeVarLong(completeSinceMillis);
+  }
+
+  static Timeline decode(ByteReader reader) {
+    PSortedMap<Long, Long> times = TreePMap.empty();
+    for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+      times = times.plus(reader.readVarLong(), reader.readVarLong());
+    }
+    DefinitionDictionary dictionary = new DefinitionDictionary();
+    PrunedChanges changes = PrunedChanges.EMPTY;
+    for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+      TimedChange change = TimedChange.decode(dictionary, reader);
+      if (changes.byIndex().containsKey(change.position().index())) {
+        throw new MalformedDataException("the timeline has two changes at " + change.position());
+      }
+      changes = changes.add(change);
+    }
+    return new Timeline(
+        times,
+        changes,
+        reader.readVarLong(),
+        reader.readNullable(LogPosition::decode),
+        reader.readVarLong());
+  }
+
+  private TimedChange addTime(SavedChange change) {
+    return TimedChange.of(change, retainedTimes.getOrDefault(change.index(), UNKNOWN_TIME));
+  }
+}

@@ -1,0 +1,279 @@
+package io.schemalog.agent.stream;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.control.ReaderLag;
+import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.protocol.stream.LogMark;
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.stream.StreamMessage.Clock;
+import io.schemalog.protocol.stream.StreamMessage.Credit;
+import io.schemalog.protocol.stream.StreamMessage.Definitions;
+import io.schemalog.protocol.stream.StreamMessage.FetchDefinitions;
+import io.schemalog.protocol.stream.StreamMessage.Foreign;
+import io.schemalog.protocol.stream.StreamMessage.Locate;
+import io.schemalog.protocol.stream.StreamMessage.Located;
+import io.schemalog.protocol.stream.StreamMessage.Origin;
+import io.schemalog.protocol.stream.StreamMessage.Pruned;
+import io.schemalog.protocol.stream.StreamMessage.ReadClock;
+import io.schemalog.protocol.stream.StreamMessage.Subscribe;
+import io.schemalog.protocol.stream.StreamMessage.Unavailable;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.replication.LogReader;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reader's connection: decides whether this server can answer its request, and which refusal is
+ * certain. Owned by the event loop.
+ *
+ * <p>Applied entries and the prune floor are committed, so any server can prove that a term is
+ * wrong or a position pruned. That an index lies beyond the log, only a confirmed primary can.
+ */
+final class StreamSession {
+  /** A replica learns of a commit within tens of milliseconds, so it waits briefly for one. */
+  private static final int MAX_APPLY_WAITS = 25;
+
+  private static final Duration APPLY_WAIT = Duration.ofMillis(20);
+
+  // How long a reader may be silent. A paused process stays subscribed for long, so that its lag is
+  // reported, unless it pins a snapshot. A request whose disk read hangs ends soon.
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration SNAPSHOT_SILENCE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofHours(1);
+
+  /** The reader asks again for the definitions that a response leaves out. */
+  private static final int MAX_DEFINITIONS_BYTES = 64 << 10;
+
+  private final StreamContext context;
+  private final StreamSource source;
+  private final ReaderChannel channel;
+  private @Nullable Subscription subscription;
+  private final Consumer<ReaderRecord> readerListener;
+  private boolean requested;
+  private int silentTicks;
+
+  StreamSession(
+      StreamContext context,
+      Connection<StreamMessage> connection,
+      Consumer<ReaderRecord> readerListener) {
+    this.context = context;
+    this.readerListener = readerListener;
+    this.source = context.source();
+    this.channel = new ReaderChannel(connection, context.sendBuffers());
+  }
+
+  void onMessage(StreamMessage message) {
+    silentTicks = 0;
+    if (channel.isClosed()) {
+      return;
+    }
+    switch (message) {
+      case ReadClock _ when !requested -> sendClock();
+      case Locate locate when !requested -> {
+        requested = true;
+        confirmLeadership(() -> locate(locate.timeMillis()));
+      }
+      case Subscribe request when !requested -> {
+        requested = true;
+        channel.raiseCreditLimit(request.creditLimit());
+        admit(request, 0);
+      }
+      case Credit credit -> {
+        channel.raiseCreditLimit(credit.limit());
+        if (subscription != null) {
+          subscription.onCredit(credit);
+        }
+      }
+      case FetchDefinitions fetch -> sendDefinitions(fetch.fingerprints());
+      default -> decline("unexpected " + message.getClass().getSimpleName());
+    }
+  }
+
+  void onWritable() {
+    channel.onWritable();
+    if (subscription != null) {
+      subscription.resume();
+    }
+  }
+
+  void onTick() {
+    Duration timeout =
+        subscription == null
+            ? REQUEST_TIMEOUT
+            : subscription.holdsSnapshot() ? SNAPSHOT_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
+    if (StreamService.TICK_INTERVAL.multipliedBy(++silentTicks).compareTo(timeout) > 0) {
+      decline("no request for " + timeout.toSeconds() + " s");
+    }
+    if (subscription != null) {
+      subscription.onTick();
+    }
+    channel.onTick();
+  }
+
+  void onClosed() {
+    channel.close();
+    if (subscription != null) {
+      subscription.close();
+      subscription.findRecord().ifPresent(readerListener);
+    }
+  }
+
+  void decline(String reason) {
+    channel.decline(reason);
+  }
+
+  Optional<ReaderLag> findStatus() {
+    return subscription == null || channel.isClosed()
+        ? Optional.empty()
+        : Optional.of(subscription.getStatus());
+  }
+
+  Optional<ReaderRecord> findRecord() {
+    return subscription == null ? Optional.empty() : subscription.findRecord();
+  }
+
+  private void sendClock() {
+    if (context.isPrimary()) {
+      channel.reply(new Clock(ChronoUnit.MICROS.between(Instant.EPOCH, source.getTime())));
+    } else {
+      decline("the server is not the primary");
+    }
+  }
+
+  private void locate(@Nullable Long timeMillis) {
+    record Result(long startIndex, LogMark end) {}
+    LogPosition end = source.getAppliedPosition();
+    LogPosition floor = source.getPruneFloor();
+    LogReader log = context.log().reader();
+    if (log.readableIndex() < end.index()) {
+      decline("the server is still copying the log");
+    } else if (timeMillis == null) {
+      context
+          .reads()
+          .submit(
+              channel,
+              () -> context.readMark(end, floor),
+              mark -> channel.finish(new Located(end, mark)));
+    } else {
+      context
+          .reads()
+          .submit(
+              channel,
+              () ->
+                  new Result(
+                      Math.min(end.index(), log.findLastIndexBefore(timeMillis)),
+                      context.readMark(end, floor)),
+              result -> finishLocate(result.startIndex(), result.end()));
+    }
+  }
+
+  private void finishLocate(long index, LogMark end) {
+    // The base entry is deleted, so nothing shows that it was logged before the requested time.
+    boolean atBase = index > 0 && index <= context.log().reader().baseIndex();
+    LogPosition start = context.findPosition(index);
+    if (atBase || index < source.getPruneFloor().index()) {
+      channel.finish(new Pruned(source.getPruneFloor()));
+    } else if (start == null) {
+      decline("the server does not store entry " + index);
+    } else {
+      channel.finish(new Located(start, end));
+    }
+  }
+
+  private void admit(Subscribe request, int applyWaitCount) {
+    if (channel.isClosed()) {
+      return;
+    }
+    String staleness = context.findStaleness();
+    LogPosition position =
+        request.origin() == Origin.EARLIEST ? source.getPruneFloor() : request.mark().position();
+    LogPosition applied = source.getAppliedPosition();
+    if (staleness != null) {
+      decline(staleness);
+    } else if (context.isFallback() && !request.acceptsFallback()) {
+      channel.finish(new Unavailable("the server is not the stream replica", true));
+    } else if (position.shard() != applied.shard()) {
+      decline("the server belongs to shard " + applied.shard());
+    } else if (position.index() <= applied.index()) {
+      start(request, request.origin() == Origin.SNAPSHOT ? applied : position);
+    } else if (context.isPrimary()) {
+      confirmLeadership(() -> admitOnConfirmedPrimary(request));
+    } else if (applyWaitCount < MAX_APPLY_WAITS) {
+      context.loop().schedule(APPLY_WAIT, () -> admit(request, applyWaitCount + 1));
+    } else {
+      decline("the replica has applied only " + applied);
+    }
+  }
+
+  private void admitOnConfirmedPrimary(Subscribe request) {
+    LogPosition end = source.getAppliedPosition();
+    if (request.mark().position().index() > end.index()) {
+      channel.finish(new Foreign("the log ends at " + end));
+    } else {
+      admit(request, 0);
+    }
+  }
+
+  private void start(Subscribe request, LogPosition position) {
+    LogPosition stored = context.findPosition(position.index());
+    if (position.index() < source.getPruneFloor().index()) {
+      channel.finish(new Pruned(source.getPruneFloor()));
+    } else if (stored == null) {
+      decline("the server does not store entry " + position.index());
+    } else if (!stored.equals(position)) {
+      channel.finish(new Foreign("the entry at that index is " + stored));
+    } else {
+      Subscription admitted = new Subscription(context, channel, request, position);
+      if (admitted.tryReserveMemory()) {
+        subscription = admitted;
+        admitted.start(readerListener);
+      } else {
+        decline("the filters and snapshots of other readers hold the server's memory");
+      }
+    }
+  }
+
+  private void sendDefinitions(List<Fingerprint> fingerprints) {
+    List<TableDefinition> definitions = new ArrayList<>();
+    ByteWriter encoded = new ByteWriter();
+    for (Fingerprint fingerprint : fingerprints) {
+      TableDefinition definition = source.getHistory().findDefinition(fingerprint);
+      if (definition == null) {
+        // Pruned since the batch was sent. Subscribing again gives the reader the exact refusal.
+        decline("definition " + fingerprint + " is not retained");
+        return;
+      }
+      definitions.add(definition);
+      definition.encode(encoded);
+      if (encoded.size() > MAX_DEFINITIONS_BYTES) {
+        break;
+      }
+    }
+    channel.reply(new Definitions(definitions));
+  }
+
+  private void confirmLeadership(Runnable continuation) {
+    if (!context.isPrimary()) {
+      decline("the server is not the primary");
+      return;
+    }
+    context
+        .log()
+        .confirmLeadership(confirmed -> {
+          if (confirmed) {
+            continuation.run();
+          } else {
+            decline("the server is no longer the primary");
+          }
+        });
+  }
+}

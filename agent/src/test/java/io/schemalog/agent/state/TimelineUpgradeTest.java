@@ -1,0 +1,55 @@
+package io.schemalog.agent.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.VersionLookup;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlRules;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Lookups by time after a checkpoint of a release that stored no times. */
+final class TimelineUpgradeTest {
+  private final SchemaHistory history =
+      applyDdl(
+          applyDdl(SchemaHistory.empty(0), "CREATE TABLE item (id INT PRIMARY KEY)", 1),
+          "ALTER TABLE item ADD a INT",
+          2);
+
+  @Test
+  void readsTimesFromLogWhileItHasThem() {
+    Timeline timeline = Timeline.createWithoutTimes(history).boundUnknownTimes(900);
+    assertThat(timeline.findVersion(history, "item", 50, index -> 100 * index))
+        .isInstanceOf(VersionLookup.Absent.class);
+    assertThat(timeline.findVersion(history, "item", 150, index -> 100 * index))
+        .isEqualTo(history.findVersion("item", 1));
+    assertThat(timeline.findVersion(history, "item", 150, _ -> Timeline.UNKNOWN_TIME))
+        .isInstanceOf(VersionLookup.Pruned.class);
+    assertThat(timeline.findVersion(history, "item", 900, _ -> Timeline.UNKNOWN_TIME))
+        .isEqualTo(history.findVersion("item", 2));
+  }
+
+  @Test
+  void refusesPeriodThatEarlierReleasePruned() {
+    SchemaHistory pruned = history.pruneThrough(2);
+    Timeline timeline = Timeline.createWithoutTimes(pruned).boundUnknownTimes(900);
+    assertThat(timeline.findLastEvicted()).isEqualTo(history.schemaPosition());
+    assertThat(timeline.findVersion(pruned, "item", 150, _ -> Timeline.UNKNOWN_TIME))
+        .isInstanceOf(VersionLookup.Pruned.class);
+    assertThat(timeline.findVersion(pruned, "item", 900, _ -> Timeline.UNKNOWN_TIME))
+        .isEqualTo(history.findVersion("item", 2));
+  }
+
+  private static SchemaHistory applyDdl(SchemaHistory history, String ddl, long index) {
+    List<TableChange> tables =
+        DdlResolver.parse(ddl, DdlRules.forCluster(1))
+            .resolve(history.getVersionsAt(history.knownIndex()), Instant.EPOCH);
+    return history.apply(
+        new SchemaChange("change" + index, ddl, null, tables), new LogPosition(0, 1, index));
+  }
+}

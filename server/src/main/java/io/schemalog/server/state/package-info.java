@@ -1,5 +1,0 @@
-/** The replicated state of a shard: what applying the committed log yields on every server. */
-@NullMarked
-package io.schemalog.server.state;
-
-import org.jspecify.annotations.NullMarked;

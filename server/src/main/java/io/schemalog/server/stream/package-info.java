@@ -1,5 +1,0 @@
-/** Serves change streams from the applied tail of the log, the retained log and row snapshots. */
-@NullMarked
-package io.schemalog.server.stream;
-
-import org.jspecify.annotations.NullMarked;
