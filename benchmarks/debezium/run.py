@@ -134,7 +134,7 @@ def create_history(connections, cluster, debezium, state, table_count):
             consumer.wait()
     history_bytes = (state / "history").stat().st_size - history_bytes
     print(f"Debezium: {history_bytes // table_count} bytes of history for each change")
-    cluster.run_command("stream", "--until", "now", "--checkpoint", state / "checkpoint")
+    cluster.run_command("stream", "--until", "now", "--ack-on-write", "--checkpoint", state / "checkpoint")
 
 
 def has_binlog_reader(connection):
@@ -156,7 +156,7 @@ def compare(directory, options):
         create_history(connections, cluster, debezium, state, options.tables)
         execute_on_all(connections, create_backlog(options.rows))
         copy = directory / "copy"
-        stream = cluster.create_command("stream", "--checkpoint", copy / "checkpoint")
+        stream = cluster.create_command("stream", "--ack-on-write", "--checkpoint", copy / "checkpoint")
         consumers = {
             "Debezium": ([*debezium, copy], [mysql_pid]),
             "Schemalog": (stream, cluster.get_server_pids()),

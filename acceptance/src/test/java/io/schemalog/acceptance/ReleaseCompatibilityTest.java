@@ -45,7 +45,13 @@ class ReleaseCompatibilityTest {
           Files.copy(release.resolve("stream-checkpoint.json"), temporary.resolve("reader.json"));
       String events =
           cluster
-              .runCommand("stream", "--until", "now", "--checkpoint", checkpoint.toString())
+              .runCommand(
+                  "stream",
+                  "--until",
+                  "now",
+                  "--ack-on-write",
+                  "--checkpoint",
+                  checkpoint.toString())
               .requireSuccess();
       assertSameObjects(events, release.resolve("expected-events.jsonl"));
 

@@ -1,21 +1,23 @@
 package io.schemalog.cli;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.cli.stream.CatchUpReporter;
+import io.schemalog.cli.stream.CheckpointFile;
+import io.schemalog.cli.stream.CommandSink;
+import io.schemalog.cli.stream.EventSink;
+import io.schemalog.cli.stream.StandardOutputSink;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderRecord;
-import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
-import io.schemalog.stream.json.JsonEventWriter;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,11 +36,10 @@ import picocli.CommandLine.Option;
     footer = {
       "%nExit status 3 means that the position is pruned, and 4 that it is not from this cluster's"
           + " log. Recover from either with --from snapshot and a new checkpoint file.",
-      "%nExample:%n  schemalog stream --from snapshot --tables 'invoice*' --checkpoint billing.json"
+      "%nExample:%n  schemalog stream --from snapshot --tables 'invoice*' --checkpoint billing.json >> events.jsonl"
     })
 final class StreamCommand implements Callable<Integer> {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-  private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(500);
 
   private enum End {
     NOW
@@ -87,6 +88,21 @@ final class StreamCommand implements Callable<Integer> {
   private @Nullable Path checkpointFile;
 
   @Option(
+      names = "--exec",
+      paramLabel = "COMMAND",
+      description =
+          "Writes the events to this shell command, which prints how many lines it has stored so"
+              + " far. The checkpoint covers only those.")
+  private @Nullable String command;
+
+  @Option(
+      names = "--ack-on-write",
+      description =
+          "Lets the checkpoint cover events once they are in a pipe, where a consumer that exits"
+              + " loses them.")
+  private boolean acknowledgesOnWrite;
+
+  @Option(
       names = "--name",
       paramLabel = "NAME",
       description =
@@ -119,49 +135,59 @@ final class StreamCommand implements Callable<Integer> {
     return exitStatus;
   }
 
-  /** After a failed write the checkpoint stays behind, since it would cover unwritten events. */
   private void copyEvents(ChangeStreamReader reader, GracefulStop stop)
       throws IOException, StreamRefusedException, InterruptedException {
-    JsonEventWriter writer = new JsonEventWriter(new FileOutputStream(FileDescriptor.out));
-    Checkpoint saved = reader.getCheckpoint();
-    String shardsDescription = describeShards(saved);
-    // Without this file a crash would move the start of now, and hide an interrupted snapshot.
-    if ((from.equals("now") || from.equals("snapshot"))
-        && checkpointFile != null
-        && !Files.exists(checkpointFile)) {
-      saveCheckpoint(reader);
-    }
-    Deadline nextSave = Deadline.after(Duration.ZERO);
+    Checkpoint start = reader.getCheckpoint();
+    String shardsDescription = describeShards(start);
+    CheckpointFile file = checkpointFile == null ? null : new CheckpointFile(checkpointFile, start);
+    EventSink sink =
+        command != null && file != null
+            ? new CommandSink(command, file, start)
+            : new StandardOutputSink(file);
+    CatchUpReporter reporter = new CatchUpReporter();
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    boolean isComplete = false;
     try {
-      while (!reader.isFinished() && !stop.isRequested()) {
-        List<ChangeEvent> events = reader.poll(POLL_TIMEOUT);
-        writer.write(events);
-        events.forEach(event -> reportSignal(event, shardsDescription));
-        if (nextSave.hasPassed() && !reader.getCheckpoint().equals(saved)) {
-          saved = saveCheckpoint(reader);
-          nextSave = Deadline.after(CHECKPOINT_INTERVAL);
+      do {
+        for (ChangeEvent.ChangePassed passed :
+            reader.pollInParallel(POLL_TIMEOUT, threadCount, batch -> writeBatch(batch, sink))) {
+          System.err.println("change " + passed.changeId() + " has passed on " + shardsDescription);
         }
-      }
-    } catch (StreamRefusedException e) {
-      // A refused --from must not leave a file behind, which would win over the next --from.
-      if (!reader.getCheckpoint().equals(saved)) {
-        saveCheckpoint(reader);
-      }
-      throw e;
+        reporter.reportIfDue(reader);
+      } while (!reader.isFinished() && !stop.isRequested() && sink.afterPoll(reader));
+      isComplete = !stop.isRequested();
+    } finally {
+      sink.finish(reader, isComplete);
     }
-    saveCheckpoint(reader);
   }
 
-  private Checkpoint saveCheckpoint(ChangeStreamReader reader) throws IOException {
-    Checkpoint checkpoint = reader.getCheckpoint();
-    if (checkpointFile != null) {
-      // Otherwise a power loss could keep the checkpoint and lose the events that it covers.
-      if (Files.isRegularFile(Path.of("/dev/stdout"))) {
-        FileDescriptor.out.sync();
-      }
-      checkpoint.write(checkpointFile);
+  private static void writeBatch(EventBatch batch, EventSink sink) {
+    try {
+      sink.write(batch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
     }
-    return checkpoint;
+    // A snapshot's markers are batches of their own.
+    if (batch.events().size() == 1) {
+      reportSnapshot(batch.events().getFirst());
+    }
+  }
+
+  private void checkDestination() throws IOException {
+    if (checkpointFile == null && (command != null || acknowledgesOnWrite)) {
+      throw new IllegalArgumentException("--exec and --ack-on-write need --checkpoint");
+    }
+    if (command != null && acknowledgesOnWrite) {
+      throw new IllegalArgumentException("--exec and --ack-on-write exclude each other");
+    }
+    if (checkpointFile != null
+        && command == null
+        && !acknowledgesOnWrite
+        && StandardOutputSink.isPipe()) {
+      throw new IllegalArgumentException(
+          "--checkpoint on a pipe would skip the events that the consumer has not stored when it"
+              + " exits. Run the consumer with --exec COMMAND, or accept that loss with --ack-on-write");
+    }
   }
 
   private String describeShards(Checkpoint start) {
@@ -172,7 +198,7 @@ final class StreamCommand implements Callable<Integer> {
     return (readShards.size() == 1 ? "shard " : "shards ") + ShardRanges.format(readShards);
   }
 
-  private static void reportSignal(ChangeEvent event, String shardsDescription) {
+  private static void reportSnapshot(ChangeEvent event) {
     switch (event) {
       case ChangeEvent.SnapshotStarted(LogPosition position, boolean restarted) ->
           System.err.printf(
@@ -183,13 +209,12 @@ final class StreamCommand implements Callable<Integer> {
               position);
       case ChangeEvent.SnapshotCompleted(LogPosition position) ->
           System.err.printf("shard %d: snapshot completed at %s%n", position.shard(), position);
-      case ChangeEvent.ChangePassed passed ->
-          System.err.println("change " + passed.changeId() + " has passed on " + shardsDescription);
-      case ChangeEvent.RowChanged _, ChangeEvent.SchemaChanged _ -> {}
+      default -> {}
     }
   }
 
   private ReaderOptions createOptions() throws IOException {
+    checkDestination();
     ReaderOptions options =
         new ReaderOptions(name)
             .untilNow(until == End.NOW)
@@ -214,19 +239,7 @@ final class StreamCommand implements Callable<Integer> {
     if (tables != null) {
       options.tables(tables);
     }
-    return checkpointFile == null ? options : options.resume(readCheckpoint(checkpointFile));
-  }
-
-  private static @Nullable Checkpoint readCheckpoint(Path file) throws IOException {
-    Path directory = file.toAbsolutePath().getParent();
-    if (directory == null || !Files.isDirectory(directory) || !Files.isWritable(directory)) {
-      throw new IOException("--checkpoint " + file + " is not in a writable directory");
-    }
-    Checkpoint checkpoint = Checkpoint.readIfExists(file);
-    if (checkpoint != null) {
-      System.err.println("resuming from " + file);
-    }
-    return checkpoint;
+    return checkpointFile == null ? options : options.resume(CheckpointFile.read(checkpointFile));
   }
 
   private static Instant parseTime(String text) {

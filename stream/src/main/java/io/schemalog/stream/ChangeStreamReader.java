@@ -11,8 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,32 +33,49 @@ import org.jspecify.annotations.Nullable;
  * }
  * }
  *
- * <p>One thread at a time may use a reader. An event loop receives in the background, up to {@link
+ * <p>One thread at a time may use a reader. Event loops receive in the background, up to {@link
  * ReaderOptions#bufferBytes}; beyond that the servers wait for {@link #poll}.
  */
 public final class ChangeStreamReader implements AutoCloseable {
   /** A poll stops adding batches once it has this many encoded bytes. */
   private static final int MAX_POLL_BYTES = 256 << 10;
 
-  /** Bounded by the shards' receive windows. */
-  private final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
+  /** One event loop receives and decompresses as fast as the servers of this many shards send. */
+  private static final int MIN_SHARDS_PER_LOOP = 4;
 
+  private static final ExecutorService WORKERS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("stream-worker-", 0).factory());
+
+  private final BlockingQueue<DeliveryQueue> readyQueues = new LinkedBlockingQueue<>();
+
+  /** Guarded by itself during {@link #pollInParallel}. */
   private final ConsumedState consumed;
-  private final ShardReaderGroup shardReaders;
-  private @Nullable NettyEventLoop ownedLoop;
-  private int unfinishedShardCount;
-  private Delivery.@Nullable Failure failure;
 
-  private ChangeStreamReader(EventLoop loop, Checkpoint start, ReaderOptions options) {
+  private final List<ShardReaderGroup> groups = new ArrayList<>();
+  private final List<NettyEventLoop> ownedLoops = new ArrayList<>();
+  private final List<ShardProgress> shardProgress = new ArrayList<>();
+  private final ProgressEstimator estimator = new ProgressEstimator();
+  private final AtomicInteger unfinishedShardCount = new AtomicInteger();
+  private volatile Delivery.@Nullable Failure failure;
+
+  private ChangeStreamReader(
+      List<? extends EventLoop> loops, Checkpoint start, ReaderOptions options) {
     consumed = new ConsumedState(start);
-    unfinishedShardCount = start.shards().size();
-    shardReaders =
-        new ShardReaderGroup(
-            loop, start, options.resolveSubscription(unfinishedShardCount), deliveries::add);
+    ReaderOptions.Subscription subscription = options.resolveSubscription(start.shards().size());
+    EventDecoder decoder = new EventDecoder(subscription.filter());
+    loops.forEach(loop -> groups.add(new ShardReaderGroup(loop, subscription, decoder)));
+    start
+        .shards()
+        .forEach((shard, from) -> {
+          ShardReaderGroup group =
+              groups.get(unfinishedShardCount.getAndIncrement() % groups.size());
+          shardProgress.add(group.addShard(shard, from, new DeliveryQueue(readyQueues)));
+        });
   }
 
   /**
-   * Opens a reader with a thread of its own, without waiting for any server. {@code
+   * Opens a reader with threads of its own, without waiting for any server. {@code
    * clusterDirectory} needs only the cluster file, the stream secret and, with TLS, the authority's
    * certificate.
    *
@@ -64,19 +85,29 @@ public final class ChangeStreamReader implements AutoCloseable {
       throws ForeignPositionException {
     ClusterDirectory directory = ClusterDirectory.open(clusterDirectory);
     Checkpoint start = options.resolveStart(directory.config());
-    NettyEventLoop loop = NettyEventLoop.start(directory, Credential.STREAM, "stream-reader");
-    ChangeStreamReader reader = new ChangeStreamReader(loop, start, options);
-    loop.setFailureHandler(cause -> reader.deliveries.add(new Delivery.Failed(cause)));
-    reader.ownedLoop = loop;
-    reader.shardReaders.start();
+    int loopCount =
+        Math.min(
+            Math.ceilDiv(start.shards().size(), MIN_SHARDS_PER_LOOP),
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+    List<NettyEventLoop> loops = new ArrayList<>();
+    while (loops.size() < loopCount) {
+      loops.add(NettyEventLoop.start(directory, Credential.STREAM, "stream-reader"));
+    }
+    ChangeStreamReader reader = new ChangeStreamReader(loops, start, options);
+    DeliveryQueue failures = new DeliveryQueue(reader.readyQueues);
+    loops.forEach(
+        loop -> loop.setFailureHandler(cause -> failures.add(new Delivery.Failed(cause))));
+    reader.ownedLoops.addAll(loops);
+    reader.groups.forEach(ShardReaderGroup::start);
     return reader;
   }
 
   /** Opens a reader on {@code loop}, which readers may share and which the caller closes. */
   public static ChangeStreamReader open(EventLoop loop, ClusterConfig config, ReaderOptions options)
       throws ForeignPositionException {
-    ChangeStreamReader reader = new ChangeStreamReader(loop, options.resolveStart(config), options);
-    reader.shardReaders.start();
+    ChangeStreamReader reader =
+        new ChangeStreamReader(List.of(loop), options.resolveStart(config), options);
+    reader.groups.forEach(ShardReaderGroup::start);
     return reader;
   }
 
@@ -94,55 +125,135 @@ public final class ChangeStreamReader implements AutoCloseable {
       throws StreamRefusedException, InterruptedException {
     List<ChangeEvent> events = new ArrayList<>();
     long polledBytes = 0;
-    Delivery delivery =
-        failure != null || isFinished()
-            ? null
-            : deliveries.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    while (delivery != null) {
-      switch (delivery) {
-        case Delivery.Events batch -> {
-          consumed.consume(batch, events);
-          batch.window().release(batch.cost());
-          polledBytes += batch.cost();
-        }
-        case Delivery.StartTime start -> consumed.setStartTime(start.serverTime());
-        case Delivery.Finished _ -> unfinishedShardCount--;
-        case Delivery.Failure shardFailure -> failure = shardFailure;
-      }
-      delivery = failure == null && polledBytes < MAX_POLL_BYTES ? deliveries.poll() : null;
+    DeliveryQueue queue = awaitReadyQueue(timeout);
+    while (queue != null) {
+      polledBytes += handleDelivery(queue, batch -> consumed.consume(batch, events::add));
+      queue = failure == null && polledBytes < MAX_POLL_BYTES ? readyQueues.poll() : null;
     }
-    if (failure == null || !events.isEmpty()) {
-      return events;
+    if (events.isEmpty()) {
+      throwIfFailed();
     }
-    switch (failure) {
-      case Delivery.Refused refused -> throw refused.exception();
-      case Delivery.InvalidStart invalid -> throw invalid.exception();
-      case Delivery.Failed failed ->
-          throw new IllegalStateException(failed.cause().getMessage(), failed.cause());
-    }
+    return events;
   }
 
   /**
-   * Returns the checkpoint that covers exactly what {@link #poll} has returned. Store it only
-   * after, or atomically with, the effects of those events. Costs O(shards).
+   * Like {@link #poll}, but decodes the events and passes them to {@code handler} on up to {@code
+   * threadCount} threads. Batches of one shard are handled one at a time, in order. It returns once
+   * no call of {@code handler} is running, and starts none after about 100 ms.
+   *
+   * @return the changes that have passed with these events, which {@code handler} does not receive
+   * @throws IllegalStateException also with what {@code handler} has thrown as its cause. The
+   *     checkpoint then covers the batches that were handled, and the reader cannot continue.
+   */
+  public List<ChangeEvent.ChangePassed> pollInParallel(
+      Duration timeout, int threadCount, Consumer<EventBatch> handler)
+      throws StreamRefusedException, InterruptedException {
+    if (threadCount < 1) {
+      throw new IllegalArgumentException("threadCount must be positive: " + threadCount);
+    }
+    List<ChangeEvent.ChangePassed> signals = new ArrayList<>();
+    Consumer<EventBatch> consumer =
+        handler.andThen(batch -> {
+          synchronized (consumed) {
+            consumed.consume(
+                batch,
+                event -> {
+                  if (event instanceof ChangeEvent.ChangePassed signal) {
+                    signals.add(signal);
+                  }
+                });
+          }
+        });
+    DeliveryQueue first = awaitReadyQueue(timeout);
+    if (first != null) {
+      new ParallelDrain(
+              readyQueues,
+              WORKERS,
+              threadCount,
+              queue -> {
+                handleDelivery(queue, consumer);
+                return failure == null;
+              })
+          .run(first);
+    }
+    if (signals.isEmpty() || failure instanceof Delivery.Failed) {
+      throwIfFailed();
+    }
+    return signals;
+  }
+
+  /**
+   * Returns the checkpoint that covers exactly what has been polled. Store it only after, or
+   * atomically with, the effects of those events. Costs O(shards).
    */
   public Checkpoint getCheckpoint() {
     return consumed.toCheckpoint();
   }
 
+  /** Returns how far the reader is behind. Costs O(shards). */
+  public CatchUpProgress getProgress() {
+    return estimator.estimate(shardProgress);
+  }
+
   /** Returns whether every shard has reached the end set by {@link ReaderOptions#untilNow}. */
   public boolean isFinished() {
-    return unfinishedShardCount == 0;
+    return unfinishedShardCount.get() == 0;
   }
 
   @Override
   public void close() {
-    CompletableFuture<Void> stopped = shardReaders.close();
-    if (ownedLoop != null) {
-      stopped.join();
-      ownedLoop.close();
-      ownedLoop = null;
+    List<CompletableFuture<Void>> stops = groups.stream().map(ShardReaderGroup::close).toList();
+    if (!ownedLoops.isEmpty()) {
+      stops.forEach(CompletableFuture::join);
+      ownedLoops.forEach(NettyEventLoop::close);
+      ownedLoops.clear();
     }
     failure = new Delivery.Failed(new IllegalStateException("the reader is closed"));
+  }
+
+  private @Nullable DeliveryQueue awaitReadyQueue(Duration timeout) throws InterruptedException {
+    return failure != null || isFinished()
+        ? null
+        : readyQueues.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Handles the next delivery of the claimed {@code queue}, and returns its encoded size. */
+  private int handleDelivery(DeliveryQueue queue, Consumer<EventBatch> consumer) {
+    int cost = 0;
+    try {
+      switch (queue.remove()) {
+        case Delivery.Events events -> {
+          EventBatch batch = events.decoder().get();
+          consumer.accept(batch);
+          if (batch.next() instanceof StartPoint.After after) {
+            events.window().progress.setPolledIndex(after.position().index());
+          }
+          cost = events.cost();
+          events.window().release(cost);
+        }
+        case Delivery.StartTime start -> {
+          synchronized (consumed) {
+            consumed.setStartTime(start.serverTime());
+          }
+        }
+        case Delivery.Finished _ -> unfinishedShardCount.decrementAndGet();
+        case Delivery.Failure shardFailure -> failure = shardFailure;
+      }
+      queue.release();
+    } catch (Throwable e) {
+      // The queue stays claimed, so that no later batch of its shard is handled.
+      failure = new Delivery.Failed(e);
+    }
+    return cost;
+  }
+
+  private void throwIfFailed() throws StreamRefusedException {
+    switch (failure) {
+      case null -> {}
+      case Delivery.Refused refused -> throw refused.exception();
+      case Delivery.InvalidStart invalid -> throw invalid.exception();
+      case Delivery.Failed failed ->
+          throw new IllegalStateException(failed.cause().getMessage(), failed.cause());
+    }
   }
 }

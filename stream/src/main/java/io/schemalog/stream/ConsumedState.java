@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The mutable form of a {@link Checkpoint}: what the consumer has taken. Owned by its thread. */
+/** The mutable form of a {@link Checkpoint}: what the consumer has taken. Not thread-safe. */
 final class ConsumedState {
   /** A cancelled rollout never completes, so the oldest pending changes are evicted. */
   static final int MAX_PENDING_CHANGES = 20_000;
@@ -27,24 +28,30 @@ final class ConsumedState {
     pendingChanges = new LinkedHashMap<>(start.pendingChanges());
   }
 
-  /**
-   * Records {@code delivery} as taken, and appends its events and their signals to {@code output}.
-   */
-  void consume(Delivery.Events delivery, List<ChangeEvent> output) {
-    for (ChangeEvent event : delivery.events()) {
-      output.add(event);
+  /** Records {@code batch} as taken, and passes its events and their signals to {@code output}. */
+  void consume(EventBatch batch, Consumer<ChangeEvent> output) {
+    for (ChangeEvent event : batch.events()) {
+      output.accept(event);
       if (event instanceof ChangeEvent.SchemaChanged change && change.rolloutId() != null) {
-        String rolloutId = defersRename(change) ? null : change.rolloutId();
-        markPassed(change.changeId(), rolloutId, change.position(), output);
+        markPassed(change.changeId(), findSignal(change), change.position(), output);
       }
     }
-    if (delivery.next() instanceof StartPoint.After after) {
-      delivery.window().setPolledIndex(after.position().index());
-      for (String changeId : delivery.passedChangeIds()) {
-        markPassed(changeId, null, after.position(), output);
+    advance(batch.shard(), batch.next(), batch.passedChangeIds(), null, output);
+  }
+
+  /** Moves {@code shard} to {@code next}, where it has passed {@code changeIds}. */
+  void advance(
+      int shard,
+      StartPoint next,
+      List<String> changeIds,
+      @Nullable String rolloutId,
+      Consumer<ChangeEvent> output) {
+    if (next instanceof StartPoint.After after) {
+      for (String changeId : changeIds) {
+        markPassed(changeId, rolloutId, after.position(), output);
       }
     }
-    shards.put(delivery.window().shard(), delivery.next());
+    shards.put(shard, next);
   }
 
   /** Records {@code serverTime} for the shards that have not answered yet. */
@@ -62,8 +69,11 @@ final class ConsumedState {
     return new Checkpoint(clusterId, shards, pendingChanges);
   }
 
-  /** Returns whether {@code change} is a step of a rename after which events keep the old name. */
-  private static boolean defersRename(ChangeEvent.SchemaChanged change) {
+  /**
+   * Returns the rollout id with which {@code change} is signalled as passed. A step of a rename has
+   * none if later events keep the old name.
+   */
+  static @Nullable String findSignal(ChangeEvent.SchemaChanged change) {
     for (TableOperation table : change.operations()) {
       if (table.before() == null || table.after() == null) {
         continue;
@@ -75,16 +85,19 @@ final class ConsumedState {
             && !column.alias().isOldName()
             && column.name().equals(previous.name())
             && (previous.alias() == null || !previous.lineage().equals(column.lineage()))) {
-          return true;
+          return null;
         }
       }
     }
-    return false;
+    return change.rolloutId();
   }
 
-  /** Appends no signal if {@code rolloutId} is null on every shard. */
+  /** Gives no signal if {@code rolloutId} is null on every shard. */
   private void markPassed(
-      String changeId, @Nullable String rolloutId, LogPosition position, List<ChangeEvent> output) {
+      String changeId,
+      @Nullable String rolloutId,
+      LogPosition position,
+      Consumer<ChangeEvent> output) {
     PartlyPassedChange previous =
         pendingChanges.getOrDefault(changeId, new PartlyPassedChange(null, BigInteger.ZERO));
     String knownRolloutId = rolloutId != null ? rolloutId : previous.rolloutId();
@@ -98,7 +111,7 @@ final class ConsumedState {
     }
     pendingChanges.remove(changeId);
     if (knownRolloutId != null) {
-      output.add(new ChangeEvent.ChangePassed(position, changeId, knownRolloutId));
+      output.accept(new ChangeEvent.ChangePassed(position, changeId, knownRolloutId));
     }
   }
 }

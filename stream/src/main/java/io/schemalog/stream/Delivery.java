@@ -1,24 +1,18 @@
 package io.schemalog.stream;
 
 import java.time.Instant;
-import java.util.List;
+import java.util.function.Supplier;
 
-/** What the event loop hands to the consumer's thread, in order within a shard. */
+/** What an event loop hands to the consumer, in order within a shard. */
 sealed interface Delivery {
   /**
    * Whole transactions of one shard.
    *
-   * @param next where the shard continues once these events are consumed
-   * @param passedChangeIds rollout statements that the shard has passed by starting after them
+   * @param decoder runs on a consumer's thread; until then the events stay encoded, which takes a
+   *     third of the memory and spares the garbage collector from copying their objects
    * @param cost the credit to return to {@code window}
    */
-  record Events(
-      ReceiveWindow window,
-      List<ChangeEvent> events,
-      StartPoint next,
-      List<String> passedChangeIds,
-      int cost)
-      implements Delivery {}
+  record Events(ReceiveWindow window, Supplier<EventBatch> decoder, int cost) implements Delivery {}
 
   /** A primary's clock showed {@code serverTime} at the reader's {@link StartPoint.Now}. */
   record StartTime(Instant serverTime) implements Delivery {}

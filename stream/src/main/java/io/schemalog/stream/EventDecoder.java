@@ -1,5 +1,7 @@
 package io.schemalog.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
@@ -13,17 +15,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns records into events, each with the definition that its record names. Holds the definitions
- * of all of one reader's shards. Owned by the event loop.
+ * of all of one reader's shards. Thread-safe.
  */
 final class EventDecoder {
-  static final int MAX_CACHED_DEFINITIONS = 50_000;
+  private static final int MAX_CACHED_DEFINITIONS = 50_000;
 
-  private final Map<Fingerprint, TableDefinition> definitions = new HashMap<>();
   private final TableFilter filter;
+
+  /** Replaced when it is full, and never cleared, since undecoded batches refer to it. */
+  private volatile Map<Fingerprint, TableDefinition> cache = new ConcurrentHashMap<>();
 
   EventDecoder(TableFilter filter) {
     this.filter = filter;
@@ -31,41 +38,66 @@ final class EventDecoder {
 
   /** A definition computes its own fingerprint, so a server cannot mislabel one. */
   void addDefinitions(List<TableDefinition> fetched) {
-    if (definitions.size() > MAX_CACHED_DEFINITIONS) {
-      definitions.clear();
+    if (cache.size() > MAX_CACHED_DEFINITIONS) {
+      cache = new ConcurrentHashMap<>();
     }
     for (TableDefinition definition : fetched) {
-      definitions.put(definition.fingerprint(), definition.selectNames(filter.takesNewNames()));
+      cache.put(definition.fingerprint(), definition.selectNames(filter.takesNewNames()));
     }
   }
 
   /**
-   * Returns the events of {@code records}. They are incomplete, and must be discarded, if a
-   * fingerprint is added to {@code unknown}.
+   * Returns the function that decodes {@code encoded}, the encoding of {@code records}. It must be
+   * discarded if a fingerprint is added to {@code unknown}.
    */
-  List<ChangeEvent> decode(List<StreamRecord> records, boolean snapshot, Set<Fingerprint> unknown) {
+  Supplier<List<ChangeEvent>> prepare(
+      List<StreamRecord> records, byte[] encoded, boolean snapshot, Set<Fingerprint> unknown) {
+    Map<Fingerprint, TableDefinition> definitions = cache;
+    Consumer<@Nullable Fingerprint> check =
+        fingerprint -> {
+          if (fingerprint != null && !definitions.containsKey(fingerprint)) {
+            unknown.add(fingerprint);
+          }
+        };
+    for (StreamRecord record : records) {
+      switch (record) {
+        case StreamRecord.Rows rows -> {
+          for (StreamRecord.TableRows table : rows.tables()) {
+            check.accept(table.fingerprint());
+          }
+        }
+        case StreamRecord.Ddl ddl -> {
+          for (StreamRecord.TableEffect table : ddl.tables()) {
+            check.accept(table.before());
+            check.accept(table.after());
+          }
+        }
+      }
+    }
+    return () -> decode(StreamRecord.decodeAll(encoded), snapshot, definitions);
+  }
+
+  private List<ChangeEvent> decode(
+      List<StreamRecord> records, boolean snapshot, Map<Fingerprint, TableDefinition> definitions) {
     List<ChangeEvent> events = new ArrayList<>(records.size());
     for (StreamRecord record : records) {
       switch (record) {
-        case StreamRecord.Rows rows -> decodeRows(rows, snapshot, events, unknown);
-        case StreamRecord.Ddl ddl -> events.add(decodeDdl(ddl, unknown));
+        case StreamRecord.Rows rows -> decodeRows(rows, snapshot, events, definitions);
+        case StreamRecord.Ddl ddl -> events.add(decodeDdl(ddl, definitions));
       }
     }
     return events;
   }
 
-  private void decodeRows(
+  private static void decodeRows(
       StreamRecord.Rows record,
       boolean snapshot,
       List<ChangeEvent> events,
-      Set<Fingerprint> unknown) {
+      Map<Fingerprint, TableDefinition> definitions) {
     int remainingTables = record.tables().size();
     for (StreamRecord.TableRows table : record.tables()) {
       remainingTables--;
-      TableDefinition definition = findDefinition(table.fingerprint(), unknown);
-      if (definition == null) {
-        continue;
-      }
+      TableDefinition definition = requireNonNull(definitions.get(table.fingerprint()));
       List<RowImages> rows = table.rows().decodeRows();
       for (int index = 0; index < rows.size(); index++) {
         byte[] before = rows.get(index).before();
@@ -88,7 +120,8 @@ final class EventDecoder {
     }
   }
 
-  private ChangeEvent decodeDdl(StreamRecord.Ddl ddl, Set<Fingerprint> unknown) {
+  private ChangeEvent decodeDdl(
+      StreamRecord.Ddl ddl, Map<Fingerprint, TableDefinition> definitions) {
     List<ChangedTable> tables = new ArrayList<>();
     Map<String, List<FillValue>> fillValues = new HashMap<>();
     for (StreamRecord.TableEffect table : ddl.tables()) {
@@ -96,8 +129,8 @@ final class EventDecoder {
       tables.add(
           new ChangedTable(
               table.name(),
-              findDefinition(table.before(), unknown),
-              findDefinition(table.after(), unknown),
+              table.before() == null ? null : definitions.get(table.before()),
+              table.after() == null ? null : definitions.get(table.after()),
               table.rowSource()));
     }
     return new ChangeEvent.SchemaChanged(
@@ -108,17 +141,5 @@ final class EventDecoder {
         ddl.rolloutId(),
         tables.stream().filter(table -> filter.matches(table.name())).toList(),
         TableOperations.derive(tables, fillValues, filter::matches));
-  }
-
-  private @Nullable TableDefinition findDefinition(
-      @Nullable Fingerprint fingerprint, Set<Fingerprint> unknown) {
-    if (fingerprint == null) {
-      return null;
-    }
-    TableDefinition definition = definitions.get(fingerprint);
-    if (definition == null) {
-      unknown.add(fingerprint);
-    }
-    return definition;
   }
 }

@@ -8,10 +8,12 @@ import java.util.Queue;
 
 /**
  * Bounds the bytes of one shard that wait for the consumer, across connections. Owned by the event
- * loop, except for {@link #release} and {@link #setPolledIndex}.
+ * loop, except for {@link #release} and {@link #progress}.
  */
 final class ReceiveWindow {
   private record Mark(long queuedTotal, long timestampMillis) {}
+
+  final ShardProgress progress = new ShardProgress();
 
   private final int shard;
   private final int sizeBytes;
@@ -20,9 +22,8 @@ final class ReceiveWindow {
   private long queuedTotal;
   private long queuedBeforeConnection;
 
-  // Written by the consumer's thread.
+  // Written by the thread that has claimed the shard's DeliveryQueue.
   private volatile long releasedTotal;
-  private volatile long polledIndex = Credit.NONE_POLLED;
   private long announcedTotal;
 
   /** {@code creditSender} runs on the consumer's thread when half the window has been released. */
@@ -49,7 +50,7 @@ final class ReceiveWindow {
     }
   }
 
-  /** Accounts for a batch that the consumer has taken. Called by the consumer's thread only. */
+  /** Accounts for a batch that the consumer has taken. */
   void release(int cost) {
     long total = releasedTotal + cost;
     releasedTotal = total;
@@ -57,15 +58,6 @@ final class ReceiveWindow {
       announcedTotal = total;
       creditSender.run();
     }
-  }
-
-  /** Sets {@link Credit#polledIndex}. */
-  void setPolledIndex(long index) {
-    polledIndex = index;
-  }
-
-  long getPolledIndex() {
-    return polledIndex;
   }
 
   long getCreditLimit() {

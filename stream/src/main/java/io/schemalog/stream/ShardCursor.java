@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,7 +118,10 @@ final class ShardCursor {
             LogMark.NO_CHECKSUM);
     if (next instanceof StartPoint.After after) {
       origin = Origin.POSITION;
-      mark = new LogMark(after.position(), after.checksum());
+      long checksum = after.checksum();
+      mark =
+          new LogMark(
+              after.position(), LogMark.isWholeChecksum(checksum) ? checksum : LogMark.NO_CHECKSUM);
     }
     return new Subscribe(
         options.readerName(),
@@ -139,10 +143,18 @@ final class ShardCursor {
   void onLocated(Located located) {
     next = getLocator().resolveStart(located);
     end = located.end();
+    if (options.untilNow()) {
+      window.progress.setEndIndex(getEndIndex());
+    }
     Instant serverTime = getLocator().findServerTime();
     if (serverTime != null) {
       sink.accept(new Delivery.StartTime(serverTime));
     }
+  }
+
+  /** Returns whether the server has another entry at the start than the checkpoint names. */
+  boolean isForeign(Subscribed accepted) {
+    return next instanceof StartPoint.After after && accepted.mark().contradicts(after.checksum());
   }
 
   void onSubscribed(Subscribed accepted) {
@@ -150,14 +162,14 @@ final class ShardCursor {
     LogPosition position = accepted.mark().position();
     if (next instanceof StartPoint.Snapshot snapshot) {
       ChangeEvent started = new ChangeEvent.SnapshotStarted(position, snapshot.interrupted());
-      deliver(List.of(started), new StartPoint.Snapshot(true), List.of(), 0);
+      deliver(() -> List.of(started), new StartPoint.Snapshot(true), List.of(), 0);
       return;
     }
     if (next instanceof StartPoint.After after && !after.position().equals(position)) {
       throw new MalformedDataException("asked for " + describe() + ", received " + position);
     }
     boolean hasChecksum =
-        next instanceof StartPoint.After after && after.checksum() != LogMark.NO_CHECKSUM;
+        next instanceof StartPoint.After after && LogMark.isWholeChecksum(after.checksum());
     if (listsPassedChanges || !hasChecksum) {
       deliverStart(List.of());
     }
@@ -211,6 +223,7 @@ final class ShardCursor {
           "expected a batch after index " + expectedIndex + ", found " + batch.previousIndex());
     }
     List<StreamRecord> records = StreamRecord.decodeAll(batch.records());
+    int receivedCount = records.size();
     LogMark mark = batch.mark();
     if (isInSnapshot()) {
       if (!options.snapshotDefinitions()) {
@@ -225,7 +238,9 @@ final class ShardCursor {
     Instant notBefore = findNotBefore();
     List<String> passedChangeIds = notBefore == null ? List.of() : skipBefore(notBefore, records);
     Set<Fingerprint> unknown = new HashSet<>();
-    List<ChangeEvent> events = decoder.decode(records, isInSnapshot(), unknown);
+    byte[] encoded =
+        records.size() == receivedCount ? batch.records() : StreamRecord.encodeAll(records);
+    Supplier<List<ChangeEvent>> events = decoder.prepare(records, encoded, isInSnapshot(), unknown);
     if (unknown.isEmpty()) {
       advanced = true;
       window.acquire(batch.cost(), records);
@@ -263,16 +278,23 @@ final class ShardCursor {
     Subscribed accepted = getSubscription();
     LogMark mark = accepted.mark();
     deliver(
-        events,
+        () -> events,
         new StartPoint.After(mark.position(), mark.checksum(), findNotBefore()),
         accepted.passedChangeIds(),
         0);
   }
 
   private void deliver(
-      List<ChangeEvent> events, StartPoint newNext, List<String> passedChangeIds, int cost) {
+      Supplier<List<ChangeEvent>> events,
+      StartPoint newNext,
+      List<String> passedChangeIds,
+      int cost) {
     next = newNext;
-    sink.accept(new Delivery.Events(window, events, newNext, passedChangeIds, cost));
+    sink.accept(
+        new Delivery.Events(
+            window,
+            () -> new EventBatch(window.shard(), events.get(), newNext, passedChangeIds),
+            cost));
   }
 
   private Subscribed getSubscription() {

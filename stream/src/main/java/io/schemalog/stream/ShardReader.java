@@ -2,6 +2,7 @@ package io.schemalog.stream;
 
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
 import io.schemalog.protocol.stream.StreamMessage.Clock;
@@ -43,6 +44,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private final EventLoop loop;
   private final int shard;
 
+  private final DeliveryQueue deliveries;
   private final ReceiveWindow window;
   private final ShardCursor cursor;
   private final ServerRotation rotation;
@@ -56,16 +58,20 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private int ticksSinceCredit;
   private int unsubscribedTicks;
 
-  ShardReader(ShardReaderGroup group, int shard, StartPoint start) {
+  ShardReader(ShardReaderGroup group, int shard, StartPoint start, DeliveryQueue deliveries) {
     this.group = group;
     this.loop = group.loop;
     this.shard = shard;
-
+    this.deliveries = deliveries;
     this.window =
         new ReceiveWindow(shard, group.options.windowBytes(), () -> loop.execute(this::sendCredit));
-    this.cursor = new ShardCursor(start, group.options, window, group.decoder, group.sink);
+    this.cursor = new ShardCursor(start, group.options, window, group.decoder, deliveries::add);
     this.rotation = new ServerRotation(shard);
     this.attempt = rotation.nextAttempt();
+  }
+
+  ShardProgress getProgress() {
+    return window.progress;
   }
 
   void connect() {
@@ -129,6 +135,8 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       switch (message) {
         case Clock clock -> onClock(clock, source);
         case Located located -> onLocated(located);
+        case Subscribed accepted when cursor.isForeign(accepted) ->
+            onRefusal(new ForeignPositionException(cursor.describe(), LogMark.MISMATCH_REASON));
         case Subscribed accepted -> {
           subscribed = true;
           cursor.onSubscribed(accepted);
@@ -198,11 +206,11 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void finish(Delivery last) {
     stop();
-    group.sink.accept(last);
+    deliveries.add(last);
   }
 
   void sendCredit() {
-    sendCredit(window.getOldestUnpolledMillis(), window.getPolledIndex());
+    sendCredit(window.getOldestUnpolledMillis(), window.progress.getPolledIndex());
   }
 
   private void sendCredit(long oldestUnpolledMillis, long polledIndex) {

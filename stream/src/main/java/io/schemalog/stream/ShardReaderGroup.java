@@ -7,10 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
- * The event loop's half of a reader: its shards, what they share, and their common timer.
+ * One event loop's part of a reader: its shards, what they share, and their common timer.
  *
  * <p>While shards are still connecting, each may send one batch only. Otherwise the backlog of the
  * first shards competes with the handshakes of the last for this one thread.
@@ -20,7 +19,6 @@ final class ShardReaderGroup {
 
   final EventLoop loop;
   final ReaderOptions.Subscription options;
-  final Consumer<Delivery> sink;
   final EventDecoder decoder;
 
   private final List<ShardReader> readers = new ArrayList<>();
@@ -29,16 +27,16 @@ final class ShardReaderGroup {
   private boolean connecting = true;
   private volatile boolean closed;
 
-  ShardReaderGroup(
-      EventLoop loop,
-      Checkpoint start,
-      ReaderOptions.Subscription options,
-      Consumer<Delivery> sink) {
+  ShardReaderGroup(EventLoop loop, ReaderOptions.Subscription options, EventDecoder decoder) {
     this.loop = loop;
     this.options = options;
-    this.sink = sink;
-    this.decoder = new EventDecoder(options.filter());
-    start.shards().forEach((shard, from) -> readers.add(new ShardReader(this, shard, from)));
+    this.decoder = decoder;
+  }
+
+  /** Precedes {@link #start}. */
+  ShardProgress addShard(int shard, StartPoint start, DeliveryQueue deliveries) {
+    readers.add(new ShardReader(this, shard, start, deliveries));
+    return readers.getLast().getProgress();
   }
 
   /** May be called from any thread. */

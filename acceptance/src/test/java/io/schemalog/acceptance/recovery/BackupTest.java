@@ -291,7 +291,11 @@ final class BackupTest {
     assertThat(
             List.of(
                 restored.runCommand(
-                    "stream", "--until", "now", "--checkpoint", getCheckpoint("later")),
+                    "stream",
+                    "--until=now",
+                    "--ack-on-write",
+                    "--checkpoint",
+                    getCheckpoint("later")),
                 restored.runCommand("stream", "--until", "now", "--from", lostPosition)))
         .allMatch(result -> result.exitStatus() == 4 && result.output().isEmpty());
   }
@@ -327,6 +331,9 @@ final class BackupTest {
       throws IOException {
     List<String> arguments = new ArrayList<>(List.of("stream", "--until", "now"));
     arguments.addAll(List.of(options));
+    if (arguments.contains("--checkpoint")) {
+      arguments.add("--ack-on-write");
+    }
     List<JsonNode> events = new ArrayList<>();
     ObjectMapper mapper = new ObjectMapper();
     for (String line :

@@ -145,8 +145,7 @@ class StreamCommandTest {
     List<JsonNode> events = read("r_*", "--from=earliest");
 
     assertThat(describeChanges(events.get(2))).containsExactly("ALTER r_a to r_b, from a");
-    assertThat(events.get(2).at("/tableChanges/0/id").asText())
-        .isEqualTo("\"orders\".\"r_a\",\"orders\".\"r_b\"");
+    assertThat(events.get(2).at("/tableChanges/0/id").asText()).isEqualTo("\"orders\".\"r_b\"");
     assertThat(describeChanges(events.get(3)))
         .containsExactlyInAnyOrder("ALTER r_b to r_c, from a", "ALTER r_c to r_b, from c");
     assertThat(describeChanges(events.get(4)))
@@ -225,6 +224,9 @@ class StreamCommandTest {
     List<String> arguments =
         new ArrayList<>(List.of("stream", "--shards=0", "--until=now", "--tables=" + tables));
     arguments.addAll(List.of(options));
+    if (arguments.stream().anyMatch(argument -> argument.startsWith("--checkpoint"))) {
+      arguments.add("--ack-on-write");
+    }
     return cluster.createCommand(arguments.toArray(String[]::new));
   }
 

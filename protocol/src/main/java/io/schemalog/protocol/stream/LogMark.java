@@ -14,6 +14,10 @@ import java.util.zip.CRC32C;
 public record LogMark(LogPosition position, long checksum) {
   public static final long NO_CHECKSUM = 0;
 
+  /** Why a position is refused whose entry {@link #contradicts} its checksum. */
+  public static final String MISMATCH_REASON =
+      "the log has another entry there, as after a restore from a copy";
+
   /**
    * Returns the checksum of an entry, without advancing {@code payload}. Checkpoints store it, so
    * the function must not change.
@@ -22,6 +26,24 @@ public record LogMark(LogPosition position, long checksum) {
     CRC32C crc = new CRC32C();
     crc.update(payload.array(), payload.position(), payload.remaining());
     return (crc.getValue() << Integer.SIZE) ^ timestampMillis;
+  }
+
+  /**
+   * Returns the low half of {@link #computeChecksum}, which a reader knows for every event. The
+   * reader verifies it, since a server compares whole checksums.
+   */
+  public static long computePartialChecksum(long timestampMillis) {
+    return Integer.toUnsignedLong((int) timestampMillis);
+  }
+
+  public static boolean isWholeChecksum(long checksum) {
+    return checksum >>> Integer.SIZE != 0;
+  }
+
+  /** Returns whether {@code expected}, whole or partial, proves this to be another entry. */
+  public boolean contradicts(long expected) {
+    long comparable = isWholeChecksum(expected) ? checksum : computePartialChecksum(checksum);
+    return expected != NO_CHECKSUM && checksum != NO_CHECKSUM && comparable != expected;
   }
 
   void encode(ByteWriter writer) {

@@ -53,6 +53,13 @@ public sealed interface StreamRecord {
     return records;
   }
 
+  /** The inverse of {@link #decodeAll}. */
+  static byte[] encodeAll(List<StreamRecord> records) {
+    ByteWriter writer = new ByteWriter();
+    records.forEach(record -> CODEC.encode(record, writer));
+    return writer.finish();
+  }
+
   /** Returns the timestamp of the first of the concatenated records, without decoding its rows. */
   static long readFirstTimestampMillis(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes, 1, bytes.length - 1);

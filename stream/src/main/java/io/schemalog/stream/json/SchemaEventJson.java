@@ -50,12 +50,10 @@ final class SchemaEventJson {
 
   private static String formatOperation(TableOperation table) {
     String type = table.before() == null ? "CREATE" : table.after() == null ? "DROP" : "ALTER";
-    // Debezium identifies a renamed table by both names.
-    String previousId = table.isRename() ? formatId(table.previousName()) + "," : "";
     return "{\"type\":\""
         + type
         + "\",\"id\":"
-        + quote(previousId + formatId(table.name()))
+        + quote(formatId(table.name()))
         + ",\"name\":"
         + quote(table.name())
         + ",\"table\":"
@@ -69,7 +67,7 @@ final class SchemaEventJson {
   }
 
   private static String formatId(String table) {
-    return "\"" + ClusterDirectory.DATABASE + "\".\"" + table + "\"";
+    return "\"" + ClusterDirectory.DATABASE + "\".\"" + table.replace("\"", "\"\"") + "\"";
   }
 
   private static String formatDefinition(

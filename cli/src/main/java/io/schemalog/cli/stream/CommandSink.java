@@ -1,0 +1,124 @@
+package io.schemalog.cli.stream;
+
+import io.schemalog.stream.AcknowledgementTracker;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.EventBatch;
+import io.schemalog.stream.json.JsonEventWriter;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The command of {@code --exec}. An event is safe once the command has printed a count of stored
+ * lines that includes it. Counts are read and saved in the background, since a write can block.
+ */
+public final class CommandSink implements EventSink {
+  private static final Pattern COUNT = Pattern.compile("[0-9]{1,18}");
+
+  private final Process process;
+  private final JsonEventWriter writer;
+  private final AcknowledgementTracker tracker;
+  private final Thread countReader;
+  private final Thread checkpointSaver;
+  private volatile @Nullable IOException failure;
+  private volatile boolean hasClosedInput;
+
+  /** Starts {@code command} in a shell. {@code start} is the reader's first checkpoint. */
+  public CommandSink(String command, CheckpointFile checkpointFile, Checkpoint start)
+      throws IOException {
+    process =
+        new ProcessBuilder("sh", "-c", command)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    writer = new JsonEventWriter(process.getOutputStream());
+    tracker = new AcknowledgementTracker(start);
+    countReader = Thread.ofPlatform().daemon().name("count-reader").start(this::readCounts);
+    checkpointSaver =
+        Thread.ofPlatform()
+            .daemon()
+            .name("checkpoint-saver")
+            .start(() -> saveCheckpoints(checkpointFile));
+  }
+
+  @Override
+  public void write(EventBatch batch) {
+    try {
+      writer.write(batch.events(), () -> tracker.add(batch));
+    } catch (IOException e) {
+      // The batch stays unacknowledged, and finish reports the command's exit status.
+      hasClosedInput = true;
+    }
+  }
+
+  @Override
+  public boolean afterPoll(ChangeStreamReader reader) {
+    return failure == null && !hasClosedInput && countReader.isAlive();
+  }
+
+  @Override
+  public void finish(ChangeStreamReader reader, boolean isComplete)
+      throws IOException, InterruptedException {
+    try {
+      process.getOutputStream().close();
+    } catch (IOException e) {
+      hasClosedInput = true;
+    }
+    int exitStatus = process.waitFor();
+    checkpointSaver.join();
+    if (failure != null) {
+      throw failure;
+    }
+    long missingCount = tracker.getUnacknowledgedCount();
+    if (isComplete && (exitStatus != 0 || missingCount > 0 || !reader.isFinished())) {
+      throw new IOException(
+          "the --exec command exited with status %d and has not confirmed %d of the lines; the next run continues after the confirmed ones"
+              .formatted(exitStatus, missingCount));
+    }
+  }
+
+  /**
+   * Reads to the end also after an invalid line, so that the command never blocks on its output.
+   */
+  private void readCounts() {
+    try (BufferedReader output = process.inputReader()) {
+      for (String line = output.readLine(); line != null; line = output.readLine()) {
+        if (failure == null && !line.isBlank()) {
+          acknowledgeCount(line.strip());
+        }
+      }
+    } catch (IOException e) {
+      failure = e;
+    }
+  }
+
+  private void acknowledgeCount(String text) {
+    if (!COUNT.matcher(text).matches()) {
+      failure =
+          new IOException(
+              "the --exec command printed '%.80s', but its standard output must hold only the number of lines that it has stored so far"
+                  .formatted(text));
+      return;
+    }
+    try {
+      tracker.acknowledge(Long.parseLong(text));
+    } catch (IllegalArgumentException e) {
+      failure =
+          new IOException(
+              "the --exec command must count the lines of this run: " + e.getMessage(), e);
+    }
+  }
+
+  private void saveCheckpoints(CheckpointFile checkpointFile) {
+    try {
+      boolean isLast;
+      do {
+        isLast = countReader.join(CheckpointFile.SAVE_INTERVAL);
+        checkpointFile.save(tracker.getCheckpoint());
+      } while (!isLast);
+    } catch (IOException | InterruptedException e) {
+      failure = new IOException("cannot save the checkpoint: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.schemalog.stream;
+
+import io.schemalog.protocol.stream.LogMark;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoint of a consumer that stores events after it has polled them, in order, and reports
+ * how many it has stored. The rows of a transaction or snapshot share a position, so the checkpoint
+ * covers only those whose last event is acknowledged. Thread-safe.
+ */
+public final class AcknowledgementTracker {
+  /** Beyond this, older marks are merged, which only makes the checkpoint advance less often. */
+  private static final int MAX_MARK_COUNT = 1 << 17;
+
+  /** {@code shard} continues at {@code next} once {@code eventCount} events are acknowledged. */
+  private record Mark(
+      long eventCount,
+      int shard,
+      StartPoint next,
+      List<String> passedChangeIds,
+      @Nullable String rolloutId) {}
+
+  private final ConsumedState acknowledged;
+  private final Deque<Mark> marks = new ArrayDeque<>();
+  private int mergeThreshold = MAX_MARK_COUNT;
+  private long addedCount;
+  private long acknowledgedCount;
+
+  /** {@code start} is the reader's checkpoint before its first poll. */
+  public AcknowledgementTracker(Checkpoint start) {
+    acknowledged = new ConsumedState(start);
+  }
+
+  /** Must be called for every batch, in the order in which the consumer receives the events. */
+  public synchronized void add(EventBatch batch) {
+    for (ChangeEvent event : batch.events()) {
+      addedCount++;
+      if (event instanceof ChangeEvent.RowChanged row && row.lastInTransaction()) {
+        addMark(row, row.timestampMillis(), List.of(), null);
+      } else if (event instanceof ChangeEvent.SchemaChanged change && !change.isSnapshot()) {
+        List<String> changeIds =
+            change.rolloutId() == null ? List.of() : List.of(change.changeId());
+        addMark(change, change.timestampMillis(), changeIds, ConsumedState.findSignal(change));
+      }
+    }
+    marks.add(new Mark(addedCount, batch.shard(), batch.next(), batch.passedChangeIds(), null));
+    acknowledge(acknowledgedCount);
+    if (marks.size() > mergeThreshold) {
+      mergeOlderMarks();
+    }
+  }
+
+  /**
+   * Records that the first {@code eventCount} events are stored.
+   *
+   * @throws IllegalArgumentException if fewer have been added
+   */
+  public synchronized void acknowledge(long eventCount) {
+    if (eventCount > addedCount) {
+      throw new IllegalArgumentException(
+          eventCount + " events are acknowledged, but only " + addedCount + " were delivered");
+    }
+    acknowledgedCount = Math.max(acknowledgedCount, eventCount);
+    while (!marks.isEmpty() && marks.element().eventCount() <= acknowledgedCount) {
+      Mark mark = marks.remove();
+      acknowledged.advance(
+          mark.shard(), mark.next(), mark.passedChangeIds(), mark.rolloutId(), _ -> {});
+    }
+  }
+
+  public synchronized long getUnacknowledgedCount() {
+    return addedCount - acknowledgedCount;
+  }
+
+  public synchronized Checkpoint getCheckpoint() {
+    return acknowledged.toCheckpoint();
+  }
+
+  private void addMark(
+      ChangeEvent event, long timestampMillis, List<String> changeIds, @Nullable String rolloutId) {
+    StartPoint next =
+        new StartPoint.After(
+            event.position(), LogMark.computePartialChecksum(timestampMillis), null);
+    marks.add(new Mark(addedCount, event.position().shard(), next, changeIds, rolloutId));
+  }
+
+  /** Of the older half, keeps each shard's last mark and those that pass a change. */
+  private void mergeOlderMarks() {
+    List<Mark> older = new ArrayList<>();
+    while (older.size() < marks.size()) {
+      older.add(marks.remove());
+    }
+    Set<Integer> markedShards = new HashSet<>();
+    for (Mark mark : older.reversed()) {
+      if (markedShards.add(mark.shard()) || !mark.passedChangeIds().isEmpty()) {
+        marks.addFirst(mark);
+      }
+    }
+    mergeThreshold = marks.size() + MAX_MARK_COUNT / 2;
+  }
+}
