@@ -119,6 +119,21 @@ class CompatibleChangeTest {
         .hasMessageContaining("changed after");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotRowsThatLackAnAddedColumnsValueRollBack(boolean readsTableFirst) {
+    server.applyDdl("CREATE TABLE other (id INT PRIMARY KEY)");
+    first.begin().queryRows("SELECT id FROM " + (readsTableFirst ? "account" : "other"));
+    second.write("DELETE FROM account");
+    assertThat(server.applyDdl("ALTER TABLE account ADD due DATETIME NOT NULL"))
+        .isInstanceOf(ChangeOutcome.Saved.class);
+
+    assertThat(first.call("SELECT id FROM account"))
+        .isInstanceOfSatisfying(
+            RolledBack.class,
+            response -> assertThat(response.error()).hasMessageContaining("'account' changed"));
+  }
+
   @Test
   void readCommittedSeesRowsCommittedAfterTheChange() {
     first.begin();

@@ -47,6 +47,8 @@ class ResultMergerTest {
   void widensAggregates() {
     createShard(0, "INT UNSIGNED", "7");
     createShard(1, "DECIMAL(12,2)", "7.25");
+    assertThat(cluster.run("SELECT SUM(v * 2), SUM(v) / 3 FROM t").rows())
+        .containsExactly("28.50|4.750000");
     assertThat(cluster.run("SELECT COUNT(v), SUM(v), MIN(v), MAX(v) + 1 FROM t").rows())
         .containsExactly("2|14.25|7.00|8.25");
   }
@@ -63,12 +65,26 @@ class ResultMergerTest {
           INT             | VARCHAR(20)     | SELECT MAX(v) FROM t
           "ENUM('1','2')" | "ENUM('2','1')" | SELECT id FROM t ORDER BY v LIMIT 1
           "ENUM('2','1')" | VARCHAR(20)     | SELECT id FROM t ORDER BY v LIMIT 1
+          INT             | DECIMAL(20,2)   | SELECT DISTINCT v / 3 FROM t
+          DECIMAL(9,1)    | DECIMAL(20,2)   | SELECT DISTINCT 1 + 7 / (v + 2) FROM t
+          INT             | DECIMAL(20,2)   | SELECT id FROM t ORDER BY v / 3, id
+          INT             | DECIMAL(20,2)   | SELECT id, v / 3 FROM t ORDER BY 2, 1
+          INT             | DECIMAL(20,2)   | SELECT SUM(COALESCE(v, 0) / 3) FROM t
+          INT             | VARCHAR(20)     | SELECT DISTINCT v = '1.0' FROM t
+          INT             | DOUBLE          | SELECT COUNT(*), MAX(v / 3 > 0.33333) FROM t
           INT             | INT FIRST       | SELECT * FROM t ORDER BY 1
           """)
   void refusesWhatHasNoCommonMeaning(String firstType, String secondType, String sql) {
     createShard(0, firstType, "'1'");
     createShard(1, secondType, "'1'");
     assertThat(cluster.execute(sql).errorNumber()).isEqualTo(SqlError.SCHEMA_MISMATCH.number());
+  }
+
+  @Test
+  void mergesQuotientsOfTypesWithOneScale() {
+    createShard(0, "INT", "5");
+    createShard(1, "DECIMAL(20,0)", "5");
+    assertThat(cluster.run("SELECT DISTINCT v / 3 FROM t").rows()).containsExactly("1.6667");
   }
 
   @Test

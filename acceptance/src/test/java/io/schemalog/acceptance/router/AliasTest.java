@@ -85,7 +85,15 @@ class AliasTest {
               "INSERT INTO item (cost, item_id) VALUES (0, " + key + ")",
               "INSERT INTO item (id, price) VALUES ("
                   + key
-                  + ", 1) ON DUPLICATE KEY UPDATE cost = VALUES(price) + 10 * id");
+                  + ", 1) ON DUPLICATE KEY UPDATE cost = VALUES(price) + 10 * id",
+              "INSERT INTO item (id, price) VALUES (%d, 0) AS n ON DUPLICATE KEY UPDATE cost = price + n.cost"
+                  .formatted(key));
+          assertFails(
+              SqlError.UNKNOWN_COLUMN,
+              () ->
+                  execute(
+                      connection,
+                      "INSERT INTO item (id) VALUES (1) AS n ON DUPLICATE KEY UPDATE cost = n.cost"));
           assertFails(
               SqlError.COLUMN_SPECIFIED_TWICE,
               () ->

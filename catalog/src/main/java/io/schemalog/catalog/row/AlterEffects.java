@@ -35,6 +35,7 @@ public record AlterEffects(TableDefinition source, TableDefinition target, RowCo
       previousOrdinal = Math.max(previousOrdinal, ordinal);
     }
     return !changesPrimaryKey()
+        && !converter.lacksFillValue()
         && target.indexes().stream()
             .filter(IndexDefinition::isUnique)
             .allMatch(index ->

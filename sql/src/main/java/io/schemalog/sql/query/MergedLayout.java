@@ -1,5 +1,9 @@
 package io.schemalog.sql.query;
 
+import org.jspecify.annotations.Nullable;
+import io.schemalog.plan.Operator;
+import java.util.stream.Stream;
+import io.schemalog.catalog.value.TypeConversion;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
@@ -39,6 +43,9 @@ final class MergedLayout {
     this.select = select;
     this.plans = plans;
     checkReadColumns();
+    if (plans.size() > 1) {
+      checkCombinedExpressions();
+    }
     int[] nextIndexes = new int[plans.size()];
     for (Statement.Item item : select.items()) {
       boolean isStar = item.expression() == null;
@@ -109,6 +116,59 @@ final class MergedLayout {
         }
       }
     }
+  }
+
+  /** Checks the expressions whose values the merge compares or adds across shards. */
+  private void checkCombinedExpressions() {
+    List<Statement.Ordering> order = select.selection().order();
+    Stream<@Nullable Expression> items =
+        select.distinct() || order.stream().anyMatch(Statement.Ordering::positional)
+            ? select.items().stream().<@Nullable Expression>map(Statement.Item::expression)
+            : Stream.empty();
+    Stream.concat(
+            items,
+            Stream.concat(
+                order.stream().map(Statement.Ordering::expression),
+                select.aggregates().stream().map(Plan.Aggregate::argument)))
+        .forEach(expression -> {
+          if (expression instanceof Expression.Call call) {
+            checkOperandTypes(call, false);
+          }
+        });
+  }
+
+  /**
+   * Refuses an expression that gives equal rows different values on different shards. Between exact
+   * numeric types only a quotient differs, whose rounding depends on the scale.
+   */
+  private void checkOperandTypes(Expression expression, boolean dependsOnScale) {
+    if (expression instanceof Expression.Call call) {
+      boolean usesScale = dependsOnScale || call.operator() == Operator.DIVIDE;
+      call.operands().forEach(operand -> checkOperandTypes(operand, usesScale));
+    } else if (expression instanceof Expression.Name name) {
+      ColumnType first = getColumnType(0, name.name());
+      for (int planIndex = 1; planIndex < plans.size(); planIndex++) {
+        ColumnType other = getColumnType(planIndex, name.name());
+        boolean sameScale = first.scale() == other.scale();
+        boolean equivalent =
+            CommonTypes.isExactNumber(first) && CommonTypes.isExactNumber(other)
+                ? sameScale || !dependsOnScale
+                : sameScale
+                    && first.family() == other.family()
+                    && (TypeConversion.preservesEncoding(first, other)
+                        || TypeConversion.preservesEncoding(other, first));
+        if (!equivalent) {
+          throw createMismatch(
+              "an expression uses column '%s', which is %s on some and %s on others"
+                  .formatted(name.name(), first, other));
+        }
+      }
+    }
+  }
+
+  private ColumnType getColumnType(int planIndex, String name) {
+    TableDefinition definition = getDefinition(planIndex);
+    return definition.columnTypes().get(definition.resolveOrdinal(name));
   }
 
   private void addCommonColumns(int[] firstIndexes) {

@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import java.util.ArrayList;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -16,16 +17,19 @@ final class NameScope {
   private final Set<String> qualifiers = new LinkedHashSet<>();
   private @Nullable String tableAlias;
   private @Nullable String rowAlias;
-  private @Nullable List<String> rowAliasColumns;
+  private final List<String> rowAliasReferences = new ArrayList<>();
 
   void setTableAlias(String alias) {
     tableAlias = alias;
   }
 
-  /** A row alias has only the {@code columns} that the INSERT lists, or all if that is null. */
-  void setRowAlias(String alias, @Nullable List<String> columns) {
+  void setRowAlias(String alias) {
     rowAlias = alias;
-    rowAliasColumns = columns;
+  }
+
+  /** Returns the columns that the statement has qualified by its row alias. */
+  List<String> getRowAliasReferences() {
+    return rowAliasReferences;
   }
 
   /** Records a use of {@code [[database.]table.]column}; a {@code column} of null is {@code *}. */
@@ -33,11 +37,8 @@ final class NameScope {
     if (column != null) {
       columnNames.add(column);
     }
-    if (qualifier.size() == 1 && qualifier.getFirst().equals(rowAlias)) {
-      if (rowAliasColumns != null
-          && rowAliasColumns.stream().noneMatch(name -> name.equalsIgnoreCase(column))) {
-        throw ExpressionBinder.createUnknownColumnError(rowAlias + "." + column, "field list");
-      }
+    if (column != null && qualifier.size() == 1 && qualifier.getFirst().equals(rowAlias)) {
+      rowAliasReferences.add(column);
       return Expression.Source.INSERTED;
     }
     if (!qualifier.isEmpty()) {

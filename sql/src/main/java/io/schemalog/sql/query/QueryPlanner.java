@@ -178,6 +178,11 @@ final class QueryPlanner {
           SqlError.WRONG_VALUE_COUNT,
           "Column count doesn't match value count: expected " + fields.size() + " values in a row");
     }
+    for (String name : insert.rowAliasReferences()) {
+      if (insert.columns() != null && !fields.contains(binder.bindColumn(name, FIELD_LIST))) {
+        throw ExpressionBinder.createUnknownColumnError(name, FIELD_LIST);
+      }
+    }
     return new Plan.Insert(List.copyOf(fields), bindAssignments(insert.onDuplicateKey()));
   }
 

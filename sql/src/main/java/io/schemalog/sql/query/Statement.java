@@ -29,9 +29,12 @@ sealed interface Statement {
     }
   }
 
-  /** An INSERT. {@code columns} is null if the statement lists none. */
+  /**
+   * An INSERT. {@code columns} is null if the statement lists none. {@code rowAliasReferences} are
+   * the names that it qualifies by its row alias, which has only the inserted columns.
+   */
   record Insert(
-      @Nullable List<String> columns, List<RowTemplate> rows, List<Assignment> onDuplicateKey)
+      @Nullable List<String> columns, List<RowTemplate> rows, List<Assignment> onDuplicateKey, List<String> rowAliasReferences)
       implements Statement {
     @Override
     public PlanKind kind() {

@@ -137,7 +137,7 @@ final class StatementParser {
       rows = tokens.readList(this::parseRow);
     }
     if (tokens.accept("AS")) {
-      scope.setRowAlias(tokens.readIdentifier(), columns);
+      scope.setRowAlias(tokens.readIdentifier());
       if (tokens.isAt("(")) {
         throw Refusals.create("column aliases after a row alias");
       }
@@ -147,7 +147,7 @@ final class StatementParser {
         tokens.accept("ON", "DUPLICATE", "KEY", "UPDATE")
             ? tokens.readList(this::parseAssignment)
             : List.of();
-    return new Statement.Insert(columns, rows, onDuplicateKey);
+    return new Statement.Insert(columns, rows, onDuplicateKey, scope.getRowAliasReferences());
   }
 
   private Statement.RowTemplate parseRow() {
