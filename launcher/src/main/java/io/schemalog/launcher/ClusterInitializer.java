@@ -46,9 +46,9 @@ public final class ClusterInitializer {
     if (Files.exists(directory) && !Files.isDirectory(directory)) {
       throw new LaunchException(directory + " is not a directory");
     }
-    for (Path existing :
-        List.of(ClusterDirectory.getClusterFile(directory), directory.resolve("data"))) {
-      if (Files.exists(existing)) {
+    Path data = directory.resolve("data");
+    for (Path existing : List.of(ClusterDirectory.getClusterFile(directory), data)) {
+      if (Files.exists(existing) && !FileTrees.isEmptyDirectory(existing)) {
         throw new LaunchException(
             existing + " already exists; a new cluster needs a directory of its own");
       }

@@ -21,6 +21,18 @@ public final class FileTrees {
     }
   }
 
+  /** Returns whether {@code path} is a directory with no more than a new file system has. */
+  public static boolean isEmptyDirectory(Path path) {
+    if (!Files.isDirectory(path)) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries.allMatch(entry -> entry.endsWith("lost+found"));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list " + path + ": " + e, e);
+    }
+  }
+
   /** Deletes {@code root} and everything in it. */
   public static void delete(Path root) {
     try (Stream<Path> paths = Files.walk(root)) {

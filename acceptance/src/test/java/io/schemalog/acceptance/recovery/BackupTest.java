@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.recovery;
 
+import static io.schemalog.acceptance.recovery.MountNamespace.runWithMountPoint;
 import static io.schemalog.acceptance.CommandResult.runSchemalog;
 import static io.schemalog.acceptance.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -223,6 +224,40 @@ final class BackupTest {
     Path file = Files.writeString(used.resolve("data/shard0-a/checkpoint"), "rows");
     assertRefused(runRestore(backup, used), "another cluster's data");
     assertThat(file).hasContent("rows");
+  }
+
+  @Test
+  void restoresIntoAMountPoint() throws IOException {
+    Path path = workDirectory.resolve("mounted");
+    Path data = Files.createDirectories(path.resolve("data/lost+found")).getParent();
+    String port = Integer.toString(FreePorts.reservePorts(PORT_COUNT));
+    runWithMountPoint(data, path, "restore", backup.toString(), "--base-port", port).requireSuccess();
+    Files.writeString(data.resolve("shard1-c/marker"), "previous");
+
+    assertThat(runWithMountPoint(data, path, "restore", backup.toString()).errors())
+        .contains("data/before-restore-1");
+    assertThat(data.resolve("before-restore-1/shard1-c/marker")).hasContent("previous");
+    assertThat(data.resolve("shard1-c/marker")).doesNotExist();
+    assertThat(data.resolve("shard0-c/checkpoint"))
+        .hasSameBinaryContentAs(backup.resolve("shard0/checkpoint"));
+  }
+
+  @Test
+  void dataThatCannotBeMovedAsideKeepsItsGeneration() throws IOException {
+    Path path = workDirectory.resolve("immovable");
+    String port = Integer.toString(FreePorts.reservePorts(PORT_COUNT));
+    runRestore(backup, path, "--base-port", port).requireSuccess();
+    String clusterFile = Files.readString(path.resolve("cluster.yaml"));
+    Path marker = Files.writeString(path.resolve("data/shard0-a/marker"), "previous");
+    Path mountPoint = path.resolve("data/shard1-b");
+
+    assertRefused(
+        runWithMountPoint(mountPoint, path, "restore", backup.toString()), "nothing was changed");
+    assertRefused(
+        runWithMountPoint(mountPoint, path, "cluster", "replace", "shard1-b"), "not replaced");
+    assertThat(path.resolve("cluster.yaml")).hasContent(clusterFile);
+    assertThat(marker).hasContent("previous");
+    assertThat(mountPoint).isNotEmptyDirectory();
   }
 
   /** Leaves shard 0 with a checkpoint of several pages, and a log that starts after entry 1. */

@@ -1,5 +1,6 @@
 package io.schemalog.cli.backup;
 
+import io.schemalog.launcher.FileTrees;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.catalog.LogPosition;
@@ -20,7 +21,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,7 +62,10 @@ public final class BackupCommand implements Runnable {
   }
 
   private void writeBackup(Path output) throws IOException {
-    requireEmpty(output);
+    if (Files.exists(output) && !FileTrees.isEmptyDirectory(output)) {
+      throw new CommandException(
+          ExitStatus.FAILURE, output + " is not an empty directory; a backup needs its own");
+    }
     try (NettyEventLoop loop = cluster.startAdminLoop();
         ClusterCopy copy = new ClusterCopy(loop)) {
       // Fails, with nothing written, if a shard has no primary.
@@ -85,18 +88,6 @@ public final class BackupCommand implements Runnable {
         PrivateFiles.write(
             ClusterDirectory.getSecretFile(output, credential),
             source.getSecret(credential) + "\n");
-      }
-    }
-  }
-
-  private static void requireEmpty(Path output) throws IOException {
-    if (Files.exists(output)) {
-      try (Stream<Path> entries =
-          Files.isDirectory(output) ? Files.list(output) : Stream.of(output)) {
-        if (entries.findAny().isPresent()) {
-          throw new CommandException(
-              ExitStatus.FAILURE, output + " is not an empty directory; a backup needs its own");
-        }
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.schemalog.cli.backup;
 
+import java.nio.file.FileSystemException;
+import java.nio.file.StandardCopyOption;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.replica.ReplicaHost;
@@ -24,7 +26,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces the {@code data} directory of a stopped cluster. An interrupted run can be repeated. */
+/** Replaces the servers' data in a stopped cluster. An interrupted run can be repeated. */
 record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
   private static final int MAX_CONCURRENT_SERVERS = 8;
 
@@ -35,40 +37,83 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
 
   /** Returns whether a server has ever started in the target. */
   boolean hasExistingData() throws IOException {
-    if (Files.notExists(getDataPath())) {
-      return false;
+    for (Path server : listServerDirectories(getDataPath())) {
+      try (Stream<Path> paths = Files.walk(server, FileVisitOption.FOLLOW_LINKS)) {
+        if (paths.anyMatch(
+            path -> Files.isRegularFile(path) && !path.endsWith(MemberFile.CREATION_FLAG_NAME))) {
+          return true;
+        }
+      }
     }
-    try (Stream<Path> paths = Files.walk(getDataPath(), FileVisitOption.FOLLOW_LINKS)) {
-      return paths.anyMatch(
-          path -> Files.isRegularFile(path) && !path.endsWith(MemberFile.CREATION_FLAG_NAME));
-    }
+    return false;
   }
 
-  /** Saves {@code config} and the data of {@code servers}. Returns the previous data's new path. */
+  /**
+   * Saves {@code config} and the data of {@code servers}, and returns the previous data's new path.
+   * After a failure the cluster file and the previous data are as they were.
+   */
   @Nullable Path restoreServers(ClusterConfig config, List<NodeName> servers) throws IOException {
-    // Beside the real directory, so that it stays on the same file system if data is a link.
-    Path data = Files.exists(getDataPath()) ? getDataPath().toRealPath() : getDataPath();
-    Path staging = data.resolveSibling(data.getFileName() + ".restoring");
+    // Only the entries of data are renamed, because data itself may be a mount point.
+    Path data = PrivateFiles.createDirectories(getDataPath()).toRealPath();
+    Path staging = data.resolve("restoring");
     if (Files.exists(staging)) {
       FileTrees.delete(staging);
     }
-    PrivateFiles.createDirectories(staging);
     Futures.forEachConcurrently(
         servers,
         MAX_CONCURRENT_SERVERS,
         server -> stageServer(config, server, staging.resolve(server.toString())));
+    boolean keepsPrevious = hasExistingData();
+    Path previous = createPreviousDirectory(data, staging);
 
     // From here on, servers refuse the previous data, which has an earlier generation.
     ClusterInitializer.update(target, config);
-    Path previous = null;
-    if (hasExistingData()) {
-      previous = Files.move(data, findUnusedPath(data));
-    } else if (Files.exists(data)) {
-      FileTrees.delete(data);
+    try {
+      moveServerDirectories(data, previous);
+    } catch (IOException e) {
+      moveServerDirectories(previous, data);
+      ClusterInitializer.update(target, target.config());
+      FileTrees.delete(staging);
+      Files.delete(previous);
+      throw new IOException(
+          "nothing was changed, since a server's directory cannot be moved aside: " + e.getMessage(), e);
     }
-    Files.move(staging, data);
-    DurableDirectories.syncDirectory(requireNonNull(data.getParent()));
-    return previous;
+    moveServerDirectories(staging, data);
+    FileTrees.delete(staging);
+    if (!keepsPrevious) {
+      FileTrees.delete(previous);
+    }
+    return keepsPrevious ? previous : null;
+  }
+
+  /** Creates it beside {@code data} if a rename can reach that path, and otherwise inside. */
+  private static Path createPreviousDirectory(Path data, Path staging) throws IOException {
+    Path empty = PrivateFiles.createDirectories(staging.resolve("previous"));
+    try {
+      Path sibling = findUnusedPath(data.resolveSibling(data.getFileName() + ".before-restore"));
+      Files.move(empty, sibling, StandardCopyOption.ATOMIC_MOVE);
+      DurableDirectories.syncDirectory(requireNonNull(data.getParent()));
+      return sibling;
+    } catch (FileSystemException _) {
+      return Files.move(empty, findUnusedPath(data.resolve("before-restore")));
+    }
+  }
+
+  private static void moveServerDirectories(Path source, Path destination) throws IOException {
+    for (Path server : listServerDirectories(source)) {
+      Files.move(server, destination.resolve(server.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    }
+    DurableDirectories.syncDirectory(destination);
+    DurableDirectories.syncDirectory(source);
+  }
+
+  private static List<Path> listServerDirectories(Path directory) throws IOException {
+    if (Files.notExists(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.filter(entry -> entry.getFileName().toString().startsWith("shard")).sorted().toList();
+    }
   }
 
   private void stageServer(ClusterConfig config, NodeName server, Path directory) {
@@ -101,9 +146,9 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
     return target.path().resolve("data");
   }
 
-  private static Path findUnusedPath(Path data) {
+  private static Path findUnusedPath(Path prefix) {
     for (int number = 1; ; number++) {
-      Path path = data.resolveSibling(data.getFileName() + ".before-restore-" + number);
+      Path path = prefix.resolveSibling(prefix.getFileName() + "-" + number);
       if (Files.notExists(path)) {
         return path;
       }

@@ -1,5 +1,6 @@
 package io.schemalog.cli.cluster;
 
+import io.schemalog.launcher.FileTrees;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.cli.ClusterOption;
@@ -84,14 +85,15 @@ final class ReplaceCommand implements Runnable {
     if (moves) {
       local.detachFromProcess(server);
     }
-    local = new LocalCluster(ClusterInitializer.update(directory, config));
+    // The move comes first, so that the data is still of the current generation if it fails.
     moveDataAside(directory.getDataDirectory(server), previous.generation());
+    local = new LocalCluster(ClusterInitializer.update(directory, config));
     local.startNodes(
         stopped.stream().filter(name -> isLocal || !name.equals(server)).toList(), _ -> {});
     System.out.printf(
         isLocal
             ? "%s runs at %s and copies its shard's data; 'status' shows when it is a replica.%n"
-            : "%s is now at %s, on another machine. Copy cluster.yaml to every machine; on that one, remove data/%1$s and run 'cluster start %1$s'.%n",
+            : "%s is now at %s, on another machine. Copy cluster.yaml to every machine; on that one, move data/%1$s aside and run 'cluster start %1$s'.%n",
         server,
         replacement.address());
   }
@@ -128,12 +130,12 @@ final class ReplaceCommand implements Runnable {
   }
 
   private static void moveDataAside(Path data, int generation) {
-    if (Files.exists(data)) {
+    if (Files.exists(data) && !FileTrees.isEmptyDirectory(data)) {
       Path target = data.resolveSibling(data.getFileName() + ".replaced-" + generation);
       try {
         Files.move(data, target);
       } catch (IOException e) {
-        throw new UncheckedIOException("cannot move " + data + " to " + target + ": " + e, e);
+        throw new UncheckedIOException("cannot move %s to %s (%s). The server is stopped, not replaced; move its files elsewhere and repeat the command".formatted(data, target, e), e);
       }
       System.err.println(
           "The previous data is kept in "

@@ -90,7 +90,7 @@ public final class MemberFile {
     Generations stored = Generations.decode(reader);
     if (stored.get(member) < generations.get(member)) {
       throw new IllegalStateException(
-          "the data directory belongs to generation %d, which generation %d has replaced; start with an empty directory"
+          "the data directory belongs to generation %d, which generation %d has replaced; repeat an interrupted restore, or move the directory aside"
               .formatted(stored.get(member), generations.get(member)));
     }
     generations = generations.merge(stored);
