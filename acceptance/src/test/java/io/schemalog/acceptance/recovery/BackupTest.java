@@ -1,8 +1,8 @@
 package io.schemalog.acceptance.recovery;
 
-import static io.schemalog.acceptance.recovery.MountNamespace.runWithMountPoint;
 import static io.schemalog.acceptance.CommandResult.runSchemalog;
 import static io.schemalog.acceptance.TestCluster.waitUntil;
+import static io.schemalog.acceptance.recovery.MountNamespace.runWithMountPoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -231,7 +231,8 @@ final class BackupTest {
     Path path = workDirectory.resolve("mounted");
     Path data = Files.createDirectories(path.resolve("data/lost+found")).getParent();
     String port = Integer.toString(FreePorts.reservePorts(PORT_COUNT));
-    runWithMountPoint(data, path, "restore", backup.toString(), "--base-port", port).requireSuccess();
+    runWithMountPoint(data, path, "restore", backup.toString(), "--base-port", port)
+        .requireSuccess();
     Files.writeString(data.resolve("shard1-c/marker"), "previous");
 
     assertThat(runWithMountPoint(data, path, "restore", backup.toString()).errors())

@@ -148,7 +148,8 @@ public final class RowConverter {
 
   /** Returns whether an added column can refuse every row, as DATETIME NOT NULL does. */
   public boolean lacksFillValue() {
-    return Arrays.stream(fields).anyMatch(field -> field.fill() != null && !field.steps().isEmpty());
+    return Arrays.stream(fields)
+        .anyMatch(field -> field.fill() != null && !field.steps().isEmpty());
   }
 
   /** Returns whether a row may be refused, so that existing rows need a validation scan. */

@@ -1,12 +1,12 @@
 package io.schemalog.cli.backup;
 
-import io.schemalog.launcher.FileTrees;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.PrivateFiles;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.ClusterFile;

@@ -1,7 +1,5 @@
 package io.schemalog.cli.backup;
 
-import java.nio.file.FileSystemException;
-import java.nio.file.StandardCopyOption;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.replica.ReplicaHost;
@@ -17,9 +15,11 @@ import io.schemalog.replication.storage.MemberFile;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -76,7 +76,9 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
       FileTrees.delete(staging);
       Files.delete(previous);
       throw new IOException(
-          "nothing was changed, since a server's directory cannot be moved aside: " + e.getMessage(), e);
+          "nothing was changed, since a server's directory cannot be moved aside: "
+              + e.getMessage(),
+          e);
     }
     moveServerDirectories(staging, data);
     FileTrees.delete(staging);
@@ -112,7 +114,10 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
       return List.of();
     }
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.filter(entry -> entry.getFileName().toString().startsWith("shard")).sorted().toList();
+      return entries
+          .filter(entry -> entry.getFileName().toString().startsWith("shard"))
+          .sorted()
+          .toList();
     }
   }
 

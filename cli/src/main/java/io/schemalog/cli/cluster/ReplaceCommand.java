@@ -1,10 +1,10 @@
 package io.schemalog.cli.cluster;
 
-import io.schemalog.launcher.FileTrees;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
@@ -135,7 +135,10 @@ final class ReplaceCommand implements Runnable {
       try {
         Files.move(data, target);
       } catch (IOException e) {
-        throw new UncheckedIOException("cannot move %s to %s (%s). The server is stopped, not replaced; move its files elsewhere and repeat the command".formatted(data, target, e), e);
+        throw new UncheckedIOException(
+            "cannot move %s to %s (%s). The server is stopped, not replaced; move its files elsewhere and repeat the command"
+                .formatted(data, target, e),
+            e);
       }
       System.err.println(
           "The previous data is kept in "

@@ -1,9 +1,5 @@
 package io.schemalog.sql.query;
 
-import org.jspecify.annotations.Nullable;
-import io.schemalog.plan.Operator;
-import java.util.stream.Stream;
-import io.schemalog.catalog.value.TypeConversion;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
@@ -15,8 +11,10 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
+import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.Expression;
+import io.schemalog.plan.Operator;
 import io.schemalog.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +22,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a multi-shard result, and where each plan's rows have them. Columns are matched by
@@ -150,8 +150,9 @@ final class MergedLayout {
       for (int planIndex = 1; planIndex < plans.size(); planIndex++) {
         ColumnType other = getColumnType(planIndex, name.name());
         boolean sameScale = first.scale() == other.scale();
+        boolean exact = CommonTypes.isExactNumber(first) && CommonTypes.isExactNumber(other);
         boolean equivalent =
-            CommonTypes.isExactNumber(first) && CommonTypes.isExactNumber(other)
+            exact
                 ? sameScale || !dependsOnScale
                 : sameScale
                     && first.family() == other.family()

@@ -1,10 +1,10 @@
 package io.schemalog.sql.query;
 
-import java.util.ArrayList;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Expression;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

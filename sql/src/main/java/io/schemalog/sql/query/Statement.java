@@ -34,7 +34,10 @@ sealed interface Statement {
    * the names that it qualifies by its row alias, which has only the inserted columns.
    */
   record Insert(
-      @Nullable List<String> columns, List<RowTemplate> rows, List<Assignment> onDuplicateKey, List<String> rowAliasReferences)
+      @Nullable List<String> columns,
+      List<RowTemplate> rows,
+      List<Assignment> onDuplicateKey,
+      List<String> rowAliasReferences)
       implements Statement {
     @Override
     public PlanKind kind() {
