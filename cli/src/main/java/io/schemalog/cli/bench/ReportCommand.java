@@ -3,6 +3,7 @@ package io.schemalog.cli.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.cli.ExitStatus;
+import io.schemalog.workload.result.GeneratorSpread;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.Report;
 import io.schemalog.workload.result.ResultFile;
@@ -38,12 +39,23 @@ final class ReportCommand implements Callable<Integer> {
       description = "Writes the percentiles of each second to CSV.")
   private @Nullable Path seriesFile;
 
+  @Option(
+      names = "--seconds",
+      arity = "2",
+      paramLabel = "N",
+      description = "Limits the p99 by generator to the measured time between these two seconds.")
+  private int[] seconds = {0, Integer.MAX_VALUE};
+
   @Override
   public Integer call() throws IOException {
     Measurements merged = new Measurements();
+    GeneratorSpread spread = new GeneratorSpread(seconds[0], seconds[1]);
     for (Path file : files) {
       try {
-        ResultFile.readInto(file, merged);
+        Measurements process = new Measurements();
+        ResultFile.readInto(file, process);
+        spread.addProcess(process);
+        merged.addAll(process);
       } catch (IOException exception) {
         throw new UncheckedIOException(
             "cannot read the result file " + file + ": " + exception.getMessage(), exception);
@@ -55,7 +67,10 @@ final class ReportCommand implements Callable<Integer> {
         report.printSeries(out);
       }
     }
-    return printReport(report);
+    return printReport(report, (_, out) -> {
+      spread.print(out);
+      report.print(out);
+    });
   }
 
   /** Prints {@code report} to standard output and returns the exit status. */
