@@ -43,6 +43,7 @@ final class NodeCommand {
           // A server runs its write path a few times a second, so the default thresholds would
           // leave it in profiling code for minutes; see journal/cold-path.md.
           "-XX:Tier0InvokeNotifyFreqLog=5",
+          "-XX:Tier2InvokeNotifyFreqLog=7",
           "-XX:Tier3InvocationThreshold=60",
           "-XX:Tier3InvokeNotifyFreqLog=7",
           "-XX:Tier4InvocationThreshold=300",
@@ -141,8 +142,6 @@ final class NodeCommand {
       options.add("-Xmx" + (heapBytes + SERVER_PROCESS_HEAP_BYTES));
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
-        // A new server's compilers need three times the CPU of its queries, so they run at nice 10.
-        options.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=10"));
       }
     }
     return options;
