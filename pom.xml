@@ -23,6 +23,7 @@
     <module>server</module>
     <module>stream</module>
     <module>mysql</module>
+    <module>client</module>
     <module>router</module>
     <module>launcher</module>
     <module>workload</module>
@@ -135,6 +136,11 @@
       <dependency>
         <groupId>io.schemalog</groupId>
         <artifactId>schemalog-mysql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

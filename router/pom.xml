@@ -54,6 +54,10 @@
       <artifactId>schemalog-mysql</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport</artifactId>
     </dependency>

@@ -36,7 +36,8 @@ final class ArchitectureTest {
             Map.entry("server", "codec catalog plan replication protocol monitoring agent"),
             Map.entry("stream", "codec catalog protocol"),
             Map.entry("mysql", "codec catalog"),
-            Map.entry("router", "codec catalog plan protocol monitoring tracker sql mysql"),
+            Map.entry("client", "codec catalog protocol mysql"),
+            Map.entry("router", "codec catalog plan protocol monitoring tracker sql mysql client"),
             Map.entry("launcher", "codec protocol"),
             Map.entry("examples", "catalog protocol stream"));
     allowed.forEach((module, dependencies) -> {

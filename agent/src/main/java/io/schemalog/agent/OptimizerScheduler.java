@@ -3,13 +3,16 @@ package io.schemalog.agent;
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.Files;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * process needs one only while it has load and its compilers are busy. Owned by its own thread.
  */
 final class OptimizerScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(OptimizerScheduler.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final int CORES_PER_TURN = 4;
 
@@ -38,15 +42,17 @@ final class OptimizerScheduler {
     this.lockFile = lockFile;
   }
 
-  static void start(Path lockPath) {
+  static void start(Path runDirectory) {
     OptimizerGate gate = new OptimizerGate();
     gate.setOpen(false);
     Thread.ofPlatform().name("optimizer").daemon().start(() -> {
       try (FileChannel file =
-          FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+          FileChannel.open(
+              Files.createDirectories(runDirectory).resolve("optimizer.lock"), CREATE, WRITE)) {
         new OptimizerScheduler(gate, file).run();
       } catch (IOException e) {
-        throw new UncheckedIOException("cannot lock " + lockPath + ": " + e, e);
+        LOG.warn("compiling without taking turns, since locking in {} failed", runDirectory, e);
+        gate.setOpen(true);
       }
     });
   }

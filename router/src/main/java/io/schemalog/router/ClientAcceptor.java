@@ -17,6 +17,7 @@ import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.router.session.SessionContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ final class ClientAcceptor extends ChannelInboundHandlerAdapter {
   }
 
   /** Blocks until {@code address} is bound. */
-  static ClientAcceptor listen(Address address, MysqlServer server, List<QueryLoop> loops) {
+  static ClientAcceptor listen(InetSocketAddress address, MysqlServer server, List<QueryLoop> loops) {
     ClientAcceptor acceptor = new ClientAcceptor(server, loops);
     ChannelFuture bound =
         IoThread.createServerBootstrap()
@@ -48,7 +49,7 @@ final class ClientAcceptor extends ChannelInboundHandlerAdapter {
             .handler(acceptor)
             // Required, but never reached: this handler registers every child itself.
             .childHandler(IoThread.createInitializer(Channel::close))
-            .bind(address.resolve())
+            .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new UncheckedIOException(
@@ -63,6 +64,10 @@ final class ClientAcceptor extends ChannelInboundHandlerAdapter {
     requireNonNull(listener).close().awaitUninterruptibly();
     clients.forEach(client -> ConnectionDrainer.drainConnection(client, TRANSACTION_TIMEOUT));
     clients.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
+  }
+
+  int getPort() {
+    return ((InetSocketAddress) requireNonNull(listener).localAddress()).getPort();
   }
 
   boolean isListening() {

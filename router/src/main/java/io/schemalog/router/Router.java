@@ -41,6 +41,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -92,6 +94,7 @@ final class Router {
                 settings.queryTimeout(), Runtime.getRuntime().maxMemory()));
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
+    List<ClientAcceptor.QueryLoop> warmUpLoops = new ArrayList<>();
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
       RoutingContext context =
@@ -111,11 +114,21 @@ final class Router {
           new ClientAcceptor.QueryLoop(
               loop.getThread(),
               new SessionContext(router, rollouts, metadata, usage.createRecorder(loop))));
+      warmUpLoops.add(
+          new ClientAcceptor.QueryLoop(
+              loop.getThread(), new SessionContext(router, rollouts, metadata, new RouterUsage(0, 1).createRecorder(loop))));
     }
     loadParser(plans);
     ViewHealth health = new ViewHealth(tracker.view());
+    CompletableFuture<Void> warmUp =
+        new WarmUp(tracker.view(), warmUpLoops, () -> mysql.getConnectionCount() > 0).start();
     health.waitUntilServing(VIEW_TIMEOUT);
-    ClientAcceptor acceptor = ClientAcceptor.listen(address, mysql, queryLoops);
+    if (health.findProblem().isEmpty()) {
+      warmUp.join();
+    }
+    Supplier<Optional<String>> findProblem =
+        () -> health.findProblem().or(() -> warmUp.isDone() ? Optional.empty() : Optional.of("warming up"));
+    ClientAcceptor acceptor = ClientAcceptor.listen(address.resolve(), mysql, queryLoops);
     Runtime.getRuntime().addShutdownHook(new Thread(acceptor::drainConnections, "shutdown"));
 
     MetricRegistry registry = new MetricRegistry();
@@ -131,14 +144,14 @@ final class Router {
             registry,
             () ->
                 acceptor.isListening()
-                    ? health.findProblem()
+                    ? findProblem.get()
                     : Optional.of("the router is stopping"));
     monitoring.addTextRoute(SchemaTimestamps.HTTP_PATH, timestamps::formatLines);
     new StatusPage(name, controlLoop, shardMonitor, rollouts).register(monitoring);
     monitoring.listen(controlLoop, name);
 
     ServiceRegistry services = new ServiceRegistry();
-    rollouts.register(services, health::findProblem);
+    rollouts.register(services, findProblem);
     controlLoop.listen(name, services);
     rollouts.start();
     LOG.info("{} accepts MySQL connections at {}", name, address);

@@ -2,7 +2,7 @@ package io.schemalog.cli.bench;
 
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.workload.client.MysqlEndpoint;
+import io.schemalog.client.MysqlEndpoint;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

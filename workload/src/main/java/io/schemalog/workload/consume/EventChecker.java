@@ -5,7 +5,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Row;
-import io.schemalog.workload.client.Digits;
+import io.schemalog.client.Digits;
 import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.dataset.ValueType;

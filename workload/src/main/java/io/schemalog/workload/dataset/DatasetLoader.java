@@ -2,10 +2,10 @@ package io.schemalog.workload.dataset;
 
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.IoThread;
-import io.schemalog.workload.client.BlockingSession;
-import io.schemalog.workload.client.MysqlEndpoint;
-import io.schemalog.workload.client.ParallelTasks;
-import io.schemalog.workload.client.StatementException;
+import io.schemalog.client.BlockingSession;
+import io.schemalog.client.MysqlEndpoint;
+import io.schemalog.client.ParallelTasks;
+import io.schemalog.client.StatementException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -9,7 +9,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.workload.client.ParallelTasks;
+import io.schemalog.client.ParallelTasks;
 import io.schemalog.workload.dataset.SchemaChangeKind;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.history.FaultKind;

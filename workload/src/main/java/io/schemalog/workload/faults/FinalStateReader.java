@@ -13,7 +13,7 @@ import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.workload.client.BlockingSession;
+import io.schemalog.client.BlockingSession;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.history.FinalState;

@@ -1,7 +1,7 @@
 package io.schemalog.workload.load;
 
 import io.netty.util.collection.LongObjectHashMap;
-import io.schemalog.workload.client.ResultRow;
+import io.schemalog.client.ResultRow;
 import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;

@@ -1,6 +1,6 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.workload.client.ResultRow;
+import io.schemalog.client.ResultRow;
 import java.util.List;
 
 /**

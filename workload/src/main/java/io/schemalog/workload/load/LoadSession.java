@@ -2,11 +2,11 @@ package io.schemalog.workload.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.workload.client.MysqlConnection;
-import io.schemalog.workload.client.ResponseHandler;
-import io.schemalog.workload.client.ResultRow;
-import io.schemalog.workload.client.ServerError;
-import io.schemalog.workload.client.SqlTemplate;
+import io.schemalog.client.MysqlConnection;
+import io.schemalog.client.ResponseHandler;
+import io.schemalog.client.ResultRow;
+import io.schemalog.client.ServerError;
+import io.schemalog.client.SqlTemplate;
 import io.schemalog.workload.dataset.DatasetColumn;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.transport.IoThread;
-import io.schemalog.workload.client.ServerError;
+import io.schemalog.client.ServerError;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.result.Measurements;

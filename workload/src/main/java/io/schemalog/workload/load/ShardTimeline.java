@@ -1,6 +1,6 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.workload.client.MysqlEndpoint;
+import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.SchemaSighting;
 import io.schemalog.workload.result.ViolationKind;

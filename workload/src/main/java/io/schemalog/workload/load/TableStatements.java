@@ -1,6 +1,6 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.workload.client.SqlTemplate;
+import io.schemalog.client.SqlTemplate;
 import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.dataset.Table;
 import java.util.List;

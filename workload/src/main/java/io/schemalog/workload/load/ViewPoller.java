@@ -2,9 +2,9 @@ package io.schemalog.workload.load;
 
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.IoThread;
-import io.schemalog.workload.client.BlockingSession;
-import io.schemalog.workload.client.MysqlEndpoint;
-import io.schemalog.workload.client.StatementException;
+import io.schemalog.client.BlockingSession;
+import io.schemalog.client.MysqlEndpoint;
+import io.schemalog.client.StatementException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

@@ -2,7 +2,7 @@ package io.schemalog.workload.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemalog.workload.client.TextRows;
+import io.schemalog.client.TextRows;
 import io.schemalog.workload.dataset.DatasetColumn;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.result.ViolationKind;

@@ -1,4 +1,4 @@
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 import io.schemalog.protocol.rpc.Futures;
 import java.util.function.IntConsumer;

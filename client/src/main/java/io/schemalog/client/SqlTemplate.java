@@ -1,4 +1,4 @@
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

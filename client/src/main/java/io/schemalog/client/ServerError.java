@@ -1,4 +1,4 @@
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.mysql.wire.PacketReader;

@@ -1,4 +1,4 @@
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.transport.IoThread;

@@ -1,4 +1,4 @@
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 import io.schemalog.mysql.wire.FieldType;
 import io.schemalog.mysql.wire.PacketReader;

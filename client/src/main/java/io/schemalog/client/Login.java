@@ -1,4 +1,4 @@
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;

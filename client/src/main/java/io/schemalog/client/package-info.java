@@ -3,6 +3,6 @@
  * it.
  */
 @NullMarked
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 import org.jspecify.annotations.NullMarked;

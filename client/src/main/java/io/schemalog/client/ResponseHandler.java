@@ -1,4 +1,4 @@
-package io.schemalog.workload.client;
+package io.schemalog.client;
 
 /**
  * Receives the response to one statement on the connection's event loop: any number of rows, then
