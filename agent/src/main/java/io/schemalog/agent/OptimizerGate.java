@@ -11,9 +11,9 @@ import java.util.function.LongPredicate;
 /**
  * Decides whether HotSpot sends further methods to its optimizing compiler, C2. While the gate is
  * closed, the JVM acts as it does when C2's queue is long: it compiles methods with C1 and does not
- * profile them yet. No management interface can set the thresholds that decide this, so they
- * are found through the JVM's serviceability tables, as profilers find its structures. They only
- * choose when to compile, so any value is safe. See journal/cold-start.md.
+ * profile them yet. No management interface can set the thresholds that decide this, so they are
+ * found through the JVM's serviceability tables, as profilers find its structures. They only choose
+ * when to compile, so any value is safe. See journal/cold-start.md.
  */
 final class OptimizerGate {
   @SuppressWarnings("restricted")
@@ -37,7 +37,8 @@ final class OptimizerGate {
           findFlag("Tier4BackEdgeThreshold", Integer.MAX_VALUE));
 
   void setOpen(boolean isOpen) {
-    flags.forEach(flag -> MEMORY.set(JAVA_LONG, flag.address, isOpen ? flag.openValue : flag.closedValue));
+    flags.forEach(
+        flag -> MEMORY.set(JAVA_LONG, flag.address, isOpen ? flag.openValue : flag.closedValue));
   }
 
   /** Returns a flag of type {@code intx}, which has 64 bits. */

@@ -1,5 +1,8 @@
 package io.schemalog.agent;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
@@ -7,19 +10,17 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.file.Path;
 import java.nio.file.Files;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets the server processes of a machine take turns at the optimizing compiler, which needs more
- * CPU than a new server's queries. A turn is a lock on one byte of a shared file. A
- * process needs one only while it has load and its compilers are busy. Owned by its own thread.
+ * CPU than a new server's queries. A turn is a lock on one byte of a shared file. A process needs
+ * one only while it has load and its compilers are busy. Owned by its own thread.
  */
 final class OptimizerScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(OptimizerScheduler.class);
@@ -45,16 +46,19 @@ final class OptimizerScheduler {
   static void start(Path runDirectory) {
     OptimizerGate gate = new OptimizerGate();
     gate.setOpen(false);
-    Thread.ofPlatform().name("optimizer").daemon().start(() -> {
-      try (FileChannel file =
-          FileChannel.open(
-              Files.createDirectories(runDirectory).resolve("optimizer.lock"), CREATE, WRITE)) {
-        new OptimizerScheduler(gate, file).run();
-      } catch (IOException e) {
-        LOG.warn("compiling without taking turns, since locking in {} failed", runDirectory, e);
-        gate.setOpen(true);
-      }
-    });
+    Thread.ofPlatform()
+        .name("optimizer")
+        .daemon()
+        .start(() -> {
+          try (FileChannel file =
+              FileChannel.open(
+                  Files.createDirectories(runDirectory).resolve("optimizer.lock"), CREATE, WRITE)) {
+            new OptimizerScheduler(gate, file).run();
+          } catch (IOException e) {
+            LOG.warn("compiling without taking turns, since locking in {} failed", runDirectory, e);
+            gate.setOpen(true);
+          }
+        });
   }
 
   private void run() throws IOException {

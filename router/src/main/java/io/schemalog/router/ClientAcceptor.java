@@ -12,7 +12,6 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.schemalog.mysql.server.ConnectionDrainer;
 import io.schemalog.mysql.server.MysqlServer;
-import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.router.session.SessionContext;
 import java.io.IOException;
@@ -41,7 +40,8 @@ final class ClientAcceptor extends ChannelInboundHandlerAdapter {
   }
 
   /** Blocks until {@code address} is bound. */
-  static ClientAcceptor listen(InetSocketAddress address, MysqlServer server, List<QueryLoop> loops) {
+  static ClientAcceptor listen(
+      InetSocketAddress address, MysqlServer server, List<QueryLoop> loops) {
     ClientAcceptor acceptor = new ClientAcceptor(server, loops);
     ChannelFuture bound =
         IoThread.createServerBootstrap()

@@ -42,9 +42,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,7 +116,9 @@ final class Router {
               new SessionContext(router, rollouts, metadata, usage.createRecorder(loop))));
       warmUpLoops.add(
           new ClientAcceptor.QueryLoop(
-              loop.getThread(), new SessionContext(router, rollouts, metadata, new RouterUsage(0, 1).createRecorder(loop))));
+              loop.getThread(),
+              new SessionContext(
+                  router, rollouts, metadata, new RouterUsage(0, 1).createRecorder(loop))));
     }
     loadParser(plans);
     ViewHealth health = new ViewHealth(tracker.view());
@@ -127,7 +129,10 @@ final class Router {
       warmUp.join();
     }
     Supplier<Optional<String>> findProblem =
-        () -> health.findProblem().or(() -> warmUp.isDone() ? Optional.empty() : Optional.of("warming up"));
+        () ->
+            health
+                .findProblem()
+                .or(() -> warmUp.isDone() ? Optional.empty() : Optional.of("warming up"));
     ClientAcceptor acceptor = ClientAcceptor.listen(address.resolve(), mysql, queryLoops);
     Runtime.getRuntime().addShutdownHook(new Thread(acceptor::drainConnections, "shutdown"));
 
@@ -143,9 +148,7 @@ final class Router {
         new MonitoringServer(
             registry,
             () ->
-                acceptor.isListening()
-                    ? findProblem.get()
-                    : Optional.of("the router is stopping"));
+                acceptor.isListening() ? findProblem.get() : Optional.of("the router is stopping"));
     monitoring.addTextRoute(SchemaTimestamps.HTTP_PATH, timestamps::formatLines);
     new StatusPage(name, controlLoop, shardMonitor, rollouts).register(monitoring);
     monitoring.listen(controlLoop, name);

@@ -1,5 +1,6 @@
 package io.schemalog.router;
 
+import static io.schemalog.protocol.cluster.ClusterDirectory.DATABASE;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 
 import io.schemalog.catalog.TableDefinition;
@@ -9,11 +10,6 @@ import io.schemalog.client.StatementException;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
 import io.schemalog.protocol.cluster.Address;
-import static io.schemalog.protocol.cluster.ClusterDirectory.DATABASE;
-import java.util.Collections;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.tracker.ClusterView;
@@ -21,6 +17,7 @@ import io.schemalog.tracker.ShardView;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -28,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads one row of each table through a private port of a new router. That compiles the read path
@@ -56,20 +55,23 @@ final class WarmUp {
 
   /** Starts once every view has arrived, and ends early when a client connects. */
   CompletableFuture<Void> start() {
-    Thread.ofPlatform().name("warm-up").daemon().start(() -> {
-      try {
-        while (view.getLoadedShardCount() < view.getShardCount() && !isOver()) {
-          Futures.sleep(Duration.ofMillis(20));
-        }
-        finished.completeOnTimeout(null, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        ShardView shard = view.getShardView(0);
-        if (shard != null && shard.catalog().size() >= MIN_TABLE_COUNT) {
-          readTables(List.copyOf(shard.catalog().toSortedMap().entrySet()));
-        }
-      } finally {
-        finished.complete(null);
-      }
-    });
+    Thread.ofPlatform()
+        .name("warm-up")
+        .daemon()
+        .start(() -> {
+          try {
+            while (view.getLoadedShardCount() < view.getShardCount() && !isOver()) {
+              Futures.sleep(Duration.ofMillis(20));
+            }
+            finished.completeOnTimeout(null, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            ShardView shard = view.getShardView(0);
+            if (shard != null && shard.catalog().size() >= MIN_TABLE_COUNT) {
+              readTables(List.copyOf(shard.catalog().toSortedMap().entrySet()));
+            }
+          } finally {
+            finished.complete(null);
+          }
+        });
     return finished;
   }
 
@@ -85,13 +87,17 @@ final class WarmUp {
     Address address = new Address(host.getHostAddress(), acceptor.getPort());
     MysqlEndpoint endpoint = new MysqlEndpoint("warm-up", address, "warm-up", password, null);
     try (IoThread thread = new IoThread("warm-up-client")) {
-      Futures.forEachConcurrently(Collections.nCopies(SESSION_COUNT, endpoint), SESSION_COUNT, _ -> {
-        try (BlockingSession session = new BlockingSession(thread, endpoint, DATABASE)) {
-          for (int index; !isOver() && (index = nextTableIndex.getAndIncrement()) < tables.size(); ) {
-            readRow(session, index, tables.get(index).getKey(), tables.get(index).getValue());
-          }
-        }
-      });
+      Futures.forEachConcurrently(
+          Collections.nCopies(SESSION_COUNT, endpoint),
+          SESSION_COUNT,
+          _ -> {
+            try (BlockingSession session = new BlockingSession(thread, endpoint, DATABASE)) {
+              for (int index;
+                  !isOver() && (index = nextTableIndex.getAndIncrement()) < tables.size(); ) {
+                readRow(session, index, tables.get(index).getKey(), tables.get(index).getValue());
+              }
+            }
+          });
     } finally {
       acceptor.drainConnections();
     }
@@ -104,10 +110,14 @@ final class WarmUp {
     try {
       String shard = ":" + index % view.getShardCount();
       List<List<String>> keys =
-          session.execute("SELECT " + column + from.formatted(shard) + quoteIdentifier(name) + " LIMIT 1");
+          session.execute(
+              "SELECT " + column + from.formatted(shard) + quoteIdentifier(name) + " LIMIT 1");
       // Only digits are copied into a statement.
-      if (!keys.isEmpty() && keys.getFirst().getFirst().matches("\\d+") && table.primaryKeyOrdinals().size() == 1) {
-        String row = quoteIdentifier(name) + " WHERE " + column + " = " + keys.getFirst().getFirst();
+      if (!keys.isEmpty()
+          && keys.getFirst().getFirst().matches("\\d+")
+          && table.primaryKeyOrdinals().size() == 1) {
+        String row =
+            quoteIdentifier(name) + " WHERE " + column + " = " + keys.getFirst().getFirst();
         session.execute("SELECT *" + from.formatted("") + row);
         session.execute("SELECT *" + from.formatted("@replica") + row);
       }

@@ -67,10 +67,12 @@ final class ReportCommand implements Callable<Integer> {
         report.printSeries(out);
       }
     }
-    return printReport(report, (_, out) -> {
-      spread.print(out);
-      report.print(out);
-    });
+    return printReport(
+        report,
+        (_, out) -> {
+          spread.print(out);
+          report.print(out);
+        });
   }
 
   /** Prints {@code report} to standard output and returns the exit status. */

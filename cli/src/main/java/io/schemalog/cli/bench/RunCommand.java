@@ -1,9 +1,9 @@
 package io.schemalog.cli.bench;
 
 import io.schemalog.cli.ClusterOption;
+import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.IoThread;
-import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.workload.dataset.DatasetLoader;
 import io.schemalog.workload.load.ClientSettings;
 import io.schemalog.workload.load.LoadGenerator;

@@ -1,8 +1,8 @@
 package io.schemalog.cli.bench;
 
+import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.client.MysqlEndpoint;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,11 +1,11 @@
 package io.schemalog.workload.dataset;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.client.ParallelTasks;
 import io.schemalog.client.StatementException;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.transport.IoThread;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,8 @@
 package io.schemalog.workload.faults;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.client.BlockingSession;
+import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -11,8 +13,6 @@ import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.StreamRefusedException;
-import io.schemalog.client.BlockingSession;
-import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.workload.consume.RecordingReader;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.dataset.DatasetLoader;

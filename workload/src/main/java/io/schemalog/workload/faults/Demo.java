@@ -1,12 +1,12 @@
 package io.schemalog.workload.faults;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.client.ParallelTasks;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Deadline;
-import io.schemalog.client.ParallelTasks;
 import io.schemalog.workload.dataset.SchemaChangeKind;
 import io.schemalog.workload.history.FaultKind;
 import io.schemalog.workload.load.Workload;

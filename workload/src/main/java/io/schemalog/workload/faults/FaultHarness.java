@@ -3,13 +3,13 @@ package io.schemalog.workload.faults;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.client.ParallelTasks;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.client.ParallelTasks;
 import io.schemalog.workload.dataset.SchemaChangeKind;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.history.FaultKind;

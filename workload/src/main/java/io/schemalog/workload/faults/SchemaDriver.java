@@ -1,5 +1,7 @@
 package io.schemalog.workload.faults;
 
+import io.schemalog.client.BlockingSession;
+import io.schemalog.client.StatementException;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
@@ -7,8 +9,6 @@ import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.client.BlockingSession;
-import io.schemalog.client.StatementException;
 import io.schemalog.workload.dataset.SchemaChangeKind;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.history.History;

@@ -1,8 +1,8 @@
 package io.schemalog.workload.load;
 
+import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.IoThread;
-import io.schemalog.client.MysqlEndpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

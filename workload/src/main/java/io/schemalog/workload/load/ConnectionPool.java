@@ -1,8 +1,8 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.client.MysqlConnection;
 import io.schemalog.client.MysqlEndpoint;
+import io.schemalog.protocol.transport.IoThread;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;

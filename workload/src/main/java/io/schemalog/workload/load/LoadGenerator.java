@@ -1,8 +1,8 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.client.StatementException;
+import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.result.Measurements;

@@ -3,9 +3,9 @@ package io.schemalog.workload.load;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
+import io.schemalog.client.ServerError;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.transport.IoThread;
-import io.schemalog.client.ServerError;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.result.Measurements;

@@ -1,10 +1,10 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.client.ParallelTasks;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.TableBalance;

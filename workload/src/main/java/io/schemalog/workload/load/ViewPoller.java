@@ -1,10 +1,10 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.client.StatementException;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.transport.IoThread;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

@@ -1,11 +1,11 @@
 package io.schemalog.workload.tracker;
 
+import io.schemalog.client.BlockingSession;
+import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.IoThread;
-import io.schemalog.client.BlockingSession;
-import io.schemalog.client.MysqlEndpoint;
 import java.time.Duration;
 import java.util.List;
 
