@@ -22,6 +22,7 @@
     <module>agent</module>
     <module>server</module>
     <module>stream</module>
+    <module>binlog</module>
     <module>mysql</module>
     <module>client</module>
     <module>router</module>
@@ -131,6 +132,11 @@
       <dependency>
         <groupId>io.schemalog</groupId>
         <artifactId>schemalog-stream</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-binlog</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

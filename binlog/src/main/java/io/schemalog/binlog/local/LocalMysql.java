@@ -1,0 +1,187 @@
+package io.schemalog.binlog.local;
+
+import io.schemalog.binlog.source.MysqlConnector;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * A small {@code mysqld} from {@code PATH} on a loopback port, with the settings that tracking
+ * requires and a {@code root} without a password. It does not sync its tables, so its data survives
+ * a killed process and not a power loss.
+ */
+public final class LocalMysql implements MysqlConnector, AutoCloseable {
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
+  private static final long POLL_INTERVAL_MILLIS = 25;
+
+  private static final List<String> STORAGE_OPTIONS =
+      List.of(
+          "--innodb-buffer-pool-size=32M",
+          "--innodb-redo-log-capacity=16M",
+          "--innodb-log-buffer-size=4M",
+          "--innodb-file-per-table=OFF",
+          "--innodb-doublewrite=OFF",
+          "--innodb-use-native-aio=OFF",
+          "--innodb-log-writer-threads=OFF",
+          "--innodb-flush-method=nosync",
+          "--performance-schema=OFF");
+
+  private static final List<String> SERVER_OPTIONS =
+      List.of(
+          "--bind-address=127.0.0.1",
+          "--socket=mysqld.sock",
+          "--mysqlx=OFF",
+          "--default-time-zone=+00:00",
+          "--log-bin=binlog",
+          "--relay-log=relay",
+          "--gtid-mode=ON",
+          "--enforce-gtid-consistency=ON",
+          "--binlog-row-metadata=FULL");
+
+  private final Path directory;
+  private final int port;
+  private final List<String> options;
+  private volatile Process process;
+
+  private LocalMysql(Path directory, int port, List<String> extraOptions) throws IOException {
+    this.directory = directory;
+    this.port = port;
+    options = new ArrayList<>(SERVER_OPTIONS);
+    options.addAll(List.of("--port=" + port, "--server-id=" + port));
+    options.addAll(extraOptions);
+    process = startProcess(directory, options);
+  }
+
+  /**
+   * Starts an empty server in {@code directory}. Its data is a copy of the sibling {@code
+   * mysql-template}, which the first call initializes. Thread-safe.
+   *
+   * @param extraOptions options of {@code mysqld}, which override those of this class
+   */
+  public static LocalMysql start(Path directory, int port, String... extraOptions)
+      throws IOException, InterruptedException {
+    Path absolute = directory.toAbsolutePath();
+    Path template = initializeTemplate(absolute.resolveSibling("mysql-template")).resolve("data");
+    Path data = Files.createDirectories(absolute).resolve("data");
+    try (Stream<Path> paths = Files.walk(template)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, data.resolve(template.relativize(path)));
+      }
+    }
+    LocalMysql server = new LocalMysql(absolute, port, List.of(extraOptions));
+    server.waitUntilServing();
+    return server;
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  public long getPid() {
+    return process.pid();
+  }
+
+  /** Connects as {@code root}, with no default database. */
+  @Override
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection("jdbc:mariadb://127.0.0.1:" + port + "/", "root", "");
+  }
+
+  /** Executes {@code statements} in order, in one new session. */
+  public void execute(String... statements) throws SQLException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+  }
+
+  /** Makes this server a read-only replica of {@code source}, also after a restart. */
+  public void replicateFrom(LocalMysql source) throws SQLException {
+    execute(
+        "SET PERSIST super_read_only = ON",
+        "STOP REPLICA",
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = "
+            + source.port
+            + ", SOURCE_USER = 'root', SOURCE_AUTO_POSITION = 1, SOURCE_CONNECT_RETRY = 1,"
+            + " SOURCE_RETRY_COUNT = 86400, GET_SOURCE_PUBLIC_KEY = 1",
+        "START REPLICA");
+  }
+
+  /** Ends the process as a crash does, and waits for that. */
+  public void kill() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  /** Kills the process if it runs, and starts it again on the same data. */
+  public void restart() throws IOException, InterruptedException {
+    kill();
+    process = startProcess(directory, options);
+    waitUntilServing();
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+
+  private static synchronized Path initializeTemplate(Path template)
+      throws IOException, InterruptedException {
+    if (!Files.isDirectory(template.resolve("data"))) {
+      Files.createDirectories(template);
+      if (startProcess(template, List.of("--initialize-insecure")).waitFor() != 0) {
+        throw new IOException("mysqld --initialize-insecure failed:\n" + readLog(template));
+      }
+      // Each copy generates a server UUID of its own.
+      Files.delete(template.resolve("data/auto.cnf"));
+    }
+    return template;
+  }
+
+  private void waitUntilServing() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        connect().close();
+        return;
+      } catch (SQLException failure) {
+        if (process.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+            || System.nanoTime() - startNanos > STARTUP_TIMEOUT.toNanos()) {
+          kill();
+          throw new IOException(
+              "mysqld did not start on port " + port + ":\n" + readLog(directory), failure);
+        }
+      }
+    }
+  }
+
+  private static Process startProcess(Path directory, List<String> options) throws IOException {
+    List<String> command = new ArrayList<>();
+    // Unlike --no-defaults, an empty option file lets SET PERSIST survive a restart.
+    command.addAll(List.of("mysqld", "--defaults-file=/dev/null"));
+    command.add("--user=" + System.getProperty("user.name"));
+    command.add("--datadir=" + directory.resolve("data"));
+    command.addAll(STORAGE_OPTIONS);
+    command.addAll(options);
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(directory.resolve("mysqld.log").toFile()))
+        .start();
+  }
+
+  private static String readLog(Path directory) throws IOException {
+    return Files.readString(directory.resolve("mysqld.log"));
+  }
+}

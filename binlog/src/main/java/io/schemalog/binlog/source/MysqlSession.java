@@ -1,0 +1,80 @@
+package io.schemalog.binlog.source;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A connection whose results do not depend on the server's defaults for sessions. */
+public final class MysqlSession implements AutoCloseable {
+  private static final String SETTINGS =
+      """
+      SET NAMES utf8mb4, SESSION sql_mode = '', time_zone = '+00:00', autocommit = 1,
+        sql_quote_show_create = 1, show_gipk_in_create_table_and_information_schema = 1,
+        sql_select_limit = 18446744073709551615, sql_big_selects = 1, max_execution_time = 0,
+        transaction_isolation = 'REPEATABLE-READ'\
+      """;
+
+  private final Connection connection;
+
+  public MysqlSession(MysqlConnector connector) throws SQLException {
+    connection = connector.connect();
+    try {
+      execute(SETTINGS);
+    } catch (SQLException failure) {
+      connection.close();
+      throw failure;
+    }
+  }
+
+  public Connection getConnection() {
+    return connection;
+  }
+
+  public void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns each row as text, with NULL as the empty string. */
+  public List<List<String>> queryRows(String sql, String... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setString(index + 1, parameters[index]);
+      }
+      ResultSet result = statement.executeQuery();
+      int columnCount = requireNonNull(result.getMetaData()).getColumnCount();
+      List<List<String>> rows = new ArrayList<>();
+      while (result.next()) {
+        List<String> row = new ArrayList<>(columnCount);
+        for (int column = 1; column <= columnCount; column++) {
+          String value = result.getString(column);
+          row.add(value == null ? "" : value);
+        }
+        rows.add(row);
+      }
+      return rows;
+    }
+  }
+
+  /** Returns the first column of the first row. */
+  public String queryValue(String sql, String... parameters) throws SQLException {
+    return queryRows(sql, parameters).getFirst().getFirst();
+  }
+
+  public GtidSet queryExecutedSet() throws SQLException {
+    return GtidSet.parse(queryValue("SELECT @@GLOBAL.gtid_executed"));
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}
