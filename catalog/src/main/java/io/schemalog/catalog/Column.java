@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id identifies the column across the versions of one table on one shard; positive and never
  *     reused
- * @param generation the {@code GENERATED ALWAYS AS ...} clause; only offline replay accepts one
+ * @param generation the {@code GENERATED ALWAYS AS ...} clause; a stand-in table has none
  * @param lineage identifies the column across shards
  * @param alias another name by which queries can refer to the column
+ * @param invisible whether MySQL omits the column from {@code SELECT *}; rows have it regardless
  */
 public record Column(
     int id,
@@ -24,7 +25,8 @@ public record Column(
     String comment,
     @Nullable String generation,
     ColumnLineage lineage,
-    @Nullable ColumnAlias alias) {
+    @Nullable ColumnAlias alias,
+    boolean invisible) {
 
   /** Set in the encoded flags for {@link ColumnLineage#NEW}. */
   private static final int NEW_LINEAGE_FLAG = 8;
@@ -33,6 +35,7 @@ public record Column(
   private static final int ENCODED_LINEAGE_FLAG = 16;
 
   private static final int ALIAS_FLAG = 32;
+  private static final int INVISIBLE_FLAG = 64;
 
   public Column {
     if (id <= 0) {
@@ -62,7 +65,8 @@ public record Column(
         comment,
         generation,
         ColumnLineage.NEW,
-        null);
+        null,
+        false);
   }
 
   /** Returns a column with no attributes, whose default is NULL if it is nullable. */
@@ -113,22 +117,36 @@ public record Column(
         comment,
         generation,
         newLineage,
-        alias);
+        alias,
+        invisible);
   }
 
   public Column withAlias(@Nullable ColumnAlias newAlias) {
+    return copy(onUpdateCurrentTimestamp, newAlias, invisible);
+  }
+
+  public Column withOnUpdateCurrentTimestamp() {
+    return copy(true, alias, invisible);
+  }
+
+  public Column withInvisible(boolean newInvisible) {
+    return copy(onUpdateCurrentTimestamp, alias, newInvisible);
+  }
+
+  private Column copy(boolean newOnUpdate, @Nullable ColumnAlias newAlias, boolean newInvisible) {
     return new Column(
         id,
         name,
         type,
         nullable,
         defaultValue,
-        onUpdateCurrentTimestamp,
+        newOnUpdate,
         autoIncrement,
         comment,
         generation,
         lineage,
-        newAlias);
+        newAlias,
+        newInvisible);
   }
 
   /** Returns whether {@code candidate} is the column's name or its alias, ignoring case. */
@@ -176,7 +194,8 @@ public record Column(
             | (onUpdateCurrentTimestamp ? 2 : 0)
             | (autoIncrement ? 4 : 0)
             | lineageFlag
-            | (alias == null ? 0 : ALIAS_FLAG));
+            | (alias == null ? 0 : ALIAS_FLAG)
+            | (invisible ? INVISIBLE_FLAG : 0));
     ColumnDefault.encode(defaultValue, writer);
     writer.writeString(comment);
     writer.writeNullableString(generation);
@@ -204,7 +223,8 @@ public record Column(
         reader.readString(),
         reader.readNullableString(),
         decodeLineage(id, flags, reader),
-        (flags & ALIAS_FLAG) == 0 ? null : ColumnAlias.decode(reader));
+        (flags & ALIAS_FLAG) == 0 ? null : ColumnAlias.decode(reader),
+        (flags & INVISIBLE_FLAG) != 0);
   }
 
   private static ColumnLineage decodeLineage(int id, int flags, ByteReader reader) {

@@ -45,7 +45,7 @@ public sealed interface ColumnDefault {
     }
   }
 
-  /** A default that is recorded but never evaluated. Only offline replay accepts it. */
+  /** A default that is recorded but never evaluated. A stand-in table has none. */
   record Expression(String sql) implements ColumnDefault {}
 
   static void encode(ColumnDefault value, ByteWriter writer) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A MySQL data type. Parameters that do not apply to the kind are 0, false, null or empty.
  *
  * @param length characters of CHAR and VARCHAR, bytes of BINARY and VARBINARY, bits of BIT, the
- *     precision of DECIMAL, M of FLOAT(M,D), or an integer's display width where MySQL keeps it
+ *     precision of DECIMAL, M of FLOAT(M,D), an integer's display width where MySQL keeps it, or a
+ *     spatial column's SRID plus one
  * @param scale digits after the point, of a number or of seconds
  * @param collation present exactly if {@link TypeKind#hasCollation}
  * @param labels the members of ENUM and SET, or the one lower-case name of a spatial type

@@ -2,6 +2,7 @@ package io.schemalog.catalog;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,26 @@ import org.jspecify.annotations.Nullable;
  * NOT NULL, only an empty table accepts the change, as with MySQL's zero dates.
  */
 public record FillValue(int columnId, Object value) {
+  /**
+   * Returns the marker of a change after which MySQL's rows cannot be derived from the earlier
+   * ones. No column has its id, 0.
+   *
+   * @param cause a noun phrase, such as {@code DROP PARTITION}
+   */
+  public static FillValue createUnlogged(String cause) {
+    return new FillValue(0, cause);
+  }
+
+  /** Returns the cause of the {@link #createUnlogged} marker among {@code fillValues}, or null. */
+  public static @Nullable String findUnloggedCause(List<FillValue> fillValues) {
+    for (FillValue fill : fillValues) {
+      if (fill.columnId == 0) {
+        return (String) fill.value;
+      }
+    }
+    return null;
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeVarInt(columnId);
     Values.encode(value, writer);

@@ -2,13 +2,14 @@ package io.schemalog.catalog;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An index. The primary key is the index of kind {@code PRIMARY}, named {@link #PRIMARY_NAME}. */
 public record IndexDefinition(
-    String name, Kind kind, List<KeyPart> parts, String comment, boolean visible) {
+    String name, Kind kind, List<KeyPart> parts, String comment, boolean visible, Origin origin) {
   public static final String PRIMARY_NAME = "PRIMARY";
 
   /** The kinds of index. Names are stored. */
@@ -20,12 +21,21 @@ public record IndexDefinition(
     SPATIAL
   }
 
+  /** Who created an index. Ordinals are stored. */
+  public enum Origin {
+    USER,
+    /** MySQL, for a foreign key. It drops the index when another one can serve that key. */
+    FOREIGN_KEY,
+    /** Either, before the table was tracked. */
+    UNKNOWN
+  }
+
   /**
    * One component of a key.
    *
    * @param columnId the column, or 0 for a functional part
    * @param prefixLength the leading characters or bytes that are indexed, or 0 for all
-   * @param expression the SQL of a functional part; only offline replay accepts one
+   * @param expression the SQL of a functional part; a stand-in table has none
    */
   public record KeyPart(
       int columnId, int prefixLength, boolean descending, @Nullable String expression) {
@@ -56,6 +66,11 @@ public record IndexDefinition(
     }
   }
 
+  public IndexDefinition(
+      String name, Kind kind, List<KeyPart> parts, String comment, boolean visible) {
+    this(name, kind, parts, comment, visible, Origin.USER);
+  }
+
   /** Returns a visible index over whole columns in ascending order. */
   public static IndexDefinition of(String name, Kind kind, int... columnIds) {
     return new IndexDefinition(
@@ -75,15 +90,19 @@ public record IndexDefinition(
     writer.writeString(kind.name());
     writer.writeList(parts, KeyPart::encode);
     writer.writeString(comment);
-    writer.writeBoolean(visible);
+    writer.writeByte(origin.ordinal() << 1 | (visible ? 1 : 0));
   }
 
   static IndexDefinition decode(ByteReader reader) {
+    String name = reader.readString();
+    Kind kind = Decoding.readEnum(Kind.class, reader);
+    List<KeyPart> parts = reader.readList(KeyPart::decode);
+    String comment = reader.readString();
+    int flags = reader.readByte();
+    if (flags >> 1 >= Origin.values().length) {
+      throw new MalformedDataException("invalid index flags " + flags);
+    }
     return new IndexDefinition(
-        reader.readString(),
-        Decoding.readEnum(Kind.class, reader),
-        reader.readList(KeyPart::decode),
-        reader.readString(),
-        reader.readBoolean());
+        name, kind, parts, comment, (flags & 1) != 0, Origin.values()[flags >> 1]);
   }
 }

@@ -79,6 +79,12 @@ public final class TableDefinition {
     return of(newColumns, indexes, constraints, collation, comment);
   }
 
+  public TableDefinition withConstraints(List<Constraint> newConstraints) {
+    return newConstraints.equals(constraints)
+        ? this
+        : of(columns, indexes, newConstraints, collation, comment);
+  }
+
   /**
    * Returns the definition that clients are shown: no aliases, and each {@link Column#visibleName}.
    */

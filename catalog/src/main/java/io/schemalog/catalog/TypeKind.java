@@ -31,7 +31,7 @@ public enum TypeKind {
   ENUM(Family.ENUM, 0),
   SET(Family.SET, 0),
   JSON(Family.JSON, 0),
-  /** Any spatial type. Only offline replay accepts it. */
+  /** Any spatial type. A stand-in table has none. */
   SPATIAL(Family.BYTES, 4);
 
   /** Kinds that share a Java representation and a field encoding; see {@link Values}. */

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>BINARY, VARBINARY, BLOB: {@code byte[]}, never modified
  *   <li>DATE: {@link LocalDate}; TIME: {@link Duration}; DATETIME, TIMESTAMP (UTC): {@link
  *       LocalDateTime}
+ *   <li>one of MySQL's {@link io.schemalog.catalog.value.ZeroDates}: its {@link String}
  * </ul>
  */
 public final class Values {

@@ -27,7 +27,9 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     }
   }
 
-  /** Parses the format of {@code gtid_executed}, in which a tag applies to the intervals after it. */
+  /**
+   * Parses the format of {@code gtid_executed}, in which a tag applies to the intervals after it.
+   */
   public static GtidSet parse(String text) {
     SortedMap<String, List<Interval>> intervals = new TreeMap<>();
     for (String element : text.toLowerCase(Locale.ROOT).split(",", -1)) {

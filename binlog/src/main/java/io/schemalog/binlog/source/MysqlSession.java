@@ -73,6 +73,15 @@ public final class MysqlSession implements AutoCloseable {
     return GtidSet.parse(queryValue("SELECT @@GLOBAL.gtid_executed"));
   }
 
+  /** Closes the connection from any thread, without reading the rest of a result. */
+  public void abort() {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException _) {
+      // The connection has failed already.
+    }
+  }
+
   @Override
   public void close() throws SQLException {
     connection.close();

@@ -3,6 +3,7 @@ package io.schemalog.catalog.history;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
@@ -331,6 +332,7 @@ public final class SchemaHistory {
   private boolean hasEffect(TableChange table) {
     return !(table instanceof TableChange.Alter alter)
         || alter.isRename()
+        || FillValue.findUnloggedCause(alter.fillValues()) != null
         || alter.autoIncrementStart() != 0
         || !alter.definition().equals(catalog().find(alter.name()));
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Values;
+import io.schemalog.catalog.value.ZeroDates;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import java.math.BigDecimal;
@@ -69,10 +70,17 @@ public final class RowCodec {
       case DOUBLE -> writeLong(Double.doubleToLongBits((Double) value), writer);
       case STRING, ENUM, SET, JSON -> writeBytes(((String) value).getBytes(UTF_8), writer);
       case BYTES -> writeBytes((byte[]) value, writer);
-      case DATE -> writeLong(((LocalDate) value).toEpochDay(), writer);
+      case DATE, DATETIME -> writeLong(toDateField(value, type), writer);
       case TIME -> writeLong(Values.toMicros((Duration) value), writer);
-      case DATETIME -> writeLong(Values.toEpochMicros((LocalDateTime) value), writer);
     }
+  }
+
+  private static long toDateField(Object value, ColumnType type) {
+    return switch (value) {
+      case LocalDate date -> date.toEpochDay();
+      case LocalDateTime dateTime -> Values.toEpochMicros(dateTime);
+      default -> ZeroDates.parseField((String) value, type);
+    };
   }
 
   public static void writeNull(ByteWriter writer) {

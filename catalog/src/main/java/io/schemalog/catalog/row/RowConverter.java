@@ -27,7 +27,9 @@ public final class RowConverter {
   private record Step(Column source, Column target, boolean mustBeExact) {
     @Nullable Object apply(@Nullable Object value) {
       if (value != null) {
-        return source.type().equals(target.type()) ? value : convert(value);
+        return TypeConversion.preservesEncoding(source.type(), target.type())
+            ? value
+            : convert(value);
       }
       if (!target.nullable()) {
         throw new SqlException(

@@ -3,7 +3,9 @@ package io.schemalog.catalog.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
+import io.schemalog.catalog.value.ZeroDates;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import java.math.BigDecimal;
@@ -134,10 +136,19 @@ public final class RowCursor {
       case DOUBLE -> Double.valueOf(getDouble());
       case STRING, ENUM, SET, JSON -> getString();
       case BYTES -> getBytes();
-      case DATE -> LocalDate.ofEpochDay(getLong());
+      case DATE, DATETIME -> getDate(type);
       case TIME -> Values.fromMicros(getLong());
-      case DATETIME -> Values.fromEpochMicros(getLong());
     };
+  }
+
+  private Object getDate(ColumnType type) {
+    long field = getLong();
+    if (ZeroDates.isZeroDate(field, type)) {
+      return ZeroDates.formatField(field, type);
+    }
+    return type.kind() == TypeKind.DATE
+        ? LocalDate.ofEpochDay(field)
+        : Values.fromEpochMicros(field);
   }
 
   /** Returns the array that holds the payload, at {@link #offset} for {@link #length} bytes. */

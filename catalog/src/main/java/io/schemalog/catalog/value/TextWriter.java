@@ -1,5 +1,6 @@
 package io.schemalog.catalog.value;
 
+import static io.schemalog.catalog.value.ZeroDates.MICROS_PER_DAY;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.schemalog.catalog.Values;
@@ -13,7 +14,6 @@ public final class TextWriter {
   /** The largest {@code scale} that {@link #writeDecimal} accepts. */
   public static final int MAX_DECIMAL_SCALE = 18;
 
-  private static final long MICROS_PER_DAY = 86_400 * Values.MICROS_PER_SECOND;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(19).toArray();
   private static final long DIGIT_GROUP_LIMIT = 100_000_000;
@@ -45,12 +45,21 @@ public final class TextWriter {
 
   /** Writes {@code YYYY-MM-DD}. */
   public static void writeDate(long epochDay, ByteWriter writer) {
-    LocalDate date = LocalDate.ofEpochDay(epochDay);
-    writeDigits(date.getYear(), 4, writer);
+    if (epochDay <= ZeroDates.ZERO_DAY) {
+      long digits = ZeroDates.ZERO_DAY - epochDay;
+      writeDate(digits / 10_000, digits / 100 % 100, digits % 100, writer);
+    } else {
+      LocalDate date = LocalDate.ofEpochDay(epochDay);
+      writeDate(date.getYear(), date.getMonthValue(), date.getDayOfMonth(), writer);
+    }
+  }
+
+  private static void writeDate(long year, long month, long day, ByteWriter writer) {
+    writeDigits(year, 4, writer);
     writer.writeByte('-');
-    writeDigits(date.getMonthValue(), 2, writer);
+    writeDigits(month, 2, writer);
     writer.writeByte('-');
-    writeDigits(date.getDayOfMonth(), 2, writer);
+    writeDigits(day, 2, writer);
   }
 
   /** Writes {@code [-]HH:MM:SS} and {@code scale} fractional digits. */

@@ -25,6 +25,10 @@ public final class TypeConversion {
    */
   public static Object convert(
       Object value, ColumnType source, ColumnType target, String columnName) {
+    if (value instanceof String && isTemporal(source.family()) && isTemporal(target.family())) {
+      // A zero date, which only MySQL stores.
+      return value;
+    }
     Object converted =
         ValueCoercion.coerce(
             toIntermediate(value, source, new CoercionTarget(target, columnName)),

@@ -14,6 +14,7 @@ import io.schemalog.sql.ddl.syntax.TableClause.ChangeColumn;
 import io.schemalog.sql.ddl.syntax.TableClause.DropColumn;
 import io.schemalog.sql.ddl.syntax.TableClause.Position;
 import io.schemalog.sql.ddl.syntax.TableClause.RenameColumn;
+import io.schemalog.sql.ddl.syntax.TableClause.SetColumnVisible;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -92,6 +93,11 @@ final class ColumnListBuilder {
       return;
     }
     Column column = resolver.convertColumn(old);
+    SetColumnVisible visibility =
+        clauses.takeByName(SetColumnVisible.class, SetColumnVisible::name, old.name());
+    if (visibility != null) {
+      column = column.withInvisible(!visibility.visible());
+    }
     AlterDefault alter = clauses.takeByName(AlterDefault.class, AlterDefault::name, old.name());
     if (alter != null) {
       if (DefaultSpec.NULL.equals(alter.value())) {

@@ -7,17 +7,20 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.catalog.value.ValueText;
+import io.schemalog.catalog.value.ZeroDates;
 import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.syntax.ColumnSpec;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.TypeSpec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param convertsColumns whether {@code CONVERT TO} gives every column that collation
  */
 record ColumnResolver(DdlRules rules, Collation tableCollation, boolean convertsColumns) {
-  private static final Pattern ZERO_DATE = Pattern.compile("0|0000-00-00( 00:00:00(\\.0*)?)?");
 
   /** The types for which a hexadecimal or bit literal is a number. */
   private static final Set<TypeKind.Family> NUMERIC_FAMILIES =
@@ -41,29 +43,38 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
   Column resolveColumn(int id, ColumnSpec spec) {
     String name = spec.name();
     DdlLimits.checkName(name, "column", SqlError.WRONG_COLUMN_NAME);
-    DdlLimits.checkComment(
-        spec.comment(), name, DdlLimits.MAX_COMMENT_LENGTH, SqlError.COLUMN_COMMENT_TOO_LONG);
-    ColumnType type = TypeResolver.resolveType(spec.type(), name, resolveCollation(spec.type()));
+    String comment =
+        rules.resolveComment(
+            spec.comment(), name, DdlLimits.MAX_COMMENT_LENGTH, SqlError.COLUMN_COMMENT_TOO_LONG);
+    ColumnType type =
+        TypeResolver.resolveType(spec.type(), name, resolveCollation(spec.type()), rules);
     if (type.kind() == TypeKind.SPATIAL) {
       rules.refuseOnCluster("the spatial type of column '" + name + "'");
+      Integer srid = spec.srid();
+      type =
+          new ColumnType(
+              TypeKind.SPATIAL, srid == null ? 0 : srid + 1, 0, false, false, null, type.labels());
     }
     if (spec.autoIncrement() && type.family() != TypeKind.Family.INTEGER) {
       throw DdlErrors.createWrongSpecifier(name);
     }
     Integer onUpdatePrecision = spec.onUpdatePrecision();
 
-    boolean nullable = !Boolean.FALSE.equals(spec.nullable());
+    boolean isImplicitTimestamp =
+        type.kind() == TypeKind.TIMESTAMP && rules.hasImplicitTimestampDefaults();
+    boolean nullable = spec.nullable() == null ? !isImplicitTimestamp : spec.nullable();
     Column column =
         new Column(
-            id,
-            name,
-            type,
-            nullable,
-            nullable ? ColumnDefault.NULL : ColumnDefault.NONE,
-            onUpdatePrecision != null,
-            spec.autoIncrement(),
-            spec.comment(),
-            null);
+                id,
+                name,
+                type,
+                nullable,
+                nullable ? ColumnDefault.NULL : ColumnDefault.NONE,
+                onUpdatePrecision != null,
+                spec.autoIncrement(),
+                comment,
+                spec.generation())
+            .withInvisible(spec.invisible());
     if (spec.defaultValue() != null) {
       column = column.withDefault(resolveDefault(column, spec.defaultValue(), false));
     }
@@ -74,13 +85,42 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     return column;
   }
 
+  /**
+   * Without {@code explicit_defaults_for_timestamp}, a table's first TIMESTAMP column that is NOT
+   * NULL and has no default follows the clock, and any other such column defaults to zero.
+   */
+  List<Column> promoteFirstTimestamp(List<Column> columns) {
+    if (!rules.hasImplicitTimestampDefaults()) {
+      return columns;
+    }
+    List<Column> promoted = new ArrayList<>();
+    boolean isFirst = true;
+    for (Column column : columns) {
+      boolean isTimestamp = column.type().kind() == TypeKind.TIMESTAMP;
+      if (!isTimestamp
+          || column.nullable()
+          || column.generation() != null
+          || !column.defaultValue().equals(ColumnDefault.NONE)) {
+        promoted.add(column);
+      } else if (isFirst && !column.onUpdateCurrentTimestamp()) {
+        promoted.add(
+            column.withDefault(ColumnDefault.CURRENT_TIMESTAMP).withOnUpdateCurrentTimestamp());
+      } else {
+        promoted.add(column.withDefault(resolveLiteral(column, "0", false)));
+      }
+      isFirst &= !isTimestamp;
+    }
+    return promoted;
+  }
+
   /** Returns a column that no clause redefines, in the character set of {@code CONVERT TO}. */
   Column convertColumn(Column column) {
     if (!convertsColumns || column.type().collation() == null) {
       return column;
     }
     Column converted =
-        column.withType(StringTypes.convertType(column.type(), tableCollation, column.name()));
+        column.withType(
+            StringTypes.convertType(column.type(), tableCollation, column.name(), rules));
     return column.defaultValue() instanceof ColumnDefault.Literal literal
         ? converted.withDefault(
             coerceLiteral(converted, literal.value(), literal.isParenthesized()))
@@ -117,10 +157,10 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     return switch (spec) {
       case DefaultSpec.Literal literal -> resolveLiteral(column, literal.value(), isExpression);
       case DefaultSpec.TemporalLiteral literal -> {
-        if (!isExpression) {
+        if (!isExpression && rules.session() == null) {
           throw DdlErrors.createInvalidDefault(column.name());
         }
-        yield resolveLiteral(column, literal.text(), true);
+        yield resolveLiteral(column, literal.text(), isExpression);
       }
       case DefaultSpec.CurrentTimestamp timestamp -> {
         if (!acceptsCurrentTimestamp(column.type(), timestamp.precision())) {
@@ -153,17 +193,14 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     // Dumps and older applications turn strict mode off. MySQL then ignores an empty default
     // of a TEXT or BLOB column, and accepts zero dates.
     if (!isExpression) {
-      if (rules.isOffline() && type.kind().isLargeObject() && value.equals("")) {
+      if (rules.isOffline() && SqlText.requiresParentheses(type) && value.equals("")) {
         return column.defaultValue();
       }
       checkAcceptsLiteral(column);
     }
-    boolean isDate = type.family() == TypeKind.Family.DATE;
-    if (rules.isOffline()
-        && (isDate || type.family() == TypeKind.Family.DATETIME)
-        && ZERO_DATE.matcher(ValueText.format(value)).matches()) {
-      String fraction = type.scale() == 0 ? "" : "." + "0".repeat(type.scale());
-      return new ColumnDefault.Expression("0000-00-00" + (isDate ? "" : " 00:00:00" + fraction));
+    String zeroDate = rules.isOffline() ? ZeroDates.findValue(ValueText.format(value), type) : null;
+    if (zeroDate != null) {
+      return new ColumnDefault.Literal(zeroDate);
     }
     boolean isNumeric = NUMERIC_FAMILIES.contains(type.family());
     return coerceLiteral(
@@ -183,23 +220,50 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     }
   }
 
-  private static ColumnDefault coerceLiteral(Column column, Object value, boolean isParenthesized) {
+  private ColumnDefault coerceLiteral(Column column, Object value, boolean isParenthesized) {
     // Unlike an INSERT, a default cannot give a label by its number or a time as empty text.
     String text = ValueText.format(value);
     List<String> labels = column.type().labels();
     boolean isLabelNumber =
         !labels.isEmpty() && text.strip().matches("\\d+") && !labels.contains(text);
-    if (isLabelNumber || (column.type().kind() == TypeKind.TIME && text.isBlank())) {
+    LoggedSession session = rules.session();
+    if (session == null
+        && (isLabelNumber || (column.type().kind() == TypeKind.TIME && text.isBlank()))) {
       throw DdlErrors.createInvalidDefault(column.name());
     }
     try {
       return new ColumnDefault.Literal(
-          ValueCoercion.coerce(value, column.type(), column.name()), isParenthesized);
+          session == null
+              ? ValueCoercion.coerce(value, column.type(), column.name())
+              : coerceInSession(value, column, session),
+          isParenthesized);
     } catch (SqlException failure) {
       String message = DdlErrors.createInvalidDefault(column.name()).getMessage();
       throw new SqlException(
           SqlError.INVALID_DEFAULT, message + ": " + failure.getMessage(), failure);
     }
+  }
+
+  /** MySQL has accepted {@code value}, so the column's character set can hold it. */
+  private static Object coerceInSession(Object value, Column column, LoggedSession session) {
+    ColumnType type = column.type();
+    if (value instanceof String text && type.family() == TypeKind.Family.BYTES) {
+      return ValueCoercion.coerce(
+          CharacterSets.encode(text, session.dialect().characterSet()), type, column.name());
+    }
+    if (value instanceof String && type.family() == TypeKind.Family.STRING) {
+      return ValueCoercion.coerce(value, type.withCollation(Collation.DEFAULT), column.name());
+    }
+    if (type.kind() == TypeKind.ENUM && type.labels().contains(value)) {
+      return value;
+    }
+    if (type.kind() != TypeKind.TIMESTAMP) {
+      return ValueCoercion.coerce(value, type, column.name());
+    }
+    ColumnType localType = ColumnType.of(TypeKind.DATETIME, 0, type.scale());
+    return session
+        .server()
+        .toUtc((LocalDateTime) ValueCoercion.coerce(value, localType, column.name()));
   }
 
   private Collation resolveCollation(TypeSpec spec) {

@@ -36,12 +36,6 @@ final class DdlLimits {
     }
   }
 
-  static void checkComment(String comment, String owner, int maxLength, SqlError error) {
-    if (comment.codePointCount(0, comment.length()) > maxLength) {
-      throw DdlErrors.create(error, "Comment for '%s' is too long (max = %d)", owner, maxLength);
-    }
-  }
-
   static void checkColumns(List<Column> columns) {
     if (columns.size() > MAX_COLUMN_COUNT) {
       throw DdlErrors.create(

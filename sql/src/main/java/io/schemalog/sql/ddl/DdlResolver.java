@@ -110,7 +110,9 @@ public final class DdlResolver implements ChangeResolver {
               create.table(),
               create.ifNotExists(),
               create.source(),
-              Aliases::removeAliases,
+              definition ->
+                  ConstraintListBuilder.copyTable(
+                      Aliases.removeAliases(definition), create.table().name()),
               namespace);
       case CreateTableAsSelect select -> {
         rules.refuseOnCluster("CREATE TABLE ... SELECT");

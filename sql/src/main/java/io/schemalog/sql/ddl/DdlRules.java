@@ -2,16 +2,22 @@ package io.schemalog.sql.ddl;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether DDL is resolved for a cluster, which refuses what it cannot enforce, or offline.
  *
  * @param databaseCollation the collation of a table that declares none
+ * @param session the MySQL session that has executed the statement, if there is one
  */
-public record DdlRules(boolean isOffline, int shardCount, Collation databaseCollation) {
+public record DdlRules(
+    boolean isOffline,
+    int shardCount,
+    Collation databaseCollation,
+    @Nullable LoggedSession session) {
 
   /** Accepts all table DDL, with the defaults of a MySQL 8.4 server. */
-  public static final DdlRules OFFLINE = new DdlRules(true, 1, Collation.SERVER_DEFAULT);
+  public static final DdlRules OFFLINE = new DdlRules(true, 1, Collation.SERVER_DEFAULT, null);
 
   public static DdlRules forCluster(int shardCount) {
     return forCluster(shardCount, Collation.SERVER_DEFAULT);
@@ -19,12 +25,36 @@ public record DdlRules(boolean isOffline, int shardCount, Collation databaseColl
 
   /** {@code defaultCollation} also is the one that {@code CHARACTER SET utf8mb4} selects. */
   public static DdlRules forCluster(int shardCount, Collation defaultCollation) {
-    return new DdlRules(false, shardCount, defaultCollation);
+    return new DdlRules(false, shardCount, defaultCollation, null);
   }
 
   /** The collation that {@code CHARACTER SET utf8mb4} selects. */
   Collation getUtf8mb4Collation() {
+    if (session != null) {
+      return session.utf8mb4Collation();
+    }
     return isOffline ? Collation.SERVER_DEFAULT : databaseCollation;
+  }
+
+  /** Whether MySQL shortens or converts what is too long, where strict mode refuses it. */
+  boolean truncates() {
+    return session != null && !session.isStrict();
+  }
+
+  /** Whether TIMESTAMP columns get the implicit attributes of MySQL 5.5. */
+  boolean hasImplicitTimestampDefaults() {
+    return session != null && !session.hasExplicitTimestampDefaults();
+  }
+
+  /** Returns {@code comment} as it is stored for the table, column or index {@code owner}. */
+  String resolveComment(String comment, String owner, int maxLength, SqlError error) {
+    if (comment.codePointCount(0, comment.length()) <= maxLength) {
+      return comment;
+    }
+    if (!truncates()) {
+      throw DdlErrors.create(error, "Comment for '%s' is too long (max = %d)", owner, maxLength);
+    }
+    return comment.substring(0, comment.offsetByCodePoints(0, maxLength));
   }
 
   /** Refuses {@code feature}, a noun phrase, unless the rules are offline. */

@@ -51,7 +51,7 @@ final class DefinitionBuilder {
     ColumnResolver columnResolver = createColumnResolver(old);
     ColumnListBuilder columnBuilder =
         new ColumnListBuilder(table, columnResolver, clauses, nextColumnId);
-    List<Column> columns = columnBuilder.buildColumns(old);
+    List<Column> columns = columnResolver.promoteFirstTimestamp(columnBuilder.buildColumns(old));
     List<IndexSpec> specs = new IndexListBuilder(table, rules, clauses, old, columns).buildSpecs();
     List<IndexDefinition> indexes =
         new IndexResolver(mapColumnsByName(columns), rules).resolveIndexes(specs);
@@ -61,12 +61,14 @@ final class DefinitionBuilder {
                 applyPrimaryKey(column, indexes, columnBuilder.getExplicitlyNullableIds()))
             .toList();
     checkAutoIncrement(finalColumns, indexes);
-    DdlLimits.checkColumns(finalColumns);
+    if (rules.session() == null) {
+      DdlLimits.checkColumns(finalColumns);
+    }
     TableDefinition definition =
         TableDefinition.of(
             finalColumns,
             sortIndexes(indexes, columns, finalColumns),
-            List.of(),
+            new ConstraintListBuilder(table, old, columns).buildConstraints(clauses.getAll()),
             columnResolver.tableCollation(),
             resolveComment(old));
     ClusterConstraints.checkDefinition(table, old, definition, rules);
@@ -76,6 +78,9 @@ final class DefinitionBuilder {
   private void refuseUnenforceableClauses() {
     for (Unenforceable clause : clauses.takeAll(Unenforceable.class)) {
       rules.refuseOnCluster(clause.feature());
+    }
+    if (!clauses.takeAll(TableClause.AddCheck.class).isEmpty()) {
+      rules.refuseOnCluster("a CHECK constraint");
     }
     for (SetEngine clause : clauses.takeAll(SetEngine.class)) {
       if (!clause.engine().equalsIgnoreCase("InnoDB")) {
@@ -112,9 +117,8 @@ final class DefinitionBuilder {
   private String resolveComment(TableDefinition old) {
     List<SetComment> comments = clauses.takeAll(SetComment.class);
     String comment = comments.isEmpty() ? old.comment() : comments.getLast().comment();
-    DdlLimits.checkComment(
+    return rules.resolveComment(
         comment, table, DdlLimits.MAX_TABLE_COMMENT_LENGTH, SqlError.TABLE_COMMENT_TOO_LONG);
-    return comment;
   }
 
   private static Map<String, Column> mapColumnsByName(List<Column> columns) {
@@ -128,14 +132,14 @@ final class DefinitionBuilder {
   }
 
   /** A primary-key column is NOT NULL whether or not its definition says so. */
-  private static Column applyPrimaryKey(
+  private Column applyPrimaryKey(
       Column column, List<IndexDefinition> indexes, Set<Integer> explicitlyNullableIds) {
     if (!column.nullable()
         || indexes.stream()
             .noneMatch(index -> index.kind() == Kind.PRIMARY && containsColumn(index, column))) {
       return column;
     }
-    if (explicitlyNullableIds.contains(column.id())) {
+    if (rules.session() == null && explicitlyNullableIds.contains(column.id())) {
       throw DdlErrors.create(
           SqlError.PRIMARY_KEY_CANNOT_BE_NULL,
           "All parts of a PRIMARY KEY must be NOT NULL, but '%s' is declared NULL",

@@ -1,10 +1,13 @@
 package io.schemalog.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.IndexDefinition.Kind;
+import io.schemalog.catalog.IndexDefinition.Origin;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.syntax.IndexSpec;
@@ -15,6 +18,7 @@ import io.schemalog.sql.ddl.syntax.TableClause.DropColumn;
 import io.schemalog.sql.ddl.syntax.TableClause.DropConstraint;
 import io.schemalog.sql.ddl.syntax.TableClause.DropIndex;
 import io.schemalog.sql.ddl.syntax.TableClause.RenameIndex;
+import io.schemalog.sql.ddl.syntax.TableClause.SetIndexVisible;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * are named and checked alike. Confined to one thread.
  */
 final class IndexListBuilder {
-  /** Marks an index that only serves a foreign key, and that any covering index replaces. */
-  private static final String FOREIGN_KEY_INDEX_COMMENT = "created implicitly for a foreign key";
 
   private final String table;
   private final DdlRules rules;
@@ -52,21 +54,21 @@ final class IndexListBuilder {
   /** The indexes of the new table, of which the added ones may still lack a name. */
   List<IndexSpec> buildSpecs() {
     old.indexes().forEach(this::carryOverIndex);
+    int oldCount = specs.size();
     for (TableClause clause : clauses.getAll()) {
       if (clause instanceof AddIndex add) {
         checkIndexName(add.index().name());
         specs.add(add.index());
       } else if (clause instanceof AddForeignKey key) {
         rules.refuseOnCluster("a foreign key");
-        List<IndexSpec.Part> parts =
-            key.columns().stream().map(column -> new IndexSpec.Part(column, 0, false)).toList();
+        List<IndexSpec.Part> parts = key.key().columns().stream().map(IndexSpec.Part::of).toList();
         specs.add(
-            new IndexSpec(key.indexName(), Kind.NON_UNIQUE, parts, FOREIGN_KEY_INDEX_COMMENT));
+            new IndexSpec(key.indexName(), Kind.NON_UNIQUE, parts, "", true, Origin.FOREIGN_KEY));
       }
     }
     checkAllClausesMatched();
     for (int index = specs.size() - 1; index >= 0; index--) {
-      if (isRedundantForeignKeyIndex(index)) {
+      if (isRedundantForeignKeyIndex(index, oldCount)) {
         specs.remove(index);
       }
     }
@@ -77,7 +79,9 @@ final class IndexListBuilder {
     String name = index.name();
     if (clauses.takeByName(DropIndex.class, DropIndex::name, name) != null
         || (index.isUnique()
-            && clauses.takeByName(DropConstraint.class, DropConstraint::name, name) != null)) {
+            && clauses.takeByName(
+                    DropConstraint.class, drop -> drop.kind() == null ? drop.name() : "", name)
+                != null)) {
       return;
     }
     List<IndexSpec.Part> parts = new ArrayList<>();
@@ -90,15 +94,24 @@ final class IndexListBuilder {
     if (parts.isEmpty()) {
       return;
     }
-    String comment = index.comment();
+    Origin origin = index.origin();
+    SetIndexVisible visibility =
+        clauses.takeByName(SetIndexVisible.class, SetIndexVisible::name, name);
     RenameIndex rename = clauses.takeByName(RenameIndex.class, RenameIndex::oldName, name);
     if (rename != null) {
       checkIndexName(name);
       checkIndexName(rename.newName());
       name = rename.newName();
-      comment = comment.equals(FOREIGN_KEY_INDEX_COMMENT) ? "" : comment;
+      origin = Origin.USER;
     }
-    specs.add(new IndexSpec(name, index.kind(), parts, comment));
+    specs.add(
+        new IndexSpec(
+            name,
+            index.kind(),
+            parts,
+            index.comment(),
+            visibility == null ? index.visible() : visibility.visible(),
+            origin));
   }
 
   /**
@@ -108,7 +121,7 @@ final class IndexListBuilder {
   private IndexSpec.@Nullable Part restatePart(KeyPart part) {
     Column oldColumn = old.findColumnById(part.columnId());
     if (oldColumn == null) {
-      return new IndexSpec.Part(null, 0, part.descending());
+      return new IndexSpec.Part(null, 0, part.descending(), part.expression());
     }
     for (Column column : columns) {
       if (column.name().equalsIgnoreCase(oldColumn.name())
@@ -117,11 +130,11 @@ final class IndexListBuilder {
             part.prefixLength() > 0
                 ? part.prefixLength()
                 : IndexResolver.getFullLength(oldColumn.type());
-        return new IndexSpec.Part(column.name(), length, part.descending());
+        return new IndexSpec.Part(column.name(), length, part.descending(), null);
       }
       if (column.id() == oldColumn.id()) {
         int prefixLength = restatePrefix(part.prefixLength(), oldColumn.type(), column.type());
-        return new IndexSpec.Part(column.name(), prefixLength, part.descending());
+        return new IndexSpec.Part(column.name(), prefixLength, part.descending(), null);
       }
     }
     return null;
@@ -141,8 +154,11 @@ final class IndexListBuilder {
     for (DropColumn drop : clauses.takeAll(DropColumn.class)) {
       throw DdlErrors.createCannotDrop(drop.name());
     }
+    // An index of unknown origin is removed early if the server no longer had it when asked.
     for (DropIndex drop : clauses.takeAll(DropIndex.class)) {
-      throw DdlErrors.createCannotDrop(drop.name());
+      if (rules.session() == null) {
+        throw DdlErrors.createCannotDrop(drop.name());
+      }
     }
     for (RenameIndex rename : clauses.takeAll(RenameIndex.class)) {
       throw DdlErrors.create(
@@ -151,7 +167,7 @@ final class IndexListBuilder {
           rename.oldName(),
           table);
     }
-    // Offline, the name may be that of a foreign key or a check, which are not recorded.
+    // Offline, the name may be that of a foreign key or a check.
     for (DropConstraint drop : clauses.takeAll(DropConstraint.class)) {
       if (!rules.isOffline()) {
         throw DdlErrors.create(
@@ -161,19 +177,31 @@ final class IndexListBuilder {
   }
 
   /** Of two implicit indexes on the same columns, the later one stays. */
-  private boolean isRedundantForeignKeyIndex(int index) {
+  private boolean isRedundantForeignKeyIndex(int index, int oldCount) {
     IndexSpec spec = specs.get(index);
-    if (!spec.comment().equals(FOREIGN_KEY_INDEX_COMMENT)) {
+    if (spec.origin() == Origin.USER) {
       return false;
     }
     for (int otherIndex = 0; otherIndex < specs.size(); otherIndex++) {
       IndexSpec other = specs.get(otherIndex);
       boolean isEarlierEquivalent =
           otherIndex <= index
-              && other.comment().equals(FOREIGN_KEY_INDEX_COMMENT)
+              && other.origin() == Origin.FOREIGN_KEY
               && other.parts().size() == spec.parts().size();
-      if (!isEarlierEquivalent && other.kind() != Kind.FULLTEXT && startsWith(other, spec)) {
-        return true;
+      if (otherIndex != index
+          && !isEarlierEquivalent
+          && other.kind() != Kind.FULLTEXT
+          && startsWith(other, spec)) {
+        if (spec.origin() == Origin.FOREIGN_KEY && other.origin() != Origin.UNKNOWN) {
+          return true;
+        }
+        // Two old indexes have coexisted. Otherwise one has an unknown origin, so MySQL is asked.
+        if (Math.max(index, otherIndex) >= oldCount) {
+          LoggedSession.Server server = requireNonNull(rules.session()).server();
+          return spec.origin() == Origin.UNKNOWN
+              ? !server.hasIndex(table, requireNonNull(spec.name()))
+              : server.hasIndex(table, requireNonNull(other.name()));
+        }
       }
     }
     return false;

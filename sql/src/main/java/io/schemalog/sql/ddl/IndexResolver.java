@@ -19,9 +19,6 @@ import java.util.TreeSet;
 final class IndexResolver {
   private static final String FUNCTIONAL_INDEX_NAME = "functional_index";
 
-  /** Stands for the text of a functional key part, which nothing evaluates or displays. */
-  private static final String UNRECORDED_EXPRESSION = "expression";
-
   private final Map<String, Column> columnsByName;
   private final DdlRules rules;
   private final Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -59,8 +56,9 @@ final class IndexResolver {
           DdlLimits.MAX_KEY_PART_COUNT);
     }
     String name = claimName(spec);
-    DdlLimits.checkComment(
-        spec.comment(), name, DdlLimits.MAX_COMMENT_LENGTH, SqlError.INDEX_COMMENT_TOO_LONG);
+    String comment =
+        rules.resolveComment(
+            spec.comment(), name, DdlLimits.MAX_COMMENT_LENGTH, SqlError.INDEX_COMMENT_TOO_LONG);
     boolean isOrdered = spec.kind() != Kind.FULLTEXT && spec.kind() != Kind.SPATIAL;
     if (!isOrdered) {
       rules.refuseOnCluster("the " + spec.kind() + " index '" + name + "'");
@@ -70,7 +68,7 @@ final class IndexResolver {
     for (IndexSpec.Part part : spec.parts()) {
       if (part.column() == null) {
         rules.refuseOnCluster("the functional index '" + name + "'");
-        parts.add(new KeyPart(0, 0, part.descending(), UNRECORDED_EXPRESSION));
+        parts.add(new KeyPart(0, 0, part.descending(), part.expression()));
         continue;
       }
       Column column = getColumn(part.column());
@@ -80,7 +78,7 @@ final class IndexResolver {
       ColumnType type = column.type();
       int prefixLength = 0;
       if (isOrdered && type.kind() != TypeKind.SPATIAL) {
-        prefixLength = resolvePrefix(column, part.prefixLength());
+        prefixLength = resolvePrefix(column, truncatePrefix(type, part.prefixLength()));
         keyBytes +=
             prefixLength == 0
                 ? StorageSize.countValueBytes(type)
@@ -89,7 +87,31 @@ final class IndexResolver {
       }
       parts.add(new KeyPart(column.id(), prefixLength, part.descending(), null));
     }
-    return new IndexDefinition(name, spec.kind(), parts, spec.comment(), true);
+    // MySQL makes any index on one spatial column a spatial index.
+    String firstColumn = spec.parts().getFirst().column();
+    boolean isSpatial =
+        firstColumn != null && getColumn(firstColumn).type().kind() == TypeKind.SPATIAL;
+    return new IndexDefinition(
+        name,
+        isSpatial ? Kind.SPATIAL : spec.kind(),
+        parts,
+        comment,
+        spec.visible(),
+        spec.origin());
+  }
+
+  private int truncatePrefix(ColumnType type, int prefixLength) {
+    if (!rules.truncates() || !acceptsPrefix(type)) {
+      return prefixLength;
+    }
+    long maxBytes =
+        type.kind().isLargeObject()
+            ? Math.min(type.maxByteLength(), DdlLimits.MAX_KEY_BYTES)
+            : DdlLimits.MAX_KEY_BYTES;
+    int maxLength = (int) maxBytes / StorageSize.getBytesPerCharacter(type);
+    return (prefixLength == 0 ? type.length() : prefixLength) > maxLength
+        ? maxLength
+        : prefixLength;
   }
 
   private String claimName(IndexSpec spec) {

@@ -46,7 +46,7 @@ final class ReplayedDatabases {
     if (ifNotExists && collations.containsKey(name)) {
       return;
     }
-    TableClause.SetCharacterSet options = DdlParser.parseDatabaseOptions(sql);
+    TableClause.SetCharacterSet options = DdlParser.parseDatabaseOptions(new TokenCursor(sql));
     latestCollation =
         Collations.resolveCollation(
             options.characterSet(),
@@ -89,7 +89,7 @@ final class ReplayedDatabases {
   }
 
   DdlRules getRules() {
-    return new DdlRules(true, 1, getCollation(tableDatabaseName));
+    return new DdlRules(true, 1, getCollation(tableDatabaseName), null);
   }
 
   private Collation getCollation(@Nullable String name) {

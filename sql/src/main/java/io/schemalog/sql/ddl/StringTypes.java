@@ -32,12 +32,15 @@ final class StringTypes {
   private StringTypes() {}
 
   static ColumnType createStringType(
-      TypeKind kind, long length, Collation collation, String column) {
+      TypeKind kind, long length, Collation collation, String column, DdlRules rules) {
     int maxLength =
         kind == TypeKind.CHAR || kind == TypeKind.BINARY
             ? MAX_FIXED_LENGTH
             : MAX_VARIABLE_BYTES / collation.maxBytesPerCharacter();
     if (length > maxLength) {
+      if (rules.session() != null) {
+        return createLargeObjectType(length, collation);
+      }
       throw DdlErrors.create(
           SqlError.COLUMN_LENGTH_TOO_BIG,
           "Column length too big for column '%s' (max = %d); use BLOB or TEXT instead",
@@ -59,7 +62,11 @@ final class StringTypes {
   }
 
   static ColumnType createLabeledType(
-      TypeKind kind, List<String> writtenLabels, Collation collation, String column) {
+      TypeKind kind,
+      List<String> writtenLabels,
+      Collation collation,
+      String column,
+      DdlRules rules) {
     if (writtenLabels.size() > (kind == TypeKind.SET ? Long.SIZE : MAX_ENUM_LABEL_COUNT)) {
       throw DdlErrors.create(
           SqlError.TOO_BIG_SET, "Too many strings for column %s and %s", column, kind);
@@ -70,7 +77,7 @@ final class StringTypes {
       String label =
           collation.equals(Collations.BINARY) ? written : ValueText.stripTrailingSpaces(written);
       checkLabel(kind, label, column);
-      if (!distinctLabels.add(label)) {
+      if (!distinctLabels.add(label) && rules.session() == null) {
         throw DdlErrors.create(
             SqlError.DUPLICATE_VALUE_IN_TYPE,
             "Column '%s' has duplicated value '%s' in %s",
@@ -84,16 +91,17 @@ final class StringTypes {
   }
 
   /** Applies {@code CONVERT TO CHARACTER SET}, which keeps a column's capacity in characters. */
-  static ColumnType convertType(ColumnType type, Collation collation, String column) {
+  static ColumnType convertType(
+      ColumnType type, Collation collation, String column, DdlRules rules) {
     if (type.collation() == null) {
       return type;
     }
     if (type.family() != TypeKind.Family.STRING) {
-      return createLabeledType(type.kind(), type.labels(), collation, column);
+      return createLabeledType(type.kind(), type.labels(), collation, column, rules);
     }
     return type.kind().isLargeObject()
         ? createLargeObjectType(countCharacters(type), collation)
-        : createStringType(type.kind(), type.length(), collation, column);
+        : createStringType(type.kind(), type.length(), collation, column, rules);
   }
 
   static long countCharacters(ColumnType type) {

@@ -84,7 +84,12 @@ final class TableNamespace {
     if (table == null) {
       throw createNoSuchTable(from);
     }
-    current.put(to, table);
+    current.put(
+        to,
+        new Table(
+            table.sourceName(),
+            ConstraintListBuilder.renameTable(table.definition(), from, to),
+            table.autoIncrementStart()));
   }
 
   List<TableChange> computeChanges(Instant now) {

@@ -21,15 +21,17 @@ final class TypeResolver {
 
   private final TypeSpec spec;
   private final String column;
+  private final DdlRules rules;
 
-  private TypeResolver(TypeSpec spec, String column) {
+  private TypeResolver(TypeSpec spec, String column, DdlRules rules) {
     this.spec = spec;
+    this.rules = rules;
     this.column = column;
   }
 
   /** {@code collation} is ignored unless the type has a character set. */
-  static ColumnType resolveType(TypeSpec spec, String column, Collation collation) {
-    TypeResolver resolver = new TypeResolver(spec, column);
+  static ColumnType resolveType(TypeSpec spec, String column, Collation collation, DdlRules rules) {
+    TypeResolver resolver = new TypeResolver(spec, column, rules);
     return switch (spec.name()) {
       case TINYINT -> resolver.resolveInteger(3);
       case SMALLINT -> resolver.resolveInteger(5);
@@ -44,7 +46,7 @@ final class TypeResolver {
           resolver.resolveString(Collations.BINARY);
       case ENUM, SET ->
           StringTypes.createLabeledType(
-              resolver.getKind(), resolver.decodeLabels(collation), collation, column);
+              resolver.getKind(), resolver.decodeLabels(collation), collation, column, rules);
       case DATE, JSON -> ColumnType.of(resolver.getKind());
       case TIME, DATETIME, TIMESTAMP -> resolver.resolveTemporal();
       case YEAR -> resolver.resolveYear();
@@ -132,7 +134,7 @@ final class TypeResolver {
       return StringTypes.createLargeObjectType(getArgument(0, 0), collation);
     }
     long length = kind.isLargeObject() ? 0 : getArgument(0, 1);
-    return StringTypes.createStringType(kind, length, collation, column);
+    return StringTypes.createStringType(kind, length, collation, column, rules);
   }
 
   private ColumnType resolveTemporal() {

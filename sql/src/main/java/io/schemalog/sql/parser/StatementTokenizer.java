@@ -18,8 +18,8 @@ final class StatementTokenizer {
   private StatementTokenizer() {}
 
   /** The tokens without the final semicolon, followed by an {@code END} token. */
-  static List<Token> tokenizeStatement(String sql) {
-    SqlLexer lexer = new SqlLexer(sql);
+  static List<Token> tokenizeStatement(String sql, SqlDialect dialect) {
+    SqlLexer lexer = dialect.createLexer(sql);
     List<Token> tokens = new ArrayList<>();
     Token token = lexer.readToken();
     for (; token.kind() != Kind.END && !token.matches(";"); token = lexer.readToken()) {

@@ -13,11 +13,21 @@ public final class TokenCursor {
 
   private final String sql;
   private final List<Token> tokens;
+  private final SqlDialect dialect;
   private int index;
 
   public TokenCursor(String sql) {
+    this(sql, SqlDialect.DEFAULT);
+  }
+
+  public TokenCursor(String sql, SqlDialect dialect) {
     this.sql = sql;
-    this.tokens = StatementTokenizer.tokenizeStatement(sql);
+    this.dialect = dialect;
+    this.tokens = StatementTokenizer.tokenizeStatement(sql, dialect);
+  }
+
+  public SqlDialect getDialect() {
+    return dialect;
   }
 
   public Token peekToken(int distance) {

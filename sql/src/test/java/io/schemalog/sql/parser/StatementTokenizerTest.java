@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementTokenizerTest {
   private static String joinValues(String sql) {
-    return StatementTokenizer.tokenizeStatement(sql).stream()
+    return StatementTokenizer.tokenizeStatement(sql, SqlDialect.DEFAULT).stream()
         .map(Token::value)
         .collect(Collectors.joining(" "))
         .strip();
@@ -50,7 +50,7 @@ class StatementTokenizerTest {
           `a``b\\`     | QUOTED_IDENTIFIER | a`b\\
           """)
   void readsOneToken(String sql, Token.Kind kind, String value) {
-    assertThat(StatementTokenizer.tokenizeStatement(sql).getFirst())
+    assertThat(StatementTokenizer.tokenizeStatement(sql, SqlDialect.DEFAULT).getFirst())
         .isEqualTo(new Token(kind, value, 0, sql.length()));
   }
 

@@ -119,6 +119,13 @@ public record ColumnDescription(
     if (column.onUpdateCurrentTimestamp()) {
       words.add("on update " + SqlText.formatCurrentTimestamp(column.type()));
     }
+    String generation = column.generation();
+    if (generation != null) {
+      words.add(generation.substring(generation.lastIndexOf(' ') + 1) + " GENERATED");
+    }
+    if (column.invisible()) {
+      words.add("INVISIBLE");
+    }
     return String.join(" ", words);
   }
 }

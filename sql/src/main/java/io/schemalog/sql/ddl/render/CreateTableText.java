@@ -13,12 +13,13 @@ public final class CreateTableText {
         Stream.concat(
                 definition.columns().stream()
                     .map(column -> SqlText.formatColumn(column, definition.collation())),
-                definition.indexes().stream().map(index -> SqlText.formatIndex(index, definition)))
+                SqlText.formatKeys(definition))
             .collect(Collectors.joining(",\n  "));
-    return "CREATE TABLE %s (\n  %s\n) ENGINE=InnoDB %s%s"
+    return "CREATE TABLE %s (\n  %s\n) %s %s%s"
         .formatted(
             SqlText.quoteIdentifier(table),
             elements,
+            SqlText.formatEngine(definition),
             SqlText.formatTableCollation(definition.collation()),
             SqlText.formatComment(" COMMENT=", definition.comment()));
   }

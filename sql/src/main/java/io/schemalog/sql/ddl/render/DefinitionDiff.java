@@ -35,14 +35,15 @@ public final class DefinitionDiff {
     for (int ordinal = 0; ordinal < to.columns().size(); ordinal++) {
       describeColumn(to, ordinal, mapping, lines);
     }
-    List<String> oldIndexes = formatIndexes(from);
-    List<String> newIndexes = formatIndexes(to);
+    List<String> oldIndexes = SqlText.formatKeys(from).toList();
+    List<String> newIndexes = SqlText.formatKeys(to).toList();
     oldIndexes.stream()
         .filter(index -> !newIndexes.contains(index))
         .forEach(index -> lines.add("- " + index));
     newIndexes.stream()
         .filter(index -> !oldIndexes.contains(index))
         .forEach(index -> lines.add("+ " + index));
+    addIfDifferent("engine", SqlText.formatEngine(from), SqlText.formatEngine(to), lines);
     addIfDifferent("default collation", from.collation().name(), to.collation().name(), lines);
     addIfDifferent(
         "comment", SqlText.quoteString(from.comment()), SqlText.quoteString(to.comment()), lines);
@@ -74,10 +75,6 @@ public final class DefinitionDiff {
   private static String formatAlias(Column column) {
     ColumnAlias alias = column.alias();
     return alias == null ? "none" : SqlText.quoteIdentifier(alias.name());
-  }
-
-  private static List<String> formatIndexes(TableDefinition table) {
-    return table.indexes().stream().map(index -> SqlText.formatIndex(index, table)).toList();
   }
 
   private static void addIfDifferent(String subject, String from, String to, List<String> lines) {

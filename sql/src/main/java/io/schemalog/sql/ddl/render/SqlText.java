@@ -6,14 +6,17 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueText;
+import io.schemalog.sql.ddl.syntax.ExpressionText;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The SQL of names, literals, columns and indexes, as {@code SHOW CREATE TABLE} spells them. */
 public final class SqlText {
@@ -47,19 +50,27 @@ public final class SqlText {
       text.append(" CHARACTER SET ").append(collation.charset());
       text.append(" COLLATE ").append(collation.name());
     }
+    if (column.generation() != null) {
+      text.append(' ').append(column.generation());
+    }
     if (!column.nullable()) {
       text.append(" NOT NULL");
     } else if (type.kind() == TypeKind.TIMESTAMP) {
       text.append(" NULL");
     }
-    text.append(formatDefaultClause(column));
+    if (type.kind() == TypeKind.SPATIAL && type.length() > 0) {
+      text.append(" SRID ").append(type.length() - 1);
+    }
+    text.append(column.generation() == null ? formatDefaultClause(column) : "");
     if (column.onUpdateCurrentTimestamp()) {
       text.append(" ON UPDATE ").append(formatCurrentTimestamp(type));
     }
     if (column.autoIncrement()) {
       text.append(" AUTO_INCREMENT");
     }
-    return text + formatComment(" COMMENT ", column.comment());
+    return text
+        + (column.invisible() ? " INVISIBLE" : "")
+        + formatComment(" COMMENT ", column.comment());
   }
 
   static String formatColumn(Column column, Collation tableCollation) {
@@ -77,7 +88,26 @@ public final class SqlText {
     return index.parts().stream()
             .map(part -> formatKeyPart(part, table))
             .collect(Collectors.joining(",", head + " (", ")"))
-        + formatComment(" COMMENT ", index.comment());
+        + formatComment(" COMMENT ", index.comment())
+        + (index.visible() ? "" : " INVISIBLE");
+  }
+
+  /** The indexes, foreign keys and checks of {@code table}. */
+  static Stream<String> formatKeys(TableDefinition table) {
+    return Stream.concat(
+        table.indexes().stream().map(index -> formatIndex(index, table)),
+        table.constraints().stream()
+            .filter(constraint -> constraint.kind() != Constraint.Kind.ENGINE)
+            .map(constraint ->
+                "CONSTRAINT " + quoteIdentifier(constraint.name()) + " " + constraint.sql()));
+  }
+
+  static String formatEngine(TableDefinition table) {
+    return table.constraints().stream()
+        .filter(constraint -> constraint.kind() == Constraint.Kind.ENGINE)
+        .map(Constraint::sql)
+        .findFirst()
+        .orElse("ENGINE=InnoDB");
   }
 
   static String formatTableCollation(Collation collation) {
@@ -107,7 +137,8 @@ public final class SqlText {
       case ColumnDefault.Null _ ->
           type.kind().isLargeObject() || column.autoIncrement() ? "" : " DEFAULT NULL";
       case ColumnDefault.CurrentTimestamp _ -> " DEFAULT " + formatCurrentTimestamp(type);
-      case ColumnDefault.Expression expression -> " DEFAULT (" + expression.sql() + ")";
+      case ColumnDefault.Expression expression ->
+          " DEFAULT (" + ExpressionText.toSql(expression.sql()) + ")";
       case ColumnDefault.Literal literal ->
           literal.isParenthesized() || requiresParentheses(type)
               ? " DEFAULT (" + formatLiteral(literal.value(), type) + ")"

@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
 import io.schemalog.sql.ddl.syntax.TableClause.AddColumn;
@@ -64,6 +65,7 @@ final class AlterTableParser {
       String collation = cursor.accept("COLLATE") ? cursor.readOptionName() : null;
       clauses.add(new SetCharacterSet(characterSet, collation, true));
     } else if (cursor.accept("DISCARD", "TABLESPACE") || cursor.accept("IMPORT", "TABLESPACE")) {
+      clauses.add(new TableClause.ReplaceRows("DISCARD or IMPORT TABLESPACE", null));
       clauses.add(new Unenforceable("a tablespace"));
     } else if (cursor.accept("ORDER", "BY")) {
       cursor.skipToEnd();
@@ -108,13 +110,15 @@ final class AlterTableParser {
       return new DropIndex(cursor.readIdentifier());
     }
     if (cursor.accept("CONSTRAINT")) {
-      return new DropConstraint(cursor.readIdentifier());
+      return new DropConstraint(cursor.readIdentifier(), null);
     }
     if (cursor.accept("FOREIGN", "KEY")) {
-      return new Unenforceable("the foreign key " + cursor.readIdentifier());
+      return new DropConstraint(
+          readUnenforceableName("the foreign key "), Constraint.Kind.FOREIGN_KEY);
     }
     if (cursor.accept("CHECK")) {
-      return new Unenforceable("the CHECK constraint " + cursor.readIdentifier());
+      return new DropConstraint(
+          readUnenforceableName("the CHECK constraint "), Constraint.Kind.CHECK);
     }
     cursor.accept("COLUMN");
     DropColumn drop = new DropColumn(cursor.readIdentifier());
@@ -132,29 +136,42 @@ final class AlterTableParser {
 
   private TableClause readAlter() {
     if (cursor.accept("INDEX")) {
-      String index = cursor.readIdentifier();
-      cursor.expectAny("VISIBLE", "INVISIBLE");
-      return new Unenforceable("the visibility of index " + index);
+      return new TableClause.SetIndexVisible(
+          readUnenforceableName("the visibility of index "), readVisibility());
     }
     if (cursor.acceptAny("CHECK", "CONSTRAINT")) {
-      String constraint = cursor.readIdentifier();
-      cursor.accept("NOT");
+      String constraint = readUnenforceableName("the CHECK constraint ");
+      boolean isEnforced = !cursor.accept("NOT");
       cursor.expect("ENFORCED");
-      return new Unenforceable("the CHECK constraint " + constraint);
+      return new TableClause.EnforceCheck(constraint, isEnforced);
     }
     cursor.accept("COLUMN");
     String column = cursor.readIdentifier();
     if (cursor.accept("DROP", "DEFAULT")) {
       return new AlterDefault(column, null);
     }
-    if (cursor.accept("SET", "VISIBLE") || cursor.accept("SET", "INVISIBLE")) {
-      return new Unenforceable("the visibility of column " + column);
+    cursor.expect("SET");
+    if (cursor.isAtAny("VISIBLE", "INVISIBLE")) {
+      clauses.add(new Unenforceable("the visibility of column " + column));
+      return new TableClause.SetColumnVisible(column, readVisibility());
     }
-    cursor.expect("SET", "DEFAULT");
+    cursor.expect("DEFAULT");
     if (cursor.isAtAny("CURRENT_TIMESTAMP", "NOW", "LOCALTIME", "LOCALTIMESTAMP")) {
       throw cursor.createError("SET DEFAULT takes a literal; use MODIFY COLUMN");
     }
     return new AlterDefault(column, DefaultParser.readDefault(cursor));
+  }
+
+  private String readUnenforceableName(String featurePrefix) {
+    String name = cursor.readIdentifier();
+    clauses.add(new Unenforceable(featurePrefix + name));
+    return name;
+  }
+
+  private boolean readVisibility() {
+    boolean visible = cursor.isAt("VISIBLE");
+    cursor.expectAny("VISIBLE", "INVISIBLE");
+    return visible;
   }
 
   private void readRename() {

@@ -16,6 +16,9 @@ final class ColumnParser {
   private @Nullable DefaultSpec defaultValue;
   private @Nullable Integer onUpdatePrecision;
   private @Nullable String collation;
+  private @Nullable String generation;
+  private @Nullable Integer srid;
+  private boolean invisible;
   private boolean autoIncrement;
   private boolean primaryKey;
   private boolean uniqueKey;
@@ -54,7 +57,10 @@ final class ColumnParser {
         defaultValue,
         onUpdatePrecision,
         autoIncrement,
-        comment);
+        comment,
+        generation,
+        invisible,
+        srid);
   }
 
   private boolean acceptAttribute() {
@@ -83,8 +89,10 @@ final class ColumnParser {
       comment = cursor.readString();
     } else if (cursor.accept("COLLATE")) {
       collation = cursor.readOptionName();
+    } else if (cursor.accept("VISIBLE")) {
+      invisible = false;
     } else {
-      return cursor.accept("VISIBLE");
+      return false;
     }
     return true;
   }
@@ -92,21 +100,27 @@ final class ColumnParser {
   private boolean acceptUnenforceableAttribute() {
     String feature;
     if (cursor.accept("GENERATED", "ALWAYS", "AS") || cursor.accept("AS")) {
-      cursor.readParenthesizedTokens();
-      cursor.acceptAny("VIRTUAL", "STORED");
+      String expression = ExpressionText.readSql(cursor);
+      boolean isStored = !cursor.accept("VIRTUAL") && cursor.accept("STORED");
+      generation = "GENERATED ALWAYS AS (" + expression + (isStored ? ") STORED" : ") VIRTUAL");
       feature = "a generated column";
     } else if (cursor.isAtAny("CONSTRAINT", "CHECK")) {
-      KeyParser.readConstraintName(cursor);
-      feature = KeyParser.readCheck(cursor).feature();
+      clauses.add(KeyParser.readCheck(cursor, KeyParser.readConstraintName(cursor)));
+      return true;
     } else if (cursor.isAt("REFERENCES")) {
-      KeyParser.readReferences(cursor);
+      // MySQL 8.4 ignores a foreign key that is written on a column.
+      var _ = KeyParser.readReferences(cursor, List.of());
       feature = "a foreign key";
     } else if (cursor.accept("INVISIBLE")) {
+      invisible = true;
       feature = "an invisible column";
+    } else if (cursor.accept("SRID")) {
+      srid = cursor.readSmallInteger();
+      feature = "the column attribute SRID";
     } else if (cursor.accept("NOT", "SECONDARY")) {
       feature = "NOT SECONDARY";
     } else if (cursor.isAtAny(
-        "SRID", "COLUMN_FORMAT", "STORAGE", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE")) {
+        "COLUMN_FORMAT", "STORAGE", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE")) {
       feature = "the column attribute " + cursor.readToken().value();
       cursor.accept("=");
       cursor.readToken();
@@ -124,7 +138,8 @@ final class ColumnParser {
   }
 
   private void addKey(IndexDefinition.Kind kind, String column) {
-    List<IndexSpec.Part> parts = List.of(new IndexSpec.Part(column, 0, false));
-    clauses.add(new AddIndex(new IndexSpec(null, kind, parts, "")));
+    List<IndexSpec.Part> parts = List.of(IndexSpec.Part.of(column));
+    clauses.add(
+        new AddIndex(new IndexSpec(null, kind, parts, "", true, IndexDefinition.Origin.USER)));
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nullable null if neither {@code NULL} nor {@code NOT NULL} was written or implied
  * @param onUpdatePrecision the precision of {@code ON UPDATE CURRENT_TIMESTAMP}, if present
+ * @param generation the {@code GENERATED ALWAYS AS} clause, as {@code SHOW CREATE TABLE} spells it
  */
 public record ColumnSpec(
     String name,
@@ -15,4 +16,7 @@ public record ColumnSpec(
     @Nullable DefaultSpec defaultValue,
     @Nullable Integer onUpdatePrecision,
     boolean autoIncrement,
-    String comment) {}
+    String comment,
+    @Nullable String generation,
+    boolean invisible,
+    @Nullable Integer srid) {}

@@ -18,6 +18,7 @@ import io.schemalog.sql.script.StatementClassifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A recursive-descent parser for table DDL. Every token must be consumed by a rule, so no attribute
@@ -38,7 +39,11 @@ public final class DdlParser {
           SqlError.NOT_SUPPORTED,
           "Schemalog does not support " + other.get() + " as a schema change");
     }
-    TokenCursor cursor = new TokenCursor(sql);
+    return parseStatement(new TokenCursor(sql));
+  }
+
+  /** Parses the table DDL statement at {@code cursor}. */
+  public static DdlStatement parseStatement(TokenCursor cursor) {
     DdlStatement statement;
     if (cursor.accept("ALTER", "TABLE")) {
       statement = new AlterTableParser(cursor).readStatement();
@@ -72,8 +77,7 @@ public final class DdlParser {
   /**
    * The character set and collation that {@code CREATE DATABASE} or {@code ALTER DATABASE} sets.
    */
-  public static TableClause.SetCharacterSet parseDatabaseOptions(String sql) {
-    TokenCursor cursor = new TokenCursor(sql);
+  public static TableClause.SetCharacterSet parseDatabaseOptions(TokenCursor cursor) {
     String characterSet = null;
     String collation = null;
     while (!cursor.isAtEnd()) {
@@ -84,6 +88,12 @@ public final class DdlParser {
       }
     }
     return new TableClause.SetCharacterSet(characterSet, collation, false);
+  }
+
+  /** Returns the constant that the text of a default expression consists of, or null. */
+  public static @Nullable DefaultSpec parseDefaultExpression(String text) {
+    TokenCursor cursor = new TokenCursor("(" + ExpressionText.toSql(text) + ")");
+    return ((DefaultSpec.Expression) DefaultParser.readDefault(cursor)).constant();
   }
 
   static void readTableElements(TokenCursor cursor, List<TableClause> clauses) {

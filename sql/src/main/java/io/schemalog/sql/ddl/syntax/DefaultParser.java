@@ -1,18 +1,14 @@
 package io.schemalog.sql.ddl.syntax;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.CurrentTimestamp;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.Expression;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.Literal;
 import io.schemalog.sql.parser.KnownCollations;
-import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import io.schemalog.sql.parser.TokenCursor;
 import java.math.BigDecimal;
 import java.util.HexFormat;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The grammar of column defaults. */
@@ -60,8 +56,7 @@ final class DefaultParser {
     }
     boolean isConstant = cursor.isAt(")");
     cursor.rewindTo(start);
-    List<Token> tokens = cursor.readParenthesizedTokens();
-    return new Expression(ExpressionText.formatTokens(tokens), isConstant ? constant : null);
+    return new Expression(ExpressionText.readText(cursor), isConstant ? constant : null);
   }
 
   private static @Nullable DefaultSpec acceptConstant(TokenCursor cursor) {
@@ -98,7 +93,7 @@ final class DefaultParser {
     return switch (cursor.peekToken(0).kind()) {
       case HEX_DIGITS -> parseHexDigits(cursor.readToken().value());
       case BINARY_DIGITS -> parseBinaryDigits(cursor.readToken().value());
-      default -> readStrings(cursor).getBytes(UTF_8);
+      default -> CharacterSets.encode(readStrings(cursor), cursor.getDialect().characterSet());
     };
   }
 

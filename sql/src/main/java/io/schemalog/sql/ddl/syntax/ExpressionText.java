@@ -2,6 +2,7 @@ package io.schemalog.sql.ddl.syntax;
 
 import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -63,8 +64,27 @@ public final class ExpressionText {
         .replace("\0", "\\0");
   }
 
-  static String formatTokens(List<Token> written) {
-    return formatExpression(joinOperators(written));
+  /** Returns the SQL of an expression's text, which is without the dictionary's escapes. */
+  public static String toSql(String text) {
+    return text.replaceAll("\\\\([\\\\'])", "$1");
+  }
+
+  /** Reads an expression in parentheses. */
+  static String readText(TokenCursor cursor) {
+    List<Token> tokens = new ArrayList<>();
+    for (Token token : cursor.readParenthesizedTokens()) {
+      if (token.kind() == Token.Kind.STRING
+          && (tokens.isEmpty() || !isIntroducer(tokens.getLast()))) {
+        tokens.add(new Token(Token.Kind.WORD, "_" + cursor.getDialect().characterSet(), 0, 0));
+      }
+      tokens.add(token);
+    }
+    return formatExpression(joinOperators(tokens));
+  }
+
+  /** Reads an expression in parentheses, and spells it as {@code SHOW CREATE TABLE} does. */
+  static String readSql(TokenCursor cursor) {
+    return toSql(readText(cursor));
   }
 
   /** The lexer gives each character of an operator such as {@code <=} its own token. */

@@ -6,12 +6,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A key or index as written; {@code name} is null if MySQL is to generate it. */
 public record IndexSpec(
-    @Nullable String name, IndexDefinition.Kind kind, List<Part> parts, String comment) {
+    @Nullable String name,
+    IndexDefinition.Kind kind,
+    List<Part> parts,
+    String comment,
+    boolean visible,
+    IndexDefinition.Origin origin) {
   /**
    * One key part.
    *
    * @param column null for an expression
    * @param prefixLength 0 for the whole column
    */
-  public record Part(@Nullable String column, int prefixLength, boolean descending) {}
+  public record Part(
+      @Nullable String column, int prefixLength, boolean descending, @Nullable String expression) {
+    public static Part of(String column) {
+      return new Part(column, 0, false, null);
+    }
+  }
 }

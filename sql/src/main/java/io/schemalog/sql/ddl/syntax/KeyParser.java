@@ -1,14 +1,18 @@
 package io.schemalog.sql.ddl.syntax;
 
 import io.schemalog.catalog.IndexDefinition.Kind;
+import io.schemalog.catalog.IndexDefinition.Origin;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.sql.ddl.syntax.IndexSpec.Part;
 import io.schemalog.sql.ddl.syntax.TableClause.AddForeignKey;
 import io.schemalog.sql.ddl.syntax.TableClause.AddIndex;
 import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The grammar of indexes, keys and constraints. */
@@ -32,14 +36,17 @@ final class KeyParser {
     boolean isConstraint = cursor.isAt("CONSTRAINT");
     String constraintName = readConstraintName(cursor);
     if (cursor.isAt("CHECK")) {
-      clauses.add(readCheck(cursor));
+      clauses.add(readCheck(cursor, constraintName));
       return;
     }
     if (cursor.accept("FOREIGN", "KEY")) {
       String indexName = readOptionalName(cursor, null);
       List<String> columns = cursor.readParenthesizedList(cursor::readIdentifier);
-      readReferences(cursor);
-      clauses.add(new AddForeignKey(constraintName == null ? indexName : constraintName, columns));
+      clauses.add(
+          new AddForeignKey(
+              constraintName,
+              constraintName == null ? indexName : constraintName,
+              readReferences(cursor, columns)));
       return;
     }
     if (isConstraint && !cursor.isAtAny("PRIMARY", "UNIQUE")) {
@@ -68,29 +75,33 @@ final class KeyParser {
     acceptIndexType(cursor);
     List<Part> parts = cursor.readParenthesizedList(() -> readPart(cursor));
     String comment = "";
+    boolean visible = true;
     while (true) {
       if (cursor.accept("COMMENT")) {
         comment = cursor.readString();
       } else if (cursor.accept("INVISIBLE")) {
+        visible = false;
         clauses.add(new Unenforceable("an invisible index"));
+      } else if (cursor.accept("VISIBLE")) {
+        visible = true;
       } else if (kind == Kind.FULLTEXT && cursor.accept("WITH", "PARSER")) {
         cursor.readIdentifier();
       } else if (cursor.acceptAny(
           "KEY_BLOCK_SIZE", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE")) {
         cursor.accept("=");
         cursor.readToken();
-      } else if (!acceptIndexType(cursor) && !cursor.accept("VISIBLE")) {
+      } else if (!acceptIndexType(cursor)) {
         break;
       }
     }
-    clauses.add(new AddIndex(new IndexSpec(name, kind, parts, comment)));
+    clauses.add(new AddIndex(new IndexSpec(name, kind, parts, comment, visible, Origin.USER)));
   }
 
   /** InnoDB builds a B-tree for either type. */
   static boolean acceptIndexType(TokenCursor cursor) {
     boolean found = cursor.acceptAny("USING", "TYPE");
     if (found) {
-      cursor.expectAny("BTREE", "HASH");
+      cursor.expectAny("BTREE", "HASH", "RTREE");
     }
     return found;
   }
@@ -99,39 +110,42 @@ final class KeyParser {
     return cursor.accept("CONSTRAINT") ? readOptionalName(cursor, null) : null;
   }
 
-  static Unenforceable readCheck(TokenCursor cursor) {
+  static TableClause readCheck(TokenCursor cursor, @Nullable String name) {
     cursor.expect("CHECK");
-    cursor.readParenthesizedTokens();
-    if (!cursor.accept("NOT", "ENFORCED")) {
-      cursor.accept("ENFORCED");
-    }
-    return new Unenforceable("a CHECK constraint");
+    String expression = ExpressionText.readSql(cursor);
+    return new TableClause.AddCheck(
+        name, expression, cursor.accept("ENFORCED") || !cursor.accept("NOT", "ENFORCED"));
   }
 
-  static void readReferences(TokenCursor cursor) {
+  static ForeignKeySpec readReferences(TokenCursor cursor, List<String> columns) {
     cursor.expect("REFERENCES");
-    cursor.readTableName();
-    if (cursor.isAt("(")) {
-      cursor.readParenthesizedList(cursor::readIdentifier);
-    }
+    TableName parent = cursor.readTableName();
+    List<String> parentColumns =
+        cursor.isAt("(") ? cursor.readParenthesizedList(cursor::readIdentifier) : List.of();
     if (cursor.accept("MATCH")) {
       cursor.expectAny("FULL", "PARTIAL", "SIMPLE");
     }
+    Set<String> actions = new TreeSet<>();
     while (cursor.accept("ON")) {
+      String event = cursor.isAt("DELETE") ? " ON DELETE " : " ON UPDATE ";
       cursor.expectAny("DELETE", "UPDATE");
-      if (cursor.accept("SET")) {
-        cursor.expectAny("NULL", "DEFAULT");
-      } else if (!cursor.accept("NO", "ACTION")) {
-        cursor.expectAny("RESTRICT", "CASCADE");
+      if (cursor.accept("CASCADE")) {
+        actions.add(event + "CASCADE");
+      } else if (cursor.accept("SET", "NULL")) {
+        actions.add(event + "SET NULL");
+      } else if (!cursor.accept("NO", "ACTION") && !cursor.accept("SET", "DEFAULT")) {
+        cursor.expect("RESTRICT");
       }
     }
+    return new ForeignKeySpec(columns, parent, parentColumns, String.join("", actions));
   }
 
   private static Part readPart(TokenCursor cursor) {
     String column = null;
+    String expression = null;
     int prefixLength = 0;
     if (cursor.isAt("(")) {
-      cursor.readParenthesizedTokens();
+      expression = ExpressionText.readSql(cursor);
     } else {
       column = cursor.readIdentifier();
       if (cursor.accept("(")) {
@@ -143,7 +157,8 @@ final class KeyParser {
         }
       }
     }
-    return new Part(column, prefixLength, !cursor.accept("ASC") && cursor.accept("DESC"));
+    return new Part(
+        column, prefixLength, !cursor.accept("ASC") && cursor.accept("DESC"), expression);
   }
 
   private static @Nullable String readOptionalName(TokenCursor cursor, @Nullable String fallback) {

@@ -1,7 +1,8 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.catalog.Constraint;
+import io.schemalog.sql.parser.TableName;
 import java.math.BigInteger;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One clause of {@code ALTER TABLE}, or one element or option of {@code CREATE TABLE}. */
@@ -35,10 +36,27 @@ public sealed interface TableClause {
   record RenameIndex(String oldName, String newName) implements TableClause {}
 
   /** A foreign key, with the name of the index that it creates if no other index serves it. */
-  record AddForeignKey(@Nullable String indexName, List<String> columns) implements TableClause {}
+  record AddForeignKey(@Nullable String name, @Nullable String indexName, ForeignKeySpec key)
+      implements TableClause {}
 
-  /** {@code DROP CONSTRAINT}, which names a unique key, a foreign key or a check. */
-  record DropConstraint(String name) implements TableClause {}
+  /** A {@code CHECK} constraint. */
+  record AddCheck(@Nullable String name, String expression, boolean isEnforced)
+      implements TableClause {}
+
+  /** {@code ALTER CHECK}. */
+  record EnforceCheck(String name, boolean isEnforced) implements TableClause {}
+
+  /** {@code ALTER COLUMN SET VISIBLE} or {@code INVISIBLE}. */
+  record SetColumnVisible(String name, boolean visible) implements TableClause {}
+
+  /** {@code ALTER INDEX}. */
+  record SetIndexVisible(String name, boolean visible) implements TableClause {}
+
+  /** An operation on partitions or tablespaces that removes or adds rows, maybe of two tables. */
+  record ReplaceRows(String operation, @Nullable TableName otherTable) implements TableClause {}
+
+  /** Drops a constraint of {@code kind}; if that is null, a unique key, foreign key or check. */
+  record DropConstraint(String name, Constraint.@Nullable Kind kind) implements TableClause {}
 
   /** The table's default character set and collation, or {@code CONVERT TO} them. */
   record SetCharacterSet(
@@ -54,6 +72,6 @@ public sealed interface TableClause {
   /** The {@code ENGINE} table option. */
   record SetEngine(String engine) implements TableClause {}
 
-  /** A valid clause that has no effect on columns and keys, and that a cluster cannot enforce. */
+  /** A feature that a cluster refuses. Another clause has its effect on the definition, if any. */
   record Unenforceable(String feature) implements TableClause {}
 }

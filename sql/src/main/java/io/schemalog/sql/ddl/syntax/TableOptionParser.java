@@ -7,6 +7,7 @@ import io.schemalog.sql.ddl.syntax.TableClause.SetEngine;
 import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
+import java.util.Locale;
 
 /** The grammar of table options. */
 final class TableOptionParser {
@@ -44,6 +45,9 @@ final class TableOptionParser {
       clauses.add(new SetEngine(skipEquals(cursor).readOptionName()));
     } else if (cursor.acceptAny(TUNING_OPTIONS)) {
       skipEquals(cursor).readToken();
+    } else if (cursor.accept("START", "TRANSACTION")) {
+      // The binary log has this suffix in place of the query of CREATE TABLE ... SELECT.
+      clauses.add(new Unenforceable("CREATE TABLE ... START TRANSACTION"));
     } else if (cursor.accept("DATA", "DIRECTORY") || cursor.accept("INDEX", "DIRECTORY")) {
       skipEquals(cursor).readString();
       clauses.add(new Unenforceable("the table option DIRECTORY"));
@@ -81,6 +85,15 @@ final class TableOptionParser {
                     "REBUILD",
                     "REPAIR"));
     if (found) {
+      if (cursor.isAtAny("DROP", "DISCARD", "IMPORT", "TRUNCATE", "EXCHANGE", "REPAIR")) {
+        String operation = cursor.readToken().value().toUpperCase(Locale.ROOT) + " PARTITION";
+        while (!cursor.isAtEnd() && !cursor.accept("WITH", "TABLE")) {
+          cursor.readToken();
+        }
+        clauses.add(
+            new TableClause.ReplaceRows(
+                operation, cursor.isAtEnd() ? null : cursor.readTableName()));
+      }
       cursor.skipToEnd();
       clauses.add(new Unenforceable("partitioning"));
     }

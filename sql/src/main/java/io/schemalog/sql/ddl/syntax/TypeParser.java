@@ -35,6 +35,7 @@ final class TypeParser {
           entry("VARCHARACTER", TypeName.VARCHAR),
           entry("NCHAR VARYING", TypeName.VARCHAR),
           entry("NCHAR VARCHAR", TypeName.VARCHAR),
+          entry("LONG CHARACTER VARYING", TypeName.MEDIUMTEXT),
           entry("NCHAR", TypeName.CHAR),
           entry("NVARCHAR", TypeName.VARCHAR),
           entry("LONG VARBINARY", TypeName.MEDIUMBLOB),
@@ -92,6 +93,9 @@ final class TypeParser {
   }
 
   private static TypeName readTypeName(TokenCursor cursor) {
+    if (cursor.getDialect().realAsFloat() && cursor.accept("REAL")) {
+      return TypeName.FLOAT;
+    }
     for (Map.Entry<String, TypeName> synonym : SYNONYMS) {
       if (cursor.accept(synonym.getKey().split(" "))) {
         return synonym.getValue();

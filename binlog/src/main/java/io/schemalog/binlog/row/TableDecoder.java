@@ -1,0 +1,130 @@
+package io.schemalog.binlog.row;
+
+import io.schemalog.binlog.event.EventReader;
+import io.schemalog.binlog.event.EventTypes;
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.change.RowImages;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Transcodes the row events of one table map, which has been checked against a definition. Confined
+ * to one thread.
+ */
+public final class TableDecoder {
+  /** The buffers that the decoders of one thread share. */
+  public static final class Buffers {
+    private final ByteWriter image = new ByteWriter(1024);
+    private final ByteWriter field = new ByteWriter(1024);
+  }
+
+  private final String table;
+  private final FieldDecoder[] fields;
+  private final int visibleCount;
+
+  /**
+   * Reads the part of a table map's {@code body} after the table's name.
+   *
+   * @throws UnfollowableException if it does not describe {@code definition}
+   */
+  public TableDecoder(
+      String table, TableDefinition definition, EventReader body, ServerFacts server)
+      throws UnfollowableException {
+    TableMap map = new TableMap(body, server);
+    map.checkDefinition(definition);
+    List<MappedColumn> columns = map.getColumns();
+    this.table = table;
+    fields =
+        columns.stream()
+            .map(column -> new FieldDecoder(column.type(), server))
+            .toArray(FieldDecoder[]::new);
+    visibleCount = definition.columns().size();
+    if (columns.subList(0, visibleCount).stream().anyMatch(MappedColumn::isHidden)) {
+      throw new MalformedDataException("a hidden column precedes a declared one");
+    }
+  }
+
+  public String getTable() {
+    return table;
+  }
+
+  /**
+   * Appends the rows of an event as encoded {@link RowImages}, and returns their count.
+   *
+   * @param body after the table id
+   */
+  public int writeRows(int eventType, EventReader body, ByteWriter output, Buffers buffers)
+      throws UnfollowableException {
+    // The flags, and data about partitions whose length includes itself.
+    body.skip(2);
+    body.skip(body.readSize(2) - 2);
+    if (body.readPackedSize() != fields.length) {
+      throw new MalformedDataException("a row event's column count differs from its table map's");
+    }
+    if (eventType == EventTypes.PARTIAL_UPDATE_ROWS) {
+      throw new UnfollowableException(
+          "it has partial JSON updates; binlog_row_value_options must be empty");
+    }
+    boolean hasBefore = eventType != EventTypes.WRITE_ROWS;
+    boolean hasAfter = eventType != EventTypes.DELETE_ROWS;
+    FieldDecoder[] firstFields = readPresentFields(body);
+    FieldDecoder[] afterFields = hasBefore && hasAfter ? readPresentFields(body) : firstFields;
+    int rowCount = 0;
+    for (; body.remaining() > 0; rowCount++) {
+      output.writeByte(
+          (hasBefore ? RowImages.HAS_BEFORE : 0) | (hasAfter ? RowImages.HAS_AFTER : 0));
+      if (hasBefore) {
+        writeImage(firstFields, body, output, buffers);
+      }
+      if (hasAfter) {
+        writeImage(afterFields, body, output, buffers);
+      }
+    }
+    return rowCount;
+  }
+
+  /** Reads the bitmap of the columns that images have, among which must be all declared ones. */
+  private FieldDecoder[] readPresentFields(EventReader body) throws UnfollowableException {
+    int bitmap = body.skip(Math.ceilDiv(fields.length, Byte.SIZE));
+    FieldDecoder[] present = new FieldDecoder[fields.length];
+    int count = 0;
+    for (int ordinal = 0; ordinal < fields.length; ordinal++) {
+      if (isSet(body.array(), bitmap, ordinal)) {
+        present[count++] = fields[ordinal];
+      } else if (ordinal < visibleCount) {
+        throw new UnfollowableException(
+            "a row image lacks column "
+                + (ordinal + 1)
+                + "; binlog_row_image must be FULL in every session");
+      }
+    }
+    return count == present.length ? present : Arrays.copyOf(present, count);
+  }
+
+  private void writeImage(
+      FieldDecoder[] present, EventReader body, ByteWriter output, Buffers buffers) {
+    ByteWriter image = buffers.image;
+    image.clear();
+    int nullBitmap = body.skip(Math.ceilDiv(present.length, Byte.SIZE));
+    int length = 0;
+    for (int index = 0; index < present.length; index++) {
+      if (isSet(body.array(), nullBitmap, index)) {
+        RowCodec.writeNull(image);
+      } else {
+        present[index].writeField(body, image, buffers.field);
+      }
+      length = index < visibleCount ? image.size() : length;
+    }
+    output.writeVarInt(length);
+    output.writeRaw(image.array(), 0, length);
+  }
+
+  private static boolean isSet(byte[] bytes, int bitmapOffset, int index) {
+    return (bytes[bitmapOffset + (index >> 3)] >> (index & 7) & 1) != 0;
+  }
+}

@@ -1,0 +1,150 @@
+package io.schemalog.binlog.schema;
+
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.binlog.source.SourceContext;
+import io.schemalog.binlog.source.SourceState;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.sql.ddl.LoggedDdl;
+import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.ddl.render.CreateTableText;
+import io.schemalog.sql.ddl.render.SqlText;
+import io.schemalog.sql.parser.SqlDialect;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The tables of a MySQL database at one GTID set, from which tracking starts or starts again.
+ *
+ * @param change gives a history these tables; one that the history has already counts as replaced
+ *     if its definition differs
+ */
+public record FirstDefinitions(SchemaChange change, SourceState state) {
+  private static final int LOCK_TIMEOUT_SECONDS = 30;
+  private static final int MAX_XA_POLL_COUNT = 300;
+
+  /**
+   * Reads the definitions while DDL is blocked. Writes continue.
+   *
+   * @throws SQLException if the server fails, or DDL or a prepared XA transaction outlasts 30 s
+   * @throws UnfollowableException if a definition is unreadable
+   */
+  public static FirstDefinitions read(
+      MysqlConnector connector, String database, SchemaHistory history)
+      throws SQLException, UnfollowableException {
+    try (MysqlSession session = new MysqlSession(connector)) {
+      session.execute("SET lock_wait_timeout = " + LOCK_TIMEOUT_SECONDS);
+      session.execute("LOCK INSTANCE FOR BACKUP");
+      GtidSet executed = session.queryExecutedSet();
+      List<List<String>> schemas =
+          session.queryRows(
+              "SELECT default_collation_name FROM information_schema.schemata WHERE schema_name = ?",
+              database);
+      Collation collation =
+          schemas.isEmpty()
+              ? LoggedStatement.ABSENT_DATABASE
+              : new Collation(schemas.getFirst().getFirst());
+      Map<String, TableDefinition> tables =
+          readTables(session, database, new ServerFacts(connector));
+      session.execute("UNLOCK INSTANCE");
+      SourceContext context = new SourceContext(collation, Map.of(), waitForPreparedXa(session));
+      String changeId = "definitions@" + history.knownIndex();
+      String comment = "-- The definitions at GTID set '" + executed + "'";
+      return new FirstDefinitions(
+          new SchemaChange(changeId, comment, null, listChanges(tables, history)),
+          new SourceState(executed, null, 0, 0, context));
+    }
+  }
+
+  private static Map<String, TableDefinition> readTables(
+      MysqlSession session, String database, ServerFacts server)
+      throws SQLException, UnfollowableException {
+    LoggedSession settings =
+        new LoggedSession(
+            database,
+            SqlDialect.DEFAULT,
+            true,
+            true,
+            Collation.SERVER_DEFAULT,
+            Instant.EPOCH,
+            new SessionServer(server, database, "", null));
+    boolean foldsNames = !session.queryValue("SELECT @@lower_case_table_names").equals("0");
+    LoggedDdl resolver = new LoggedDdl(database, foldsNames, Collation.SERVER_DEFAULT, settings);
+    Map<String, TableDefinition> tables = new TreeMap<>();
+    for (List<String> row :
+        session.queryRows(
+            "SELECT table_name FROM information_schema.tables WHERE table_schema = ? AND table_type = 'BASE TABLE'",
+            database)) {
+      String table = row.getFirst();
+      String sql =
+          session
+              .queryRows(
+                  "SHOW CREATE TABLE "
+                      + SqlText.quoteIdentifier(database)
+                      + "."
+                      + SqlText.quoteIdentifier(table))
+              .getFirst()
+              .get(1);
+      try {
+        tables.put(table, resolver.resolveShownTable(sql));
+      } catch (SqlException failure) {
+        throw new UnfollowableException(
+            "the definition of table `" + table + "` is unreadable: " + failure.getMessage());
+      }
+    }
+    return tables;
+  }
+
+  /**
+   * The rows of an XA transaction that is prepared now precede the start. Its locks order it before
+   * every later write to those rows, so once it has committed it counts as part of the start.
+   */
+  private static GtidSet waitForPreparedXa(MysqlSession session) throws SQLException {
+    Set<List<String>> prepared = new HashSet<>(session.queryRows("XA RECOVER CONVERT XID"));
+    for (int count = 0; !prepared.isEmpty(); count++) {
+      if (count == MAX_XA_POLL_COUNT) {
+        throw new SQLException(
+            "XA transactions stay prepared; commit them or roll them back: " + prepared);
+      }
+      session.execute("DO SLEEP(0.1)");
+      prepared.retainAll(new HashSet<>(session.queryRows("XA RECOVER CONVERT XID")));
+    }
+    return session.queryExecutedSet();
+  }
+
+  private static List<TableChange> listChanges(
+      Map<String, TableDefinition> tables, SchemaHistory history) {
+    Map<String, TableVersion> known = history.getVersionsAt(history.knownIndex());
+    List<TableChange> changes = new ArrayList<>();
+    tables.forEach((name, definition) -> {
+      TableVersion version = known.remove(name);
+      if (version == null || !hasSameText(version.definition(), definition)) {
+        changes.add(
+            new TableChange.Create(
+                name, version == null ? TableChange.ABSENT : version.index(), definition));
+      }
+    });
+    known.forEach((name, version) -> changes.add(new TableChange.Drop(name, version.index())));
+    return changes;
+  }
+
+  /** Ignores ids and lineages, which MySQL does not have. */
+  private static boolean hasSameText(TableDefinition known, TableDefinition shown) {
+    return CreateTableText.format("", known).equals(CreateTableText.format("", shown));
+  }
+}

@@ -1,0 +1,186 @@
+package io.schemalog.binlog.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.change.Gtid;
+import io.schemalog.sql.ddl.LoggedDdl;
+import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.parser.SqlDialect;
+import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.Token;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A statement in the binary log, and its effect on the tracked database. */
+public final class LoggedStatement {
+  // Bits of sql_mode.
+  private static final long REAL_AS_FLOAT = 1;
+  private static final long ANSI_QUOTES = 1 << 2;
+  private static final long NO_BACKSLASH_ESCAPES = 1 << 20;
+  private static final long STRICT_MODES = 3 << 21;
+
+  private static final Set<String> VERBS = Set.of("CREATE", "ALTER", "DROP", "RENAME");
+  private static final Set<String> MODIFIERS = Set.of("TEMPORARY", "UNIQUE", "FULLTEXT", "SPATIAL");
+  private static final int MAX_QUOTED_LENGTH = 300;
+
+  /** The collation of the tracked database while it does not exist. */
+  static final Collation ABSENT_DATABASE = new Collation("");
+
+  private enum Subject {
+    TABLE,
+    /** MySQL logs such a statement with its subject as the default database. */
+    DATABASE,
+    /** Accounts, views, routines, triggers and maintenance; or rows, inside a transaction. */
+    OTHER
+  }
+
+  private final String database;
+  private final Gtid gtid;
+  private final QueryEvent event;
+  private final ServerFacts server;
+  private final LoggedSession session;
+  private final String sql;
+  private final boolean isValidText;
+  private final String verb;
+  private final Subject subject;
+
+  /** Is after the words that give the subject. */
+  private final SqlLexer lexer;
+
+  public LoggedStatement(String database, Gtid gtid, QueryEvent event, ServerFacts server) {
+    this.database = database;
+    this.gtid = gtid;
+    this.event = event;
+    this.server = server;
+    long mode = event.sqlMode();
+    session =
+        new LoggedSession(
+            event.database(),
+            new SqlDialect(
+                (mode & ANSI_QUOTES) != 0,
+                (mode & NO_BACKSLASH_ESCAPES) != 0,
+                (mode & REAL_AS_FLOAT) != 0,
+                server.getCollation(event.connectionCollation()).charset()),
+            (mode & STRICT_MODES) != 0,
+            event.hasExplicitTimestampDefaults(),
+            server.getCollation(event.utf8mb4Collation()),
+            event.startTime(),
+            new SessionServer(server, database, gtid.toString(), event.timeZone()));
+    // The server itself writes the statement that replaces CREATE TABLE ... SELECT, in UTF-8.
+    boolean isGenerated = new String(event.text(), UTF_8).endsWith(" START TRANSACTION");
+    byte[] utf8 =
+        isGenerated
+            ? event.text()
+            : server
+                .getTextDecoder(server.getCollation(event.clientCollation()))
+                .toUtf8(event.text());
+    sql = new String(utf8, UTF_8);
+    isValidText = Arrays.equals(sql.getBytes(UTF_8), utf8);
+    lexer = session.dialect().createLexer(sql);
+    verb = readWord();
+    subject =
+        verb.equals("TRUNCATE")
+            ? Subject.TABLE
+            : VERBS.contains(verb) ? readSubject() : Subject.OTHER;
+  }
+
+  /** Returns whether the statement is table DDL, in any database. */
+  public boolean isDdl() {
+    return subject == Subject.TABLE;
+  }
+
+  public String abbreviate() {
+    return sql.length() <= MAX_QUOTED_LENGTH ? sql : sql.substring(0, MAX_QUOTED_LENGTH) + "...";
+  }
+
+  /** Returns the statement's effect on the current tables of {@code history}, or null for none. */
+  public @Nullable SchemaChange resolveChange(SchemaHistory history, Collation databaseCollation)
+      throws UnfollowableException {
+    List<TableChange> changes = List.of();
+    LoggedDdl ddl = createResolver(databaseCollation);
+    if (subject == Subject.DATABASE && verb.equals("DROP") && ddl.isTrackedDatabase(null)) {
+      changes =
+          history.getVersionsAt(history.knownIndex()).entrySet().stream()
+              .<TableChange>map(
+                  table -> new TableChange.Drop(table.getKey(), table.getValue().index()))
+              .toList();
+    } else if (subject == Subject.TABLE && mayNameTrackedTable(ddl)) {
+      if (event.errorCode() != 0 || !isValidText) {
+        throw createUnreadable(
+            isValidText
+                ? "it failed with error " + event.errorCode() + " after taking effect in part"
+                : "it has bytes that are invalid in its character set");
+      }
+      try {
+        changes = ddl.resolve(sql, history);
+      } catch (SqlException failure) {
+        throw createUnreadable(String.valueOf(failure.getMessage()));
+      }
+    }
+    SchemaChange change = new SchemaChange(gtid.toChangeId(), sql, null, changes);
+    return history.check(change) instanceof ChangeCheck.Applicable ? change : null;
+  }
+
+  /** Returns the tracked database's default collation after the statement. */
+  public Collation resolveDatabaseCollation(Collation current) {
+    if (subject != Subject.DATABASE || !createResolver(current).isTrackedDatabase(null)) {
+      return current;
+    }
+    return switch (verb) {
+      case "ALTER" -> createResolver(current).resolveDatabaseCollation(sql);
+      case "DROP" -> ABSENT_DATABASE;
+      // IF NOT EXISTS is logged although the database exists.
+      default ->
+          current.equals(ABSENT_DATABASE)
+              ? createResolver(server.getCollation(event.serverCollation()))
+                  .resolveDatabaseCollation(sql)
+              : current;
+    };
+  }
+
+  private Subject readSubject() {
+    String word = readWord();
+    if (MODIFIERS.contains(word)) {
+      word = readWord();
+    }
+    return switch (word) {
+      case "TABLE", "TABLES", "INDEX" -> Subject.TABLE;
+      case "DATABASE", "SCHEMA" -> Subject.DATABASE;
+      default -> Subject.OTHER;
+    };
+  }
+
+  /** DDL that cannot concern the tracked database is not parsed, so that it cannot stop a shard. */
+  private boolean mayNameTrackedTable(LoggedDdl ddl) {
+    return ddl.isTrackedDatabase(null)
+        || Stream.generate(lexer::readToken)
+            .takeWhile(token -> token.kind() != Token.Kind.END)
+            .anyMatch(token -> ddl.isTrackedDatabase(token.value()));
+  }
+
+  private LoggedDdl createResolver(Collation databaseCollation) {
+    return new LoggedDdl(database, server.foldsNames(), databaseCollation, session);
+  }
+
+  private String readWord() {
+    Token token = lexer.readToken();
+    return token.kind() == Token.Kind.WORD ? token.value().toUpperCase(Locale.ROOT) : "";
+  }
+
+  private UnfollowableException createUnreadable(String reason) {
+    return new UnfollowableException("its DDL is unreadable (" + reason + "): " + abbreviate());
+  }
+}

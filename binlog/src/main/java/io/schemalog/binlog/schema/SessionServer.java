@@ -1,0 +1,70 @@
+package io.schemalog.binlog.schema;
+
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.sql.ddl.LoggedSession;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the resolver's questions about one statement by querying MySQL.
+ *
+ * @param gtid the statement's GTID, which the server must have executed to be asked about tables
+ * @param timeZone null if the statement did not use its session's
+ */
+record SessionServer(ServerFacts server, String database, String gtid, @Nullable String timeZone)
+    implements LoggedSession.Server {
+  private static final String UTC = "+00:00";
+
+  @Override
+  public LocalDateTime toUtc(LocalDateTime sessionTime) {
+    return timeZone == null || timeZone.equals(UTC)
+        ? sessionTime
+        : convert(sessionTime, timeZone, UTC);
+  }
+
+  @Override
+  public LocalDateTime toSessionTime(LocalDateTime utcTime) {
+    return timeZone == null || timeZone.equals(UTC) ? utcTime : convert(utcTime, UTC, timeZone);
+  }
+
+  @Override
+  public boolean isUtc() {
+    String zone =
+        "SYSTEM".equals(timeZone)
+            ? server.query(session -> session.queryValue("SELECT @@system_time_zone"))
+            : timeZone;
+    return zone == null || zone.equals(UTC) || zone.equals("UTC");
+  }
+
+  @Override
+  public boolean hasIndex(String table, String index) {
+    return server.query(session -> {
+      if (!session.queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", gtid).equals("0")) {
+        throw new SQLException("the server has not executed transaction " + gtid);
+      }
+      return !session
+          .queryRows(
+              "SELECT 1 FROM information_schema.statistics WHERE table_schema = ? AND table_name = ? AND index_name = ?",
+              database,
+              table,
+              index)
+          .isEmpty();
+    });
+  }
+
+  private LocalDateTime convert(LocalDateTime time, String from, String to) {
+    String text =
+        server.query(session ->
+            session.queryValue(
+                "SELECT CAST(CONVERT_TZ(?, ?, ?) AS CHAR)",
+                time.toString().replace('T', ' '),
+                from,
+                to));
+    if (text.isEmpty()) {
+      throw new MalformedDataException("the server does not know time zone " + timeZone);
+    }
+    return LocalDateTime.parse(text.replace(' ', 'T'));
+  }
+}

@@ -1,0 +1,82 @@
+package io.schemalog.binlog.snapshot;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.Values;
+import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.catalog.value.ZeroDates;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.sql.ddl.render.SqlText;
+import java.math.BigDecimal;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+
+/** Selects a table's values as exact text, and encodes them as their row images are encoded. */
+final class SelectedRowEncoder {
+  private final TableDefinition definition;
+  private final ByteWriter writer = new ByteWriter();
+
+  SelectedRowEncoder(TableDefinition definition) {
+    this.definition = definition;
+  }
+
+  String formatSelectList() {
+    return definition.columns().stream()
+        .map(SelectedRowEncoder::formatExpression)
+        .collect(joining(","));
+  }
+
+  byte[] encodeRow(ResultSet result) throws SQLException {
+    writer.clear();
+    int columnNumber = 0;
+    for (ColumnType type : definition.columnTypes()) {
+      byte[] text = result.getBytes(++columnNumber);
+      if (text == null) {
+        RowCodec.writeNull(writer);
+      } else {
+        writeField(text, type);
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  /** Every result is a string, so the driver interprets none. MySQL shows a FLOAT with 6 digits. */
+  private static String formatExpression(Column column) {
+    String name = SqlText.quoteIdentifier(column.name());
+    return switch (column.type().family()) {
+      case STRING, BYTES, ENUM, SET, JSON -> name;
+      case FLOAT, DOUBLE -> "CONCAT(CAST(" + name + " AS DOUBLE))";
+      case BIT, YEAR -> "CONCAT(" + name + " + 0)";
+      case INTEGER, DECIMAL, DATE, TIME, DATETIME -> "CONCAT(" + name + ")";
+    };
+  }
+
+  private void writeField(byte[] bytes, ColumnType type) {
+    switch (type.family()) {
+      case STRING, BYTES, ENUM, SET, JSON -> RowCodec.writeBytes(bytes, writer);
+      case INTEGER, BIT, YEAR, DECIMAL ->
+          RowCodec.writeValue(new BigDecimal(toText(bytes)), type, writer);
+      case FLOAT -> RowCodec.writeValue((float) Double.parseDouble(toText(bytes)), type, writer);
+      case DOUBLE -> RowCodec.writeValue(Double.parseDouble(toText(bytes)), type, writer);
+      case DATE, DATETIME -> RowCodec.writeLong(ZeroDates.parseField(toText(bytes), type), writer);
+      case TIME -> RowCodec.writeLong(parseTime(toText(bytes)), writer);
+    }
+  }
+
+  private static long parseTime(String text) {
+    String[] parts = text.replace("-", "").split(":", -1);
+    long minutes = Long.parseLong(parts[0]) * 60 + Long.parseLong(parts[1]);
+    long micros =
+        minutes * 60 * Values.MICROS_PER_SECOND
+            + new BigDecimal(parts[2]).movePointRight(6).longValue();
+    return text.startsWith("-") ? -micros : micros;
+  }
+
+  private static String toText(byte[] bytes) {
+    return new String(bytes, US_ASCII);
+  }
+}

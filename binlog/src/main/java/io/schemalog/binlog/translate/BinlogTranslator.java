@@ -1,0 +1,321 @@
+package io.schemalog.binlog.translate;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.event.CompressedEvents;
+import io.schemalog.binlog.event.EventReader;
+import io.schemalog.binlog.event.EventTypes;
+import io.schemalog.binlog.event.GtidEvent;
+import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.binlog.schema.LoggedStatement;
+import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.binlog.source.SourceContext;
+import io.schemalog.binlog.source.SourceState;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.change.Gtid;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the events of one binary log connection into transactions. Nothing of a transaction is
+ * returned before all of it has been checked. After an exception, the instance can only be closed.
+ * Confined to one thread.
+ */
+public final class BinlogTranslator implements Closeable {
+  private static final String STATEMENT_FORMAT =
+      "it is logged as a statement and not as rows; binlog_format must be ROW in every session";
+
+  /** The transaction whose events are arriving. */
+  private static final class Group {
+    private final GtidEvent header;
+    private final Map<String, RowSpool.Mark> savepoints = new HashMap<>();
+    private RowSpool rows;
+    private boolean hasBegun;
+    private String xid = "";
+    private @Nullable SchemaChange change;
+
+    private Group(GtidEvent header, RowSpool rows) {
+      this.header = header;
+      this.rows = rows;
+    }
+  }
+
+  private final String database;
+  private final ServerFacts server;
+  private final Supplier<SchemaHistory> history;
+  private final SourceState start;
+  private final Path spoolDirectory;
+  private final RowEventReader rowReader;
+  private final Map<String, RowSpool> preparedRows = new HashMap<>();
+  private SourceContext context;
+  private SourceContext returnedContext;
+  private @Nullable Group group;
+  private boolean hasFinishedGroup;
+
+  /**
+   * Creates a translator for the events that follow {@link SourceState#getResumeSet}.
+   *
+   * @param history the applied history. Once a transaction has a {@link SourceTransaction#change},
+   *     no event may be passed until the history includes that change.
+   * @param spoolDirectory for the rows of large transactions
+   */
+  public BinlogTranslator(
+      String database,
+      MysqlConnector connector,
+      Supplier<SchemaHistory> history,
+      SourceState start,
+      Path spoolDirectory) {
+    this.database = database;
+    this.server = new ServerFacts(connector);
+    this.history = history;
+    this.start = start;
+    this.spoolDirectory = spoolDirectory;
+    this.rowReader = new RowEventReader(database, server, this::findDefinition);
+    this.context = start.context();
+    this.returnedContext = context;
+  }
+
+  /**
+   * Reads one event, with its header and without its checksum.
+   *
+   * @return the transaction that the event ends, which the caller closes
+   * @throws UnfollowableException if the shard must stop
+   * @throws IOException if MySQL or the spool directory is unavailable
+   */
+  public @Nullable SourceTransaction acceptEvent(byte[] event, int offset, int length)
+      throws UnfollowableException, IOException {
+    try {
+      return readEvent(new EventReader(event, offset, length));
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    } catch (UnfollowableException | RuntimeException failure) {
+      if (group == null) {
+        throw new UnfollowableException("cannot follow the binary log: " + failure.getMessage());
+      }
+      throw new UnfollowableException(group.header.gtid(), failure);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    discardGroup();
+    for (RowSpool rows : preparedRows.values()) {
+      rows.close();
+    }
+  }
+
+  private @Nullable SourceTransaction readEvent(EventReader event)
+      throws UnfollowableException, IOException {
+    long epochSecond = event.readLittleEndian(4);
+    int type = event.readByte();
+    event.skip(EventTypes.HEADER_LENGTH - 5);
+    switch (type) {
+      case EventTypes.GTID -> startGroup(GtidEvent.parse(event));
+      case EventTypes.TAGGED_GTID -> startGroup(GtidEvent.parseTagged(event));
+      case EventTypes.TABLE_MAP -> rowReader.readTableMap(event);
+      case EventTypes.WRITE_ROWS,
+          EventTypes.UPDATE_ROWS,
+          EventTypes.DELETE_ROWS,
+          EventTypes.PARTIAL_UPDATE_ROWS ->
+          rowReader.readRows(type, event, getGroup().rows);
+      case EventTypes.QUERY -> {
+        return readQuery(QueryEvent.parse(epochSecond, event), getGroup());
+      }
+      case EventTypes.XID -> {
+        return finishGroup();
+      }
+      case EventTypes.XA_PREPARE -> {
+        return event.readByte() == 0 ? prepareXa(getGroup()) : finishGroup();
+      }
+      case EventTypes.TRANSACTION_PAYLOAD -> {
+        return readCompressedEvents(event);
+      }
+      case EventTypes.STOP,
+          EventTypes.ROTATE,
+          EventTypes.FORMAT_DESCRIPTION,
+          EventTypes.PREVIOUS_GTIDS,
+          EventTypes.HEARTBEAT,
+          EventTypes.HEARTBEAT_V2,
+          EventTypes.IGNORABLE,
+          EventTypes.ROWS_QUERY,
+          EventTypes.VIEW_CHANGE,
+          // These only give values to the statement that follows.
+          EventTypes.INTVAR,
+          EventTypes.RAND,
+          EventTypes.USER_VAR -> {}
+      case EventTypes.BEGIN_LOAD_QUERY -> throw new UnfollowableException(STATEMENT_FORMAT);
+      case EventTypes.INCIDENT ->
+          throw new UnfollowableException("MySQL reports that it has lost events");
+      case EventTypes.ANONYMOUS_GTID ->
+          throw new UnfollowableException("a transaction has no GTID; gtid_mode must be ON");
+      default -> throw new UnfollowableException("event type " + type + " is unknown");
+    }
+    return null;
+  }
+
+  private @Nullable SourceTransaction readCompressedEvents(EventReader body)
+      throws UnfollowableException, IOException {
+    try (CompressedEvents events = new CompressedEvents(body)) {
+      SourceTransaction transaction = null;
+      for (byte[] event = events.readEvent(); event != null; event = events.readEvent()) {
+        transaction = readEvent(new EventReader(event, 0, event.length));
+      }
+      return transaction;
+    }
+  }
+
+  /** The server writes the statements that delimit transactions itself, in a fixed spelling. */
+  private @Nullable SourceTransaction readQuery(QueryEvent query, Group current)
+      throws UnfollowableException, IOException {
+    String text = new String(query.text(), ISO_8859_1);
+    if (text.equals("BEGIN") || text.startsWith("XA START ")) {
+      current.hasBegun = true;
+      current.xid = text.equals("BEGIN") ? "" : text.substring("XA START ".length());
+    } else if (text.equals("COMMIT")) {
+      return finishGroup();
+    } else if (text.equals("ROLLBACK")) {
+      replaceRows(current, new RowSpool(spoolDirectory));
+      return finishGroup();
+    } else if (text.startsWith("SAVEPOINT ")) {
+      current.savepoints.put(getSavepointName(text, "SAVEPOINT "), current.rows.createMark());
+    } else if (text.startsWith("ROLLBACK TO ")) {
+      current.rows.rollBackTo(
+          requireNonNull(
+              current.savepoints.get(getSavepointName(text, "ROLLBACK TO ")), "unknown savepoint"));
+    } else if (text.startsWith("XA COMMIT ") || text.startsWith("XA ROLLBACK ")) {
+      return endXa(
+          text.substring(text.indexOf(' ', 3) + 1), text.startsWith("XA COMMIT "), current);
+    } else if (!text.startsWith("XA END ")) {
+      readStatement(new LoggedStatement(database, current.header.gtid(), query, server), current);
+      return current.hasBegun ? null : finishGroup();
+    }
+    return null;
+  }
+
+  private void readStatement(LoggedStatement statement, Group current)
+      throws UnfollowableException {
+    if (current.hasBegun
+        && (!statement.isDdl() || current.change != null || !current.rows.isEmpty())) {
+      throw new UnfollowableException(STATEMENT_FORMAT + ": " + statement.abbreviate());
+    }
+    // A leader may have saved the change of CREATE TABLE ... SELECT, and not all of its rows.
+    if (!isPartlyLogged(current.header.gtid())) {
+      current.change = statement.resolveChange(history.get(), context.databaseCollation());
+      context =
+          context.withDatabaseCollation(
+              statement.resolveDatabaseCollation(context.databaseCollation()));
+      if (current.change != null) {
+        rowReader.clearCache();
+      }
+    }
+  }
+
+  private @Nullable SourceTransaction prepareXa(Group current)
+      throws UnfollowableException, IOException {
+    Gtid gtid = current.header.gtid();
+    preparedRows.put(current.xid, current.rows);
+    current.rows = new RowSpool(spoolDirectory);
+    if (start.executed().contains(gtid)) {
+      discardGroup();
+      return null;
+    }
+    context = context.withPreparedXa(current.xid, gtid);
+    return finishGroup();
+  }
+
+  private SourceTransaction endXa(String xid, boolean isCommit, Group current)
+      throws UnfollowableException, IOException {
+    RowSpool rows = preparedRows.remove(xid);
+    if (rows == null) {
+      if (isCommit && !context.attachedSet().contains(current.header.gtid())) {
+        throw new UnfollowableException(
+            "it commits XA transaction " + xid + ", whose rows were not logged");
+      }
+    } else if (isCommit) {
+      replaceRows(current, rows);
+    } else {
+      rows.close();
+    }
+    context = context.withPreparedXa(xid, null);
+    return finishGroup();
+  }
+
+  private void startGroup(GtidEvent header) throws UnfollowableException {
+    if (group != null) {
+      throw new UnfollowableException("it has no end before transaction " + header.gtid());
+    }
+    group = new Group(header, new RowSpool(spoolDirectory));
+    if (start.isInsideTransaction()
+        && !hasFinishedGroup
+        && !start.executed().contains(header.gtid())
+        && !isPartlyLogged(header.gtid())) {
+      throw new UnfollowableException(
+          "it arrives before the rest of transaction " + start.lastGtid());
+    }
+    rowReader.limitCache();
+  }
+
+  private SourceTransaction finishGroup() throws UnfollowableException {
+    Group finished = getGroup();
+    byte[] changedContext = context.equals(returnedContext) ? null : context.toBytes();
+    returnedContext = context;
+    hasFinishedGroup = true;
+    group = null;
+    long loggedRowCount = isPartlyLogged(finished.header.gtid()) ? start.partialRowCount() : 0;
+    return new SourceTransaction(
+        finished.header, finished.change, finished.rows, changedContext, loggedRowCount, history);
+  }
+
+  private void discardGroup() throws IOException {
+    if (group != null) {
+      group.rows.close();
+      group = null;
+    }
+  }
+
+  private boolean isPartlyLogged(Gtid gtid) {
+    return gtid.equals(start.lastGtid()) && start.isInsideTransaction();
+  }
+
+  private Group getGroup() throws UnfollowableException {
+    if (group == null) {
+      throw new UnfollowableException("an event belongs to no transaction");
+    }
+    return group;
+  }
+
+  /** The rows of {@code CREATE TABLE ... SELECT} belong to their own transaction's change. */
+  private @Nullable TableDefinition findDefinition(String table) {
+    if (group != null && group.change != null) {
+      for (TableChange change : group.change.tables()) {
+        if (change instanceof TableChange.Create create && create.name().equals(table)) {
+          return create.definition();
+        }
+      }
+    }
+    return history.get().catalog().find(table);
+  }
+
+  private static void replaceRows(Group current, RowSpool rows) throws IOException {
+    current.rows.close();
+    current.rows = rows;
+  }
+
+  /** The name is quoted as the session's {@code sql_mode} requires. */
+  private static String getSavepointName(String text, String prefix) {
+    return text.substring(prefix.length()).replaceAll("^[`\"]|[`\"]$", "").toLowerCase(Locale.ROOT);
+  }
+}

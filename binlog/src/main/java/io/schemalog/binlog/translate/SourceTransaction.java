@@ -1,0 +1,126 @@
+package io.schemalog.binlog.translate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.event.GtidEvent;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.change.Gtid;
+import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.change.RowImages;
+import io.schemalog.protocol.change.SourceRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole, checked transaction, as the records that a shard's log still lacks of it. It does not
+ * depend on its translator. Not thread-safe.
+ */
+public final class SourceTransaction implements Closeable {
+  private static final byte[] UNCHANGED = {};
+
+  private final GtidEvent header;
+  private final @Nullable SchemaChange change;
+  private final RowSpool rows;
+  private final byte[] context;
+  private final long loggedRowCount;
+  private final Supplier<SchemaHistory> history;
+  private boolean hasReadChange;
+  private int blockIndex;
+  private long rowNumber;
+
+  /** The log already holds the first {@code loggedRowCount} rows. */
+  SourceTransaction(
+      GtidEvent header,
+      @Nullable SchemaChange change,
+      RowSpool rows,
+      byte @Nullable [] context,
+      long loggedRowCount,
+      Supplier<SchemaHistory> history) {
+    this.header = header;
+    this.change = change;
+    this.rows = rows;
+    this.context = context == null ? UNCHANGED : context;
+    this.loggedRowCount = loggedRowCount;
+    this.history = history;
+  }
+
+  public Gtid gtid() {
+    return header.gtid();
+  }
+
+  public long commitMicros() {
+    return header.commitMicros();
+  }
+
+  /** Returns the schema change of the first record, if it has one. */
+  public @Nullable SchemaChange change() {
+    return change;
+  }
+
+  /**
+   * Returns the next record, or null after the last. The history must include every change in an
+   * earlier record, and none in a later one.
+   */
+  public @Nullable SourceRecord readRecord() throws IOException {
+    if (change != null && !hasReadChange) {
+      hasReadChange = true;
+      blockIndex = rows.isEmpty() ? 1 : 0;
+      return createRecord(0, List.of(), List.of(), change);
+    }
+    while (blockIndex < rows.getBlockCount()) {
+      long firstRowNumber = Math.max(rowNumber, loggedRowCount);
+      List<String> laterTables = rows.listTablesAfter(blockIndex);
+      List<RowBatch> batches = selectUnloggedRows(rows.readBlock(blockIndex++));
+      if (!batches.isEmpty() || blockIndex == rows.getBlockCount()) {
+        return createRecord(firstRowNumber, laterTables, batches, null);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    rows.close();
+  }
+
+  private List<RowBatch> selectUnloggedRows(List<RowBatch> block) {
+    List<RowBatch> batches = new ArrayList<>(block.size());
+    for (RowBatch batch : block) {
+      long skippedCount = loggedRowCount - rowNumber;
+      rowNumber += batch.rowCount();
+      TableVersion version = requireNonNull(history.get().findCurrent(batch.table()));
+      if (skippedCount <= 0) {
+        batches.add(new RowBatch(batch.table(), version.index(), batch.rowCount(), batch.images()));
+      } else if (skippedCount < batch.rowCount()) {
+        // Another server's binary log can divide the same rows into other events.
+        List<RowImages> remaining =
+            batch.decodeRows().subList((int) skippedCount, batch.rowCount());
+        batches.add(RowBatch.of(batch.table(), version.index(), remaining));
+      }
+    }
+    return batches;
+  }
+
+  private SourceRecord createRecord(
+      long firstRowNumber,
+      List<String> laterTables,
+      List<RowBatch> batches,
+      @Nullable SchemaChange recordChange) {
+    boolean isLast = blockIndex == rows.getBlockCount();
+    return new SourceRecord(
+        gtid(),
+        commitMicros(),
+        isLast,
+        firstRowNumber,
+        laterTables,
+        batches,
+        recordChange,
+        isLast ? context : UNCHANGED);
+  }
+}

@@ -1,0 +1,163 @@
+package io.schemalog.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.catalog.value.ValueCoercion;
+import io.schemalog.catalog.value.ZeroDates;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DefaultSpec;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What MySQL's {@code ALTER TABLE} does to existing rows, for which it logs no row events. Either a
+ * {@link io.schemalog.catalog.row.RowConverter} gives the same rows, or the change is marked with
+ * {@link FillValue#createUnlogged}.
+ */
+final class ExistingRows {
+  private static final Set<String> CONVERTIBLE_CHARSETS =
+      Set.of("utf8mb4", "utf8mb3", "latin1", "ascii");
+
+  private static final Map<String, String> CONSTANT_CALLS =
+      Map.of("json_array()", "[]", "json_object()", "{}");
+
+  private ExistingRows() {}
+
+  /** Returns {@code change} with the fill values that MySQL used in {@code session}. */
+  static TableChange deriveFillValues(
+      TableChange change, Map<String, TableVersion> tables, LoggedSession session) {
+    if (!(change instanceof TableChange.Alter alter)) {
+      return change;
+    }
+    TableDefinition source = requireNonNull(tables.get(alter.sourceName())).definition();
+    TableDefinition target = alter.definition();
+    boolean hasGenerated = target.columns().stream().anyMatch(other -> other.generation() != null);
+    List<FillValue> fillValues = new ArrayList<>();
+    List<String> computed = new ArrayList<>();
+    for (Column column : target.columns()) {
+      Column old = source.findColumnById(column.id());
+      Object value = old == null ? findFillValue(column, alter.fillValues(), session) : null;
+      if (value != null) {
+        fillValues.add(new FillValue(column.id(), value));
+      } else if (old == null
+          ? !isFilledWithNull(column)
+          : !isDerivable(old, column, hasGenerated, session)) {
+        computed.add(column.name());
+      }
+    }
+    if (!computed.isEmpty()) {
+      fillValues.add(FillValue.createUnlogged("computing column " + String.join(", ", computed)));
+    } else if (isBlackhole(target) && !isBlackhole(source)) {
+      fillValues.add(FillValue.createUnlogged("ENGINE=BLACKHOLE"));
+    }
+    return new TableChange.Alter(
+        alter.name(), alter.expectedIndex(), alter.sourceName(), target, fillValues);
+  }
+
+  private static @Nullable Object findFillValue(
+      Column column, List<FillValue> utcValues, LoggedSession session) {
+    if (column.generation() != null || column.autoIncrement()) {
+      return null;
+    }
+    if (column.defaultValue() instanceof ColumnDefault.Expression expression) {
+      return evaluateConstant(expression.sql(), column);
+    }
+    for (FillValue fill : utcValues) {
+      if (fill.columnId() == column.id()) {
+        return column.defaultValue().equals(ColumnDefault.CURRENT_TIMESTAMP)
+                && column.type().kind() == TypeKind.DATETIME
+            ? session.server().toSessionTime((LocalDateTime) fill.value())
+            : fill.value();
+      }
+    }
+    return column.nullable() ? null : ZeroDates.findValue("0", column.type());
+  }
+
+  private static @Nullable Object evaluateConstant(String expression, Column column) {
+    Object value = CONSTANT_CALLS.get(expression);
+    if (DdlParser.parseDefaultExpression(expression) instanceof DefaultSpec.Literal literal) {
+      value = literal.value();
+    }
+    try {
+      return value == null || isTemporal(column.type())
+          ? null
+          : ValueCoercion.coerce(value, column.type(), column.name());
+    } catch (SqlException _) {
+      // Outside strict mode, MySQL has truncated the value.
+      return null;
+    }
+  }
+
+  private static boolean isFilledWithNull(Column column) {
+    return column.generation() == null
+        && !column.autoIncrement()
+        && (!(column.defaultValue() instanceof ColumnDefault.Expression expression)
+            || expression.sql().equals("NULL"));
+  }
+
+  private static boolean isDerivable(
+      Column old, Column column, boolean hasGenerated, LoggedSession session) {
+    ColumnType from = old.type();
+    ColumnType to = column.type();
+    if ((column.generation() != null && !Objects.equals(old.generation(), column.generation()))
+        || (column.autoIncrement() && !old.autoIncrement())
+        || (old.nullable()
+            && !column.nullable()
+            && (!session.isStrict()
+                || to.kind() == TypeKind.TIMESTAMP
+                || to.kind() == TypeKind.SPATIAL))) {
+      return false;
+    }
+    if (from.equals(to)) {
+      return true;
+    }
+    if (isTemporal(from) || isTemporal(to)) {
+      return TypeConversion.isWidening(from, to)
+          && (from.kind() != TypeKind.TIMESTAMP
+              || to.kind() == TypeKind.TIMESTAMP
+              || session.server().isUtc());
+    }
+    // A generated column is computed again from converted values, and from its own new type.
+    return TypeConversion.preservesEncoding(from, to)
+        ? column.generation() == null
+        : !hasGenerated
+            && (session.isStrict() || TypeConversion.isWidening(from, to))
+            && isConvertible(from)
+            && isConvertible(to);
+  }
+
+  private static boolean isTemporal(ColumnType type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIME
+        || type.family() == TypeKind.Family.DATETIME;
+  }
+
+  private static boolean isConvertible(ColumnType type) {
+    Collation collation = type.collation();
+    return type.kind() != TypeKind.SPATIAL
+        && (collation == null || CONVERTIBLE_CHARSETS.contains(collation.charset()));
+  }
+
+  private static boolean isBlackhole(TableDefinition definition) {
+    return definition.constraints().stream()
+        .map(Constraint::sql)
+        .anyMatch("ENGINE=BLACKHOLE"::equals);
+  }
+}

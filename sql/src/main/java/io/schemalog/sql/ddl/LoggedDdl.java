@@ -1,0 +1,209 @@
+package io.schemalog.sql.ddl;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
+import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTable;
+import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTableAsSelect;
+import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTableLike;
+import io.schemalog.sql.ddl.syntax.DdlStatement.DropTables;
+import io.schemalog.sql.ddl.syntax.DdlStatement.RenameTables;
+import io.schemalog.sql.ddl.syntax.DdlStatement.Temporary;
+import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
+import io.schemalog.sql.ddl.syntax.TableClause;
+import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.parser.TokenCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves table DDL that MySQL has executed, for the tables of one database. Every {@link
+ * io.schemalog.catalog.SqlException} means that the statement's effect is unknown. Confined to one
+ * thread.
+ */
+public final class LoggedDdl {
+  /** Starts the name of a table in another database. MySQL's names cannot hold this character. */
+  private static final String FOREIGN_PREFIX = "\uFFFF";
+
+  private final String database;
+  private final boolean foldsNames;
+  private final LoggedSession session;
+  private final DdlRules rules;
+  private final Map<TableName, String> foreignNames = new HashMap<>();
+
+  /** {@code foldsNames} is whether {@code lower_case_table_names} is set. */
+  public LoggedDdl(
+      String database, boolean foldsNames, Collation databaseCollation, LoggedSession session) {
+    this.database = database;
+    this.foldsNames = foldsNames;
+    this.session = session;
+    this.rules = new DdlRules(true, 1, databaseCollation, session);
+  }
+
+  /** Returns whether {@code name}, or the default database if that is null, is the tracked one. */
+  public boolean isTrackedDatabase(@Nullable String name) {
+    String effective = name == null ? session.database() : name;
+    return effective != null && foldName(effective).equals(foldName(database));
+  }
+
+  /** Returns the database's collation after {@code CREATE DATABASE} or {@code ALTER DATABASE}. */
+  public Collation resolveDatabaseCollation(String sql) {
+    TableClause.SetCharacterSet options = DdlParser.parseDatabaseOptions(createCursor(sql));
+    return Collations.resolveCollation(
+        options.characterSet(), options.collation(), rules.databaseCollation(), rules);
+  }
+
+  /** Returns the definition in a result of {@code SHOW CREATE TABLE}. */
+  public TableDefinition resolveShownTable(String sql) {
+    CreateTable create = (CreateTable) DdlParser.parseStatement(createCursor(sql));
+    return ForeignKeyReferences.markPossibleIndexes(
+        new DefinitionBuilder(create.table().name(), create.clauses(), rules)
+            .buildDefinition(DefinitionBuilder.createEmptyDefinition(rules), 1));
+  }
+
+  /** Returns the effect of {@code sql} on the current tables of {@code history}. */
+  public List<TableChange> resolve(String sql, SchemaHistory history) {
+    DdlStatement parsed = DdlParser.parseStatement(createCursor(sql));
+    DdlStatement statement = selectTracked(parsed, history);
+    List<TableChange> changes = new ArrayList<>();
+    if (statement != null) {
+      Map<String, TableVersion> tables = new HashMap<>();
+      for (String name : statement.listTableNames()) {
+        tables.compute(name, (_, _) -> history.findCurrent(name));
+      }
+      for (TableChange change :
+          new DdlResolver(statement, rules).resolve(tables, session.startTime())) {
+        changes.add(ExistingRows.deriveFillValues(change, tables, session));
+      }
+    }
+    if (parsed instanceof AlterTable alter) {
+      addUnloggedChanges(alter, history, changes);
+    }
+    ForeignKeyReferences.updateReferences(changes, history, this::mapParent, this::findForeignName);
+    changes.removeIf(change -> change.name().startsWith(FOREIGN_PREFIX));
+    return changes;
+  }
+
+  /** Returns the part of {@code statement} that concerns tracked tables, with unqualified names. */
+  private @Nullable DdlStatement selectTracked(DdlStatement statement, SchemaHistory history) {
+    if (statement.listTables().stream().noneMatch(table -> isTrackedDatabase(table.database()))) {
+      return null;
+    }
+    return switch (statement) {
+      case CreateTable create ->
+          new CreateTable(mapName(create.table()), create.ifNotExists(), create.clauses());
+      case CreateTableLike create ->
+          isTrackedDatabase(create.table().database())
+              ? new CreateTableLike(
+                  mapName(create.table()), create.ifNotExists(), mapSourceName(create.source()))
+              : null;
+      case AlterTable alter ->
+          history.findCurrent(mapSourceName(alter.table()).name()) == null
+                  && alter.clauses().isEmpty()
+              ? null
+              : new AlterTable(mapName(alter.table()), mapName(alter.newName()), alter.clauses());
+      case DropTables drop ->
+          new DropTables(drop.tables().stream().map(this::mapName).distinct().toList(), true);
+      case RenameTables rename -> selectSteps(rename, history);
+      case TruncateTable truncate -> new TruncateTable(mapName(truncate.table()));
+      case Temporary(DropTables _) -> null;
+      case Temporary _, CreateTableAsSelect _ ->
+          throw DdlErrors.create(
+              SqlError.NOT_SUPPORTED, "only a session whose binlog_format is not ROW logs this");
+    };
+  }
+
+  /** Omits the steps that rename a view, or a table that stays in another database. */
+  private RenameTables selectSteps(RenameTables rename, SchemaHistory history) {
+    Set<String> tables = new HashSet<>();
+    rename.listTables().forEach(table -> tables.add(mapName(table).name()));
+    tables.removeIf(name -> history.findCurrent(name) == null);
+    List<RenameTables.Step> steps = new ArrayList<>();
+    for (RenameTables.Step step : rename.steps()) {
+      if (tables.remove(mapName(step.from()).name())) {
+        tables.add(mapName(step.to()).name());
+        steps.add(new RenameTables.Step(mapName(step.from()), mapName(step.to())));
+      } else if (isTrackedDatabase(step.to().database())) {
+        var _ = mapSourceName(step.from());
+      }
+    }
+    return new RenameTables(steps);
+  }
+
+  private void addUnloggedChanges(
+      AlterTable alter, SchemaHistory history, List<TableChange> changes) {
+    for (TableClause clause : alter.clauses()) {
+      if (clause instanceof TableClause.ReplaceRows replace) {
+        TableName other = replace.otherTable();
+        for (TableName table : List.of(alter.table(), other == null ? alter.table() : other)) {
+          String name = mapName(table).name();
+          TableVersion version = history.findCurrent(name);
+          if (version != null && changes.stream().noneMatch(change -> change.name().equals(name))) {
+            List<FillValue> marker = List.of(FillValue.createUnlogged(replace.operation()));
+            changes.add(
+                new TableChange.Alter(name, version.index(), name, version.definition(), marker));
+          }
+        }
+      }
+    }
+  }
+
+  private TableName mapSourceName(TableName table) {
+    if (!isTrackedDatabase(table.database())) {
+      throw DdlErrors.create(
+          SqlError.NOT_SUPPORTED,
+          "table '%s' comes from database '%s', whose definitions are not tracked",
+          table.name(),
+          String.valueOf(table.database() == null ? session.database() : table.database()));
+    }
+    return mapName(table);
+  }
+
+  private TableName mapName(TableName table) {
+    if (isTrackedDatabase(table.database())) {
+      return new TableName(null, foldName(table.name()));
+    }
+    TableName qualified =
+        new TableName(
+            table.database() == null ? session.database() : table.database(), table.name());
+    return new TableName(
+        null, foreignNames.computeIfAbsent(qualified, _ -> FOREIGN_PREFIX + foreignNames.size()));
+  }
+
+  /** The parent of a foreign key is in the child's database unless it names another. */
+  private TableName mapParent(TableName parent) {
+    return parent.database() == null || isTrackedDatabase(parent.database())
+        ? new TableName(null, foldName(parent.name()))
+        : parent;
+  }
+
+  /** Reverses {@link #mapName}. */
+  private TableName findForeignName(String name) {
+    return foreignNames.entrySet().stream()
+        .filter(entry -> entry.getValue().equals(name))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(new TableName(null, name));
+  }
+
+  private String foldName(String name) {
+    return foldsNames ? name.toLowerCase(Locale.ROOT) : name;
+  }
+
+  private TokenCursor createCursor(String sql) {
+    return new TokenCursor(sql, session.dialect());
+  }
+}

@@ -1,0 +1,40 @@
+package io.schemalog.sql.ddl;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.sql.parser.SqlDialect;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The MySQL session that executed a statement, as the binary log records it.
+ *
+ * @param database the default database
+ * @param isStrict whether {@code sql_mode} refuses what it would otherwise truncate
+ * @param hasExplicitTimestampDefaults {@code explicit_defaults_for_timestamp}
+ * @param utf8mb4Collation {@code default_collation_for_utf8mb4}
+ * @param startTime the value of {@code CURRENT_TIMESTAMP}
+ */
+public record LoggedSession(
+    @Nullable String database,
+    SqlDialect dialect,
+    boolean isStrict,
+    boolean hasExplicitTimestampDefaults,
+    Collation utf8mb4Collation,
+    Instant startTime,
+    Server server) {
+
+  /** What only the server that executed the statement can tell. Calls may block. */
+  public interface Server {
+    /** Converts a time in the session's time zone. */
+    LocalDateTime toUtc(LocalDateTime sessionTime);
+
+    LocalDateTime toSessionTime(LocalDateTime utcTime);
+
+    /** Returns whether the session's time zone is UTC, or did not affect the statement. */
+    boolean isUtc();
+
+    /** Returns whether the index exists now, which is after the statement. */
+    boolean hasIndex(String table, String index);
+  }
+}
