@@ -312,6 +312,10 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <environmentVariables>
+              <SCHEMALOG_SERVER_OPTIONS>-ea:io.schemalog...</SCHEMALOG_SERVER_OPTIONS>
+              <SCHEMALOG_ROUTER_OPTIONS>-ea:io.schemalog...</SCHEMALOG_ROUTER_OPTIONS>
+            </environmentVariables>
             <systemPropertyVariables>
               <schemalog.home>${maven.multiModuleProjectDirectory}</schemalog.home>
             </systemPropertyVariables>

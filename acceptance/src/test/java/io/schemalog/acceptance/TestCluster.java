@@ -207,22 +207,30 @@ public final class TestCluster implements AutoCloseable {
     return CommandResult.run(createCommand(arguments));
   }
 
-  /** Kills the nodes, and prints their logged errors, which explain most test failures. */
+  /**
+   * Kills the nodes, and prints their logged errors, which explain most test failures. Fails if an
+   * assertion of a node has.
+   */
   @Override
   public void close() throws IOException {
     nodes.killAll();
     loop.close();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    List<String> failedAssertions = new ArrayList<>();
     for (NodeConfig node : directory.config().nodes()) {
       Path log = nodes.getLogFile(node.name());
       if (Files.exists(log)) {
-        Files.readString(log)
-            .lines()
+        List<String> lines = Files.readString(log).lines().toList();
+        lines.stream()
+            .filter(line -> line.contains("AssertionError"))
+            .forEach(failedAssertions::add);
+        lines.stream()
             .dropWhile(line -> !line.contains("ERROR") && !line.contains("Exception"))
             .limit(20)
             .forEach(line -> System.err.println(node.name() + ": " + line));
       }
     }
     FileTrees.delete(directory.path());
+    assertThat(failedAssertions).as("failed assertions of nodes").isEmpty();
   }
 }

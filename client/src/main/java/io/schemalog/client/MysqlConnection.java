@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.schemalog.mysql.wire.Command;
@@ -12,6 +11,7 @@ import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketAssembler;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.protocol.transport.AddressResolver;
 import io.schemalog.protocol.transport.IoThread;
 import java.io.IOException;
 import java.util.IdentityHashMap;
@@ -59,13 +59,20 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   public static CompletableFuture<MysqlConnection> open(
       IoThread loop, MysqlEndpoint endpoint, String database) {
     MysqlConnection connection = new MysqlConnection(endpoint, database);
-    ChannelFuture connected =
-        loop.createBootstrap().handler(connection).connect(endpoint.address().resolve());
-    connected.addListener(result -> {
-      if (!result.isSuccess()) {
-        connection.loginFuture.completeExceptionally(result.cause());
-      }
-    });
+    AddressResolver.resolve(endpoint.address())
+        .thenAccept(address ->
+            loop.createBootstrap()
+                .handler(connection)
+                .connect(address)
+                .addListener(result -> {
+                  if (!result.isSuccess()) {
+                    connection.loginFuture.completeExceptionally(result.cause());
+                  }
+                }))
+        .exceptionally(failure -> {
+          connection.loginFuture.completeExceptionally(failure.getCause());
+          return null;
+        });
     return connection.loginFuture;
   }
 

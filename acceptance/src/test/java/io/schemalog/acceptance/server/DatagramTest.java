@@ -30,7 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Reads by key through real processes with DTLS, while the network mistreats their datagrams. */
+/** Reads by key through real processes with TLS, while the network mistreats their datagrams. */
 final class DatagramTest {
   private static final String NOTE = "confidential note";
   private static final int READ_COUNT = 200;

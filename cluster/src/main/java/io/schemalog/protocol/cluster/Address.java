@@ -35,7 +35,9 @@ public record Address(String host, int port) {
     return LOOPBACK.matcher(host).matches();
   }
 
+  /** Blocks; not for an event loop. */
   public InetSocketAddress resolve() {
+    BlockingCalls.assertOffEventLoop();
     return new InetSocketAddress(host, port);
   }
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -31,11 +30,14 @@ public final class ClusterDirectory {
   private final Map<Credential, String> secrets = new EnumMap<>(Credential.class);
   private final boolean usesTls;
   private final Routes routes;
+
+  /** Not this object's monitor, which event loops take. */
+  private final Object reloadLock = new Object();
+
   private volatile ClusterConfig config;
   private FileTime configModifiedTime;
   private @Nullable SslContext serverSslContext;
   private @Nullable SslContext clientSslContext;
-  private @Nullable SSLContext dtlsContext;
 
   private ClusterDirectory(Path path) throws IOException {
     this.path = path;
@@ -102,13 +104,19 @@ public final class ClusterDirectory {
     return routes;
   }
 
-  /** Rereads the cluster file if it has changed, as it does when a server gets a new address. */
-  public synchronized ClusterConfig reloadConfig() {
+  /**
+   * Rereads the cluster file if it has changed, as it does when a server gets a new address.
+   * Blocks; not for an event loop.
+   */
+  public ClusterConfig reloadConfig() {
+    BlockingCalls.assertOffEventLoop();
     try {
-      FileTime modifiedTime = Files.getLastModifiedTime(getClusterFile(path));
-      if (!modifiedTime.equals(configModifiedTime)) {
-        configModifiedTime = modifiedTime;
-        config = readConfig(path);
+      synchronized (reloadLock) {
+        FileTime modifiedTime = Files.getLastModifiedTime(getClusterFile(path));
+        if (!modifiedTime.equals(configModifiedTime)) {
+          configModifiedTime = modifiedTime;
+          config = readConfig(path);
+        }
       }
     } catch (IOException | ClusterConfigException e) {
       // A half-edited file must not take a running cluster down.
@@ -186,19 +194,6 @@ public final class ClusterDirectory {
                   .endpointIdentificationAlgorithm(null));
     }
     return clientSslContext;
-  }
-
-  /** Returns the DTLS context of a node, for both ends of a handshake. */
-  public synchronized SSLContext getDtlsContext() {
-    if (dtlsContext == null) {
-      List<X509Certificate> chain = PemFiles.readCertificates(getNodeCertificateFile(path));
-      dtlsContext =
-          DtlsContexts.create(
-              PemFiles.readPrivateKey(getNodeKeyFile(path), chain.getFirst()),
-              chain,
-              PemFiles.readCertificates(getAuthorityCertificateFile(path)));
-    }
-    return dtlsContext;
   }
 
   private SslContext buildSslContext(Supplier<SslContextBuilder> builder) {

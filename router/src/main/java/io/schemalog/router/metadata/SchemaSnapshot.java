@@ -2,6 +2,7 @@ package io.schemalog.router.metadata;
 
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.cluster.BlockingCalls;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -22,6 +23,7 @@ public record SchemaSnapshot(String databaseName, List<Catalog> catalogs) {
 
   /** Returns the sorted names of the tables that any shard has and {@code filter} accepts. */
   public NavigableSet<String> listTableNames(Predicate<String> filter) {
+    BlockingCalls.assertOffEventLoop();
     NavigableSet<String> names = new TreeSet<>();
     if (!catalogs.isEmpty()) {
       Catalog first = catalogs.getFirst();

@@ -6,13 +6,10 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.MalformedDataException;
-import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
-import java.util.List;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,37 +30,30 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   private final DatagramEndpoint endpoint;
   private final Codec<M> codec;
   private final ConnectionHandler<M> handler;
-
-  /** Null on the accepting side. */
-  private final @Nullable NodeName server;
-
-  private final Runnable flushTask = this::flushMessages;
+  private final boolean isClient;
   private @Nullable Connection<Frame<M>> reliable;
   private @Nullable SocketAddress peerAddress;
   private @Nullable PathProbe probe;
-  private @Nullable ByteWriter pending;
+  private @Nullable Association association;
 
-  /** Belongs to the handshake executor. */
-  private @Nullable DatagramCipher negotiatingCipher;
+  /** The datagram of this iteration that further messages can join. */
+  private @Nullable ByteBuffer pending;
 
-  /** The same cipher, once its handshake is complete. */
-  private @Nullable DatagramCipher cipher;
+  /**
+   * Whether the client has called {@link #probeDatagrams}, possibly before the connection opened.
+   */
+  private boolean requested;
 
-  private long associationId;
-  private boolean offered;
   private boolean pathUsable;
   private boolean reading = true;
   private boolean closed;
 
   DatagramConnection(
-      DatagramEndpoint endpoint,
-      Codec<M> codec,
-      ConnectionHandler<M> handler,
-      @Nullable NodeName server) {
+      DatagramEndpoint endpoint, Codec<M> codec, ConnectionHandler<M> handler, boolean isClient) {
     this.endpoint = endpoint;
     this.codec = codec;
     this.handler = handler;
-    this.server = server;
+    this.isClient = isClient;
   }
 
   void attach(Connection<Frame<M>> connection) {
@@ -77,6 +67,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
 
   @Override
   public void sendDatagram(M message) {
+    endpoint.loop.assertInLoop();
     if (!pathUsable) {
       send(message);
       return;
@@ -84,19 +75,14 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     ByteWriter encoded = endpoint.encoded;
     encoded.clear();
     codec.encode(message, encoded);
-    if (encoded.size() >= DatagramEndpoint.MAX_CONTENT_BYTES) {
+    if (Association.HEADER_BYTES + 1 + encoded.size() > DatagramEndpoint.MAX_CONTENT_END) {
       send(message);
       return;
     }
-    if (pending != null && pending.size() + encoded.size() > DatagramEndpoint.MAX_CONTENT_BYTES) {
-      flushMessages();
+    if (pending == null || pending.position() + encoded.size() > DatagramEndpoint.MAX_CONTENT_END) {
+      pending = endpoint.beginDatagram(this).put(MESSAGES);
     }
-    if (pending == null) {
-      pending = new ByteWriter(1 + encoded.size());
-      pending.writeByte(MESSAGES);
-      endpoint.loop.executeAfterIteration(flushTask);
-    }
-    pending.writeRaw(encoded.array(), 0, encoded.size());
+    pending.put(encoded.array(), 0, encoded.size());
   }
 
   @Override
@@ -106,17 +92,22 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
 
   @Override
   public void probeDatagrams() {
-    if (closed || server == null || endpoint.resources == null) {
+    DatagramEndpoint.Resources resources = endpoint.resources;
+    if (closed || !isClient || resources == null) {
       return;
     }
+    requested = true;
     if (probe != null) {
       probe.start();
-    } else if (!offered) {
-      offered = true;
+    } else if (association == null && getPeerRevision() >= 1) {
+      long id;
       do {
-        associationId = endpoint.resources.idGenerator().getAsLong();
-      } while (!endpoint.addAssociation(associationId, this));
-      getReliable().send(new Frame.Offer<>(associationId));
+        id = resources.random().nextLong();
+      } while (!endpoint.addAssociation(id, this));
+      byte[] key = new byte[resources.keyBytes()];
+      resources.random().nextBytes(key);
+      association = new Association(id, key, /* isClient= */ true);
+      getReliable().send(new Frame.Offer<>(id, key));
     }
   }
 
@@ -150,6 +141,9 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   @Override
   public void onOpen(Connection<Frame<M>> opened) {
     attach(opened);
+    if (requested) {
+      probeDatagrams();
+    }
     handler.onOpen(this);
   }
 
@@ -164,7 +158,8 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     switch (frame) {
       case Frame.Message<M> message -> handler.onMessage(this, message.content());
       case Frame.Offer<M> offer -> onOffer(offer);
-      case Frame.Handshake<M> handshake -> advanceHandshake(handshake.record());
+      case Frame.Acceptance<M> _ -> onAcceptance();
+      case Frame.DtlsOffer<M> _ -> {}
       case Frame.PathState<M> state -> onPathState(state.usable());
     }
   }
@@ -180,93 +175,77 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     handler.onClose(this, cause);
   }
 
-  void receiveDatagram(@Nullable SocketAddress sender, ByteBuffer record) {
-    if (cipher == null) {
+  void receiveDatagram(@Nullable SocketAddress sender, ByteBuffer datagram) {
+    Association current = requireNonNull(association);
+    int length = current.open(datagram);
+    if (length == 0) {
       return;
     }
-    try {
-      ByteBuffer content = endpoint.decrypt(cipher, record);
-      if (content.hasRemaining()) {
-        handleContent(
-            sender, new ByteReader(content.array(), content.arrayOffset(), content.limit()));
+    ByteReader content =
+        new ByteReader(datagram.array(), datagram.arrayOffset() + Association.HEADER_BYTES, length);
+    int kind = content.readByte();
+    if (kind == MESSAGES) {
+      deliverMessages(content);
+    } else if (kind == PING && !isClient) {
+      // A working path stays, and a delayed ping cannot restore a former address.
+      if (sender != null && !pathUsable && current.isNewest(datagram)) {
+        peerAddress = sender;
       }
-    } catch (SSLException | MalformedDataException e) {
-      fail(e);
+      sendProbe(PONG);
+    } else if (kind == PONG && probe != null) {
+      probe.onPong();
     }
   }
 
-  private void handleContent(@Nullable SocketAddress sender, ByteReader content) {
-    int kind = content.readByte();
-    if (kind == MESSAGES) {
+  void sealDatagram(ByteBuffer datagram) {
+    pending = null;
+    requireNonNull(association).seal(datagram);
+  }
+
+  /** Returns null once the connection has closed, and until a server has learned the address. */
+  @Nullable SocketAddress getDatagramAddress() {
+    return peerAddress;
+  }
+
+  private void deliverMessages(ByteReader content) {
+    try {
       // Dropping is the only backpressure that datagrams have.
       while (content.remaining() > 0 && reading && !closed) {
         handler.onDatagram(this, codec.decode(content));
       }
-    } else if (kind == PING && server == null) {
-      if (sender != null) {
-        peerAddress = sender;
-      }
-      if (peerAddress != null) {
-        sendProbe(PONG);
-      }
-    } else if (kind == PONG && probe != null) {
-      probe.onPong();
+    } catch (MalformedDataException e) {
+      LOG.warn("closing the connection to {} after an invalid datagram", getPeerName(), e);
+      close();
     }
   }
 
   /** A path may have failed because the client's address has changed. */
   private void onPathState(boolean usable) {
     pathUsable = usable && peerAddress != null;
-    endpoint.setNeedsSender(this, cipher != null && !closed && !pathUsable);
+    endpoint.setNeedsSender(this, association != null && !closed && !pathUsable);
   }
 
   private void onOffer(Frame.Offer<M> offer) {
-    if (server != null) {
-      advanceHandshake(null);
-    } else if (endpoint.resources != null
-        && !offered
-        && endpoint.addAssociation(offer.associationId(), this)) {
-      offered = true;
-      associationId = offer.associationId();
-      endpoint.setNeedsSender(this, true);
-      advanceHandshake(null);
-    }
-  }
-
-  private void advanceHandshake(byte @Nullable [] record) {
     DatagramEndpoint.Resources resources = endpoint.resources;
-    if (resources == null || !offered || cipher != null) {
-      throw new MalformedDataException(getPeerName() + " sent an unexpected datagram handshake");
-    }
-    resources
-        .executor()
-        .execute(() -> {
-          try {
-            if (negotiatingCipher == null) {
-              negotiatingCipher = resources.cipherFactory().apply(server != null);
-            }
-            List<byte[]> records = negotiatingCipher.advanceHandshake(record);
-            DatagramCipher completed = negotiatingCipher.isReady() ? negotiatingCipher : null;
-            endpoint.loop.execute(() -> finishHandshakeStep(record == null, records, completed));
-          } catch (SSLException | RuntimeException e) {
-            // The connection works without datagrams.
-            LOG.warn("cannot negotiate datagrams with {}", getPeerName(), e);
-          }
-        });
-  }
-
-  private void finishHandshakeStep(
-      boolean isFirst, List<byte[]> records, @Nullable DatagramCipher completed) {
-    if (closed) {
+    if (resources == null || closed) {
       return;
     }
-    if (isFirst && server == null) {
-      getReliable().send(new Frame.Offer<>(associationId));
+    if (isClient || association != null || offer.key().length != resources.keyBytes()) {
+      throw new MalformedDataException(getPeerName() + " sent an invalid offer of datagrams");
     }
-    records.forEach(record -> getReliable().send(new Frame.Handshake<>(record)));
-    cipher = completed;
-    if (cipher != null && server != null) {
-      peerAddress = requireNonNull(endpoint.resources).socket().resolve(server);
+    if (endpoint.addAssociation(offer.associationId(), this)) {
+      association = new Association(offer.associationId(), offer.key(), /* isClient= */ false);
+      endpoint.setNeedsSender(this, true);
+      getReliable().send(new Frame.Acceptance<>());
+    }
+  }
+
+  private void onAcceptance() {
+    if (!isClient || association == null || probe != null) {
+      throw new MalformedDataException(getPeerName() + " accepted datagrams without an offer");
+    }
+    if (!closed) {
+      peerAddress = getReliable().getPeerAddress();
       probe = new PathProbe(endpoint.loop, () -> sendProbe(PING), this::onPathChanged);
       probe.start();
     }
@@ -279,39 +258,18 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
 
   /** A probe has the largest size, so that a path which drops large datagrams is not used. */
   private void sendProbe(byte kind) {
-    transmit(ByteBuffer.allocate(DatagramEndpoint.MAX_CONTENT_BYTES).put(0, kind));
-  }
-
-  private void flushMessages() {
-    ByteWriter content = pending;
-    pending = null;
-    if (content != null && !closed) {
-      transmit(ByteBuffer.wrap(content.array(), 0, content.size()));
-    }
-  }
-
-  private void transmit(ByteBuffer content) {
-    try {
-      requireNonNull(endpoint.resources)
-          .socket()
-          .send(
-              requireNonNull(peerAddress),
-              endpoint.encrypt(associationId, requireNonNull(cipher), content));
-    } catch (SSLException e) {
-      fail(e);
-    }
-  }
-
-  private void fail(Exception cause) {
-    LOG.warn("closing the connection to {} after an invalid datagram", getPeerName(), cause);
-    close();
+    ByteBuffer datagram = endpoint.beginDatagram(this).put(kind);
+    // The buffer is reused, and holds another connection's bytes.
+    datagram.put(new byte[DatagramEndpoint.MAX_CONTENT_END - datagram.position()]);
   }
 
   private void endAssociation() {
+    if (!closed && association != null) {
+      endpoint.removeAssociation(association.id);
+    }
     closed = true;
     pathUsable = false;
     peerAddress = null;
-    endpoint.removeAssociation(associationId, this);
     endpoint.setNeedsSender(this, false);
     if (probe != null) {
       probe.close();

@@ -1,5 +1,9 @@
 package io.schemalog.protocol.datagram;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -16,58 +20,50 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLException;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's UDP socket, shared by all its {@link DatagramConnection}s. A datagram is an 8-byte
- * association id followed by one record of that connection's cipher. Owned by the event loop.
+ * One loop's UDP socket, shared by all its {@link DatagramConnection}s. The datagrams of one loop
+ * iteration leave together at its end. Owned by the event loop.
  */
 public final class DatagramEndpoint implements Connector {
   /** Fits a 1,500-byte path with IPv6 and a tunnel's headers. */
   static final int MAX_DATAGRAM_BYTES = 1360;
 
-  /** Leaves room for the association id, and for a DTLS record's header, nonce and tag. */
-  static final int MAX_CONTENT_BYTES = MAX_DATAGRAM_BYTES - Long.BYTES - 64;
+  /** Where the content must end, so that the tag fits. */
+  static final int MAX_CONTENT_END = MAX_DATAGRAM_BYTES - DatagramCipher.TAG_BYTES;
 
-  /** The JDK demands room for the largest DTLS record, whatever the content. */
-  private static final int BUFFER_BYTES = 17 << 10;
-
-  /** Key exchanges take milliseconds each, so they run here, one at a time. */
-  private static final Executor HANDSHAKE_THREAD =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("dtls").daemon().factory());
+  /** Bounds the buffers, and how long a datagram waits for the end of a long iteration. */
+  private static final int MAX_BATCH_SIZE = 64;
 
   /**
    * What a connection needs to use datagrams.
    *
-   * @param cipherFactory takes whether the cipher is the client's; called on {@code executor}
-   * @param executor runs handshake steps in order
+   * @param keyBytes 0 in a cluster without TLS
+   * @param random generates ids and keys
    */
-  record Resources(
-      DatagramSocket socket,
-      Function<Boolean, DatagramCipher> cipherFactory,
-      Executor executor,
-      LongSupplier idGenerator) {}
+  record Resources(DatagramSocket socket, int keyBytes, RandomGenerator random) {}
 
   final EventLoop loop;
   final @Nullable Resources resources;
 
   /** Scratch space for encoding one message. */
-  final ByteWriter encoded = new ByteWriter(MAX_CONTENT_BYTES);
+  final ByteWriter encoded = new ByteWriter(MAX_DATAGRAM_BYTES);
 
-  private final Map<Long, DatagramConnection<?>> associations = new HashMap<>();
+  private final LongObjectMap<DatagramConnection<?>> associations = new LongObjectHashMap<>();
   private final Set<DatagramConnection<?>> connectionsNeedingSender = new HashSet<>();
-  private final ByteBuffer output = ByteBuffer.allocate(BUFFER_BYTES);
-  private final ByteBuffer input = ByteBuffer.allocate(BUFFER_BYTES);
+  private final Runnable flushTask = this::sendBatch;
+
+  /** The senders of this iteration's datagrams, which are in the buffers of the same indexes. */
+  private final List<DatagramConnection<?>> batchSenders = new ArrayList<>();
+
+  private final List<ByteBuffer> batchBuffers = new ArrayList<>();
 
   DatagramEndpoint(EventLoop loop, @Nullable Resources resources) {
     this.loop = loop;
@@ -89,23 +85,21 @@ public final class DatagramEndpoint implements Connector {
     NodeConfig node = directory.config().getNode(name);
     InetSocketAddress address =
         new InetSocketAddress(node.address().host(), name.isServer() ? node.address().port() : 0);
+    int keyBytes = directory.usesTls() ? DatagramCipher.KEY_BYTES : 0;
+    if (keyBytes > 0) {
+      // Loading the provider reads files, which the first connection would do on the loop.
+      new DatagramCipher(new byte[keyBytes])
+          .encrypt(true, 1, ByteBuffer.allocate(MAX_DATAGRAM_BYTES), 1);
+    }
     return new DatagramEndpoint(
-        loop,
-        new Resources(
-            loop.openDatagramSocket(address),
-            isClient ->
-                directory.usesTls()
-                    ? new DtlsCipher(directory.getDtlsContext(), isClient)
-                    : DatagramCipher.PLAINTEXT,
-            HANDSHAKE_THREAD,
-            new SecureRandom()::nextLong));
+        loop, new Resources(loop.openDatagramSocket(address), keyBytes, new SecureRandom()));
   }
 
   @Override
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
     DatagramConnection<M> connection =
-        new DatagramConnection<>(this, protocol.codec(), handler, node);
+        new DatagramConnection<>(this, protocol.codec(), handler, /* isClient= */ true);
     connection.attach(loop.connect(node, Frame.wrap(protocol), connection));
     return connection;
   }
@@ -117,16 +111,18 @@ public final class DatagramEndpoint implements Connector {
       Supplier<? extends ConnectionHandler<M>> handlers) {
     services.add(
         Frame.wrap(protocol),
-        () -> new DatagramConnection<>(this, protocol.codec(), handlers.get(), null));
+        () ->
+            new DatagramConnection<>(
+                this, protocol.codec(), handlers.get(), /* isClient= */ false));
   }
 
   /** Returns false if {@code id} is taken. */
   boolean addAssociation(long id, DatagramConnection<?> connection) {
-    return associations.putIfAbsent(id, connection) == null;
+    return !associations.containsKey(id) && associations.put(id, connection) == null;
   }
 
-  void removeAssociation(long id, DatagramConnection<?> connection) {
-    associations.remove(id, connection);
+  void removeAssociation(long id) {
+    associations.remove(id);
   }
 
   /** Sets whether {@code connection} must learn its peer's address from a datagram. */
@@ -140,20 +136,40 @@ public final class DatagramEndpoint implements Connector {
     }
   }
 
-  ByteBuffer encrypt(long id, DatagramCipher cipher, ByteBuffer content) throws SSLException {
-    cipher.encrypt(content, output.clear().putLong(id));
-    return output.flip();
+  /** Returns the buffer of a new datagram of {@code sender}, positioned after the header. */
+  ByteBuffer beginDatagram(DatagramConnection<?> sender) {
+    if (batchSenders.size() == MAX_BATCH_SIZE) {
+      sendBatch();
+    } else if (batchSenders.isEmpty()) {
+      loop.executeAfterIteration(flushTask);
+    }
+    if (batchSenders.size() == batchBuffers.size()) {
+      batchBuffers.add(ByteBuffer.allocate(MAX_DATAGRAM_BYTES));
+    }
+    batchSenders.add(sender);
+    return batchBuffers.get(batchSenders.size() - 1).clear().position(Association.HEADER_BYTES);
   }
 
-  /** The result is valid until the next datagram arrives. */
-  ByteBuffer decrypt(DatagramCipher cipher, ByteBuffer record) throws SSLException {
-    cipher.decrypt(record, input.clear());
-    return input.flip();
+  /**
+   * Two passes, so that the cipher and then the kernel each find their code in the CPU's caches.
+   */
+  private void sendBatch() {
+    for (int index = 0; index < batchSenders.size(); index++) {
+      batchSenders.get(index).sealDatagram(batchBuffers.get(index));
+    }
+    DatagramSocket socket = requireNonNull(resources).socket();
+    for (int index = 0; index < batchSenders.size(); index++) {
+      SocketAddress recipient = batchSenders.get(index).getDatagramAddress();
+      if (recipient != null) {
+        socket.send(recipient, batchBuffers.get(index));
+      }
+    }
+    batchSenders.clear();
   }
 
   private void onDatagram(@Nullable SocketAddress sender, ByteBuffer datagram) {
-    if (datagram.remaining() > Long.BYTES) {
-      DatagramConnection<?> connection = associations.get(datagram.getLong());
+    if (datagram.limit() > Association.HEADER_BYTES) {
+      DatagramConnection<?> connection = associations.get(datagram.getLong(0));
       if (connection != null) {
         connection.receiveDatagram(sender, datagram);
       }

@@ -13,11 +13,14 @@ sealed interface Frame<M> {
 
   record Message<M>(M content) implements Frame<M> {}
 
-  /** The client proposes datagrams under a random id. A server that has a socket repeats it. */
-  record Offer<M>(long associationId) implements Frame<M> {}
+  /** The client proposes datagrams under a random id and key; see {@link Association}. */
+  record Offer<M>(long associationId, byte[] key) implements Frame<M> {}
 
-  /** One record of the cipher's handshake, which therefore needs no retransmission. */
-  record Handshake<M>(byte[] record) implements Frame<M> {}
+  /** A server that has a socket accepts the offer. */
+  record Acceptance<M>() implements Frame<M> {}
+
+  /** Release 0.3.0 offers DTLS. It gets no answer, and so keeps to the reliable connection. */
+  record DtlsOffer<M>(long associationId) implements Frame<M> {}
 
   /** The client's finding of whether datagrams arrive in both directions. */
   record PathState<M>(boolean usable) implements Frame<M> {}
@@ -34,14 +37,16 @@ sealed interface Frame<M> {
           writer.writeByte(0);
           contentCodec.encode(message.content(), writer);
         }
-        case Offer<M> offer -> {
+        case DtlsOffer<M> offer -> {
           writer.writeByte(1);
           writer.writeLong(offer.associationId());
         }
-        case Handshake<M> handshake -> {
-          writer.writeByte(2);
-          writer.writeBytes(handshake.record());
+        case Offer<M> offer -> {
+          writer.writeByte(4);
+          writer.writeLong(offer.associationId());
+          writer.writeBytes(offer.key());
         }
+        case Acceptance<M> _ -> writer.writeByte(5);
         case PathState<M> state -> {
           writer.writeByte(3);
           writer.writeBoolean(state.usable());
@@ -54,9 +59,10 @@ sealed interface Frame<M> {
       int tag = reader.readByte();
       return switch (tag) {
         case 0 -> new Message<>(contentCodec.decode(reader));
-        case 1 -> new Offer<>(reader.readLong());
-        case 2 -> new Handshake<>(reader.readBytes());
+        case 1 -> new DtlsOffer<>(reader.readLong());
         case 3 -> new PathState<>(reader.readBoolean());
+        case 4 -> new Offer<>(reader.readLong(), reader.readBytes());
+        case 5 -> new Acceptance<>();
         default -> throw new MalformedDataException("unknown frame tag " + tag);
       };
     }

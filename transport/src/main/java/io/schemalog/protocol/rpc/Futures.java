@@ -1,5 +1,6 @@
 package io.schemalog.protocol.rpc;
 
+import io.schemalog.protocol.cluster.BlockingCalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class Futures {
 
   /** Waits for {@code future}; an {@link IOException} becomes an {@link UncheckedIOException}. */
   public static <T> T await(Future<T> future) {
+    BlockingCalls.assertOffEventLoop();
     try {
       return future.get();
     } catch (InterruptedException e) {
@@ -36,6 +38,7 @@ public final class Futures {
 
   /** Returns whether {@code future} completes, normally or not, within {@code timeout}. */
   public static boolean awaitCompletion(Future<?> future, Duration timeout) {
+    BlockingCalls.assertOffEventLoop();
     try {
       future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
       return true;
@@ -47,6 +50,7 @@ public final class Futures {
   }
 
   public static void sleep(Duration duration) {
+    BlockingCalls.assertOffEventLoop();
     try {
       Thread.sleep(duration);
     } catch (InterruptedException e) {
@@ -57,6 +61,7 @@ public final class Futures {
   /** Applies {@code function} to all inputs on virtual threads, and returns results in order. */
   public static <T, R> List<R> mapConcurrently(
       Collection<T> inputs, int maxConcurrency, Function<T, R> function) {
+    BlockingCalls.assertOffEventLoop();
     return inputs.stream().gather(Gatherers.mapConcurrent(maxConcurrency, function)).toList();
   }
 

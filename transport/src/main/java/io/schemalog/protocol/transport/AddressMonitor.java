@@ -30,20 +30,24 @@ final class AddressMonitor {
   /** Monitors {@code connection}, which goes to the address in {@code node}, until it closes. */
   void addConnection(NodeConfig node, Connection<?> connection) {
     targets.put(connection, node);
+    checkedConfig = null;
     scheduleCheck();
   }
 
   private void scheduleCheck() {
     if (!scheduled && !targets.isEmpty()) {
       scheduled = true;
-      loop.schedule(CHECK_INTERVAL, this::closeOutdatedConnections);
+      loop.schedule(
+          CHECK_INTERVAL,
+          () ->
+              AddressResolver.reloadConfig(loop.getDirectory())
+                  .thenAccept(config -> loop.execute(() -> closeOutdatedConnections(config))));
     }
   }
 
-  private void closeOutdatedConnections() {
+  private void closeOutdatedConnections(ClusterConfig config) {
     scheduled = false;
     targets.keySet().removeIf(connection -> !loop.getScope().hasConnection(connection));
-    ClusterConfig config = loop.getDirectory().reloadConfig();
     if (!config.equals(checkedConfig)) {
       checkedConfig = config;
       Map<NodeName, Address> addresses =

@@ -1,5 +1,8 @@
 package io.schemalog.protocol.transport;
 
+import java.net.SocketAddress;
+import org.jspecify.annotations.Nullable;
+
 /** An ordered, reliable message channel. Used only on the thread of its {@link EventLoop}. */
 public interface Connection<M> {
   /** A message with this many bytes of variable content still fits in a datagram. */
@@ -15,9 +18,9 @@ public interface Connection<M> {
   void send(M message);
 
   /**
-   * Sends a small message that may be lost, duplicated or overtaken, but is not delivered once the
-   * receiver's end has closed. It leaves as a datagram if {@link #usesDatagrams} and it fits, and
-   * otherwise as by {@link #send}.
+   * Sends a small message that may be lost or overtaken, but is not delivered once the receiver's
+   * end has closed. It leaves as a datagram if {@link #usesDatagrams} and it fits, and otherwise as
+   * by {@link #send}.
    */
   default void sendDatagram(M message) {
     send(message);
@@ -51,5 +54,10 @@ public interface Connection<M> {
   /** Returns the peer's {@link Protocol#REVISION}, or 0 until the connection is open. */
   default int getPeerRevision() {
     return Protocol.REVISION;
+  }
+
+  /** Returns the other end's socket address, if the connection has one. */
+  default @Nullable SocketAddress getPeerAddress() {
+    return null;
   }
 }

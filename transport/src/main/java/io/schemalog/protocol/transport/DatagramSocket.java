@@ -1,6 +1,5 @@
 package io.schemalog.protocol.transport;
 
-import io.schemalog.protocol.cluster.NodeName;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ public interface DatagramSocket {
 
   /** Receives datagrams on the event loop. */
   interface Receiver {
-    /** {@code content} is valid only during the call. */
+    /** {@code content} starts at its array's start, and may be changed but not kept. */
     void onDatagram(@Nullable SocketAddress sender, ByteBuffer content);
   }
 
@@ -23,9 +22,6 @@ public interface DatagramSocket {
 
   /** While false, as it is at first, the receiver may get null for a sender, which is cheaper. */
   default void setReportsSenders(boolean reportsSenders) {}
-
-  /** Returns the address at which {@code node} receives datagrams. */
-  SocketAddress resolve(NodeName node);
 
   /** Sends the remaining bytes of {@code content} now, or drops them. */
   void send(SocketAddress recipient, ByteBuffer content);

@@ -10,7 +10,6 @@ import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.DatagramSocketAddress;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
-import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -74,14 +73,9 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
   }
 
   @Override
-  public SocketAddress resolve(NodeName node) {
-    return loop.resolve(loop.getDirectory().config().getNode(node));
-  }
-
-  @Override
   public void send(SocketAddress recipient, ByteBuffer content) {
     InetSocketAddress target = (InetSocketAddress) recipient;
-    if (!socket.isOpen() || target.isUnresolved()) {
+    if (!socket.isOpen()) {
       return;
     }
     int length = content.remaining();

@@ -10,7 +10,7 @@ public interface EventLoop extends Executor, Connector {
     void cancel();
   }
 
-  /** Runs {@code task} on the loop. The only method that other threads may call. */
+  /** Runs {@code task} on the loop. Other threads may call only this and {@link #schedule}. */
   @Override
   void execute(Runnable task);
 
@@ -26,6 +26,9 @@ public interface EventLoop extends Executor, Connector {
    * is 0 at first.
    */
   default void setPollIntervalNanos(long intervalNanos) {}
+
+  /** Begins an entry point of state that this loop owns. It checks only with assertions enabled. */
+  default void assertInLoop() {}
 
   /** Returns a monotonic time, for timeouts only. */
   long nanoTime();

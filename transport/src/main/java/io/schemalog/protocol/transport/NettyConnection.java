@@ -9,6 +9,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,6 +77,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   @Override
   public void send(M message) {
+    loop.assertInLoop();
     if (state == State.CLOSING || state == State.CLOSED) {
       return;
     }
@@ -110,6 +112,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   @Override
   public boolean isWritable() {
+    loop.assertInLoop();
     boolean writable =
         state == State.OPEN
             && requireNonNull(channel).isWritable()
@@ -120,6 +123,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   @Override
   public void setReading(boolean newReading) {
+    loop.assertInLoop();
     reading = newReading;
     if (state == State.OPEN) {
       requireNonNull(channel).config().setAutoRead(reading);
@@ -128,16 +132,22 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   @Override
   public void close() {
+    loop.assertInLoop();
     if (state == State.OPEN) {
       writePending();
     }
-    if (state != State.CLOSED) {
+    if (channel == null) {
+      onClosed(null);
+    } else if (state != State.CLOSED) {
       state = State.CLOSING;
-      if (channel != null) {
-        // Closing the socket below TLS does not wait for a paused peer to take the close alert.
-        channel.pipeline().firstContext().close();
-      }
+      // Closing the socket below TLS does not wait for a paused peer to take the close alert.
+      channel.pipeline().firstContext().close();
     }
+  }
+
+  @Override
+  public @Nullable SocketAddress getPeerAddress() {
+    return channel == null ? null : channel.remoteAddress();
   }
 
   @Override

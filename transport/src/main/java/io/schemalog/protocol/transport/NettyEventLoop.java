@@ -3,7 +3,6 @@ package io.schemalog.protocol.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
-import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -83,6 +82,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * exited. The thread goes on. Called on the loop.
    */
   public void stop() {
+    assertInLoop();
     stopped = true;
     scope.close();
     datagramSockets.forEach(DatagramSocket::close);
@@ -148,21 +148,37 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
-    ClusterConfig config = directory.reloadConfig();
-    NodeConfig target = config.getNode(node);
-    Address address = directory.getRoutes().getAddress(localName, target);
+    assertInLoop();
+    ClusterConfig config = directory.config();
+    // Throws if the cluster has no such node.
+    config.getNode(node);
+    Hello hello = Hello.create(config.clusterId(), protocol.service(), credential, localName, node);
     NettyConnection<M> connection =
         new NettyConnection<>(scope, protocol, handler, node.toString());
     scope.addConnection(connection);
-    addressMonitor.addConnection(target, connection);
-    dial(
-        connection,
-        Hello.create(config.clusterId(), protocol.service(), credential, localName, node),
-        address);
+    AddressResolver.reloadConfig(directory)
+        .thenComposeAsync(
+            current -> {
+              NodeConfig target = current.getNode(node);
+              addressMonitor.addConnection(target, connection);
+              return AddressResolver.resolve(directory.getRoutes().getAddress(localName, target));
+            },
+            this)
+        .thenAcceptAsync(
+            address -> {
+              if (scope.hasConnection(connection)) {
+                dial(connection, hello, address);
+              }
+            },
+            this)
+        .exceptionally(failure -> {
+          execute(() -> connection.onClosed(failure.getCause()));
+          return null;
+        });
     return connection;
   }
 
-  private void dial(NettyConnection<?> connection, Hello hello, Address address) {
+  private void dial(NettyConnection<?> connection, Hello hello, InetSocketAddress address) {
     thread
         .createBootstrap()
         .handler(
@@ -181,7 +197,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                           new ClientHandshake(
                               channel, hello, directory.getSecret(credential), connection)));
             }))
-        .connect(address.resolve())
+        .connect(address)
         .addListener(connected -> {
           if (!connected.isSuccess()) {
             connection.onClosed(connected.cause());
@@ -201,6 +217,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public void executeAfterIteration(Runnable task) {
+    assertInLoop();
     if (!thread.getNettyLoop().isShutdown()) {
       thread.getNettyLoop().executeAfterEventLoopIteration(() -> runGuarded(task));
     }
@@ -221,6 +238,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void assertInLoop() {
+    assert thread.getNettyLoop().inEventLoop()
+        : "the loop of " + localName + " was used by thread " + Thread.currentThread().getName();
+  }
+
+  @Override
   public long nanoTime() {
     return System.nanoTime();
   }
@@ -229,10 +252,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void close() {
     thread.close();
-  }
-
-  InetSocketAddress resolve(NodeConfig target) {
-    return directory.getRoutes().getAddress(localName, target).resolve();
   }
 
   ConnectionScope getScope() {

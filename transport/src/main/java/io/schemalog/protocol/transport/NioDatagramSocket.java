@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -48,11 +47,6 @@ final class NioDatagramSocket extends ChannelInboundHandlerAdapter implements Da
   @Override
   public void setReceiver(Receiver newReceiver) {
     receiver = newReceiver;
-  }
-
-  @Override
-  public SocketAddress resolve(NodeName node) {
-    return loop.resolve(loop.getDirectory().config().getNode(node));
   }
 
   @Override

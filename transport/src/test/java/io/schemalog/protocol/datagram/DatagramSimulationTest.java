@@ -18,21 +18,26 @@ import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A client and a server whose datagrams are lost, duplicated, late or blocked, and whose connection
- * is replaced meanwhile. {@code -Dsimulation.seeds=N} sets the number of seeds.
+ * A client and a server whose datagrams are lost, replayed from another address, late or blocked,
+ * and whose connection is replaced meanwhile. {@code -Dsimulation.seeds=N} sets the number of
+ * seeds.
  */
 final class DatagramSimulationTest {
   private static final long SEED_COUNT = Long.getLong("simulation.seeds", 500);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(31);
+  private static final SocketAddress ADDRESS = InetSocketAddress.createUnresolved("peer", 1);
+  private static final SocketAddress OTHER_ADDRESS = InetSocketAddress.createUnresolved("other", 1);
 
-  /** A message is the number of the connection that it was sent on. */
+  /** A message is the number of its connection, above a serial number of 32 bits. */
   private static final Protocol<Long> PROTOCOL =
       new Protocol<>(
           Service.QUERY,
@@ -53,7 +58,7 @@ final class DatagramSimulationTest {
     LongStream.range(0, SEED_COUNT)
         .parallel()
         .forEach(seed ->
-            assertThat(new Run(seed, new SplittableRandom(seed)::nextLong).findViolations())
+            assertThat(new Run(seed, new SplittableRandom(seed)).findViolations())
                 .as("seed %d", seed)
                 .isEmpty());
   }
@@ -72,10 +77,11 @@ final class DatagramSimulationTest {
     private final DatagramEndpoint clientEndpoint;
     private final DatagramEndpoint serverEndpoint;
     private long connectionCount;
+    private long sentCount;
     private Peer client;
     private Connection<Long> connection;
 
-    Run(long seed, LongSupplier idGenerator) {
+    Run(long seed, RandomGenerator idGenerator) {
       random = new SplittableRandom(seed);
       clientSocket.peer = serverSocket;
       serverSocket.peer = clientSocket;
@@ -95,7 +101,7 @@ final class DatagramSimulationTest {
           case 1 -> clientSocket.lossPercent = 25 * random.nextInt(5);
           case 2 -> serverSocket.lossPercent = 25 * random.nextInt(5);
           case 3, 4 -> connection.probeDatagrams();
-          default -> connection.sendDatagram(connectionCount);
+          default -> sendMessage();
         }
         runFor(Duration.ofMillis(random.nextInt(100)));
       }
@@ -113,11 +119,15 @@ final class DatagramSimulationTest {
       connection.probeDatagrams();
       runFor(MAX_BACKOFF);
       client.messageCount = 0;
-      connection.sendDatagram(connectionCount);
+      sendMessage();
       runFor(Duration.ofSeconds(10));
       if (connection.usesDatagrams() != expectsDatagrams || client.messageCount == 0) {
         violations.add("no response, or usesDatagrams is not " + expectsDatagrams);
       }
+    }
+
+    private void sendMessage() {
+      connection.sendDatagram(connectionCount << Integer.SIZE | ++sentCount);
     }
 
     private void reconnect() {
@@ -126,10 +136,9 @@ final class DatagramSimulationTest {
       connection.probeDatagrams();
     }
 
-    private DatagramEndpoint createEndpoint(Socket socket, LongSupplier idGenerator) {
+    private DatagramEndpoint createEndpoint(Socket socket, RandomGenerator idGenerator) {
       return new DatagramEndpoint(
-          this,
-          new DatagramEndpoint.Resources(socket, _ -> DatagramCipher.PLAINTEXT, this, idGenerator));
+          this, new DatagramEndpoint.Resources(socket, DatagramCipher.KEY_BYTES, idGenerator));
     }
 
     @Override
@@ -138,7 +147,7 @@ final class DatagramSimulationTest {
         NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
       DatagramConnection<Long> accepted =
           new DatagramConnection<>(
-              serverEndpoint, PROTOCOL.codec(), new Peer(connectionCount, true), null);
+              serverEndpoint, PROTOCOL.codec(), new Peer(connectionCount, true), false);
       Pipe<M> pipe = new Pipe<>(protocol, handler);
       pipe.connectTo(new Pipe<>(protocol, (ConnectionHandler<M>) accepted));
       return pipe;
@@ -147,6 +156,7 @@ final class DatagramSimulationTest {
     private final class Peer implements ConnectionHandler<Long> {
       private final long connectionNumber;
       private final boolean responds;
+      private final Set<Long> received = new HashSet<>();
       private boolean closed;
       int messageCount;
 
@@ -160,8 +170,10 @@ final class DatagramSimulationTest {
         messageCount++;
         if (closed) {
           violations.add("a message after the close");
-        } else if (message != connectionNumber) {
+        } else if (message >> Integer.SIZE != connectionNumber) {
           violations.add("a message of another connection");
+        } else if (!received.add(message)) {
+          violations.add("a replayed message");
         } else if (responds) {
           source.sendDatagram(message);
         }
@@ -176,6 +188,11 @@ final class DatagramSimulationTest {
     private final class Pipe<M> extends SimulatedEndpoint<M> {
       Pipe(Protocol<M> protocol, ConnectionHandler<M> handler) {
         super(protocol.codec(), handler, "peer");
+      }
+
+      @Override
+      public SocketAddress getPeerAddress() {
+        return ADDRESS;
       }
 
       @Override
@@ -195,8 +212,6 @@ final class DatagramSimulationTest {
     }
 
     private final class Socket implements DatagramSocket {
-      private static final SocketAddress ADDRESS = InetSocketAddress.createUnresolved("peer", 1);
-
       Socket peer;
       int lossPercent;
       private Receiver receiver;
@@ -213,25 +228,24 @@ final class DatagramSimulationTest {
       }
 
       @Override
-      public SocketAddress resolve(NodeName node) {
-        return ADDRESS;
-      }
-
-      @Override
       public void send(SocketAddress recipient, ByteBuffer content) {
         assertThat(content.remaining()).isLessThanOrEqualTo(DatagramEndpoint.MAX_DATAGRAM_BYTES);
         byte[] bytes = new byte[content.remaining()];
         content.get(bytes);
-        Runnable delivery =
-            () ->
-                peer.receiver.onDatagram(
-                    peer.reportsSenders ? ADDRESS : null, ByteBuffer.wrap(bytes));
-        if (random.nextInt(100) >= lossPercent) {
-          schedule(Duration.ofMillis(random.nextInt(10)), delivery);
+        if (!recipient.equals(ADDRESS)) {
+          violations.add("a datagram to the address of a replay");
+        } else if (random.nextInt(100) >= lossPercent) {
+          schedule(Duration.ofMillis(random.nextInt(10)), () -> deliver(ADDRESS, bytes));
           if (random.nextInt(10) == 0) {
-            schedule(Duration.ofMillis(random.nextInt(3000)), delivery);
+            schedule(
+                Duration.ofMillis(10 + random.nextInt(3000)), () -> deliver(OTHER_ADDRESS, bytes));
           }
         }
+      }
+
+      private void deliver(SocketAddress sender, byte[] bytes) {
+        peer.receiver.onDatagram(
+            peer.reportsSenders ? sender : null, ByteBuffer.wrap(bytes.clone()));
       }
     }
   }
