@@ -42,7 +42,7 @@ public final class ClientConnection {
   private final boolean deprecateEof;
   private CharacterSet statementCharacterSet;
   private CharacterSet resultCharacterSet;
-  private @Nullable CachedColumnNames cachedNames;
+  
   private long lastAffectedRows;
   private int firstSequence;
   private boolean binaryRows;
@@ -151,6 +151,11 @@ public final class ClientConnection {
    */
   public void sendRows(
       ResultLayout layout, String databaseName, String tableName, int rowCount, byte[] rows) {
+    SqlException mismatch = binaryRows && cachesColumnNames() ? commands.getStatements().checkColumnNames(layout) : null;
+    if (mismatch != null) {
+      sendError(mismatch);
+      return;
+    }
     lastAffectedRows = -1;
     int status = getStatusFlags();
     // The rows and their encoding.
@@ -190,9 +195,7 @@ public final class ClientConnection {
       byte[] rows,
       int status) {
     try {
-      if (cachedNames != null) {
-        cachedNames.checkResult(layout);
-      }
+      
       writer.beginPacket().writeLengthEncodedInteger(layout.getTypes().size()).endPacket();
       layout.writeDefinitions(writer, resultCharacterSet, databaseName, tableName);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, status);
@@ -249,17 +252,12 @@ public final class ClientConnection {
     finishReply();
   }
 
-  /** Makes the current command's result subject to {@code names}. */
-  void setCachedNames(@Nullable CachedColumnNames names) {
-    cachedNames = names;
-  }
-
   void beginCommand(int replySequence, boolean binary) {
     firstSequence = replySequence;
     binaryRows = binary;
     replyPending = true;
     statementTranscoded = false;
-    cachedNames = null;
+    
   }
 
   /** Ends a command to which the protocol defines no reply. */

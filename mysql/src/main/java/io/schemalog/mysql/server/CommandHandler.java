@@ -68,7 +68,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     this.session = sessionFactory.apply(connection);
   }
 
-  SessionHandler getSession() {
+  PreparedStatements getStatements() { return statements; }
+
+ SessionHandler getSession() {
     return session;
   }
 
@@ -248,7 +250,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         int length = sql.remaining();
         session.execute(sql.array(), sql.skip(length), length);
       }
-      case Command.STMT_EXECUTE -> statements.execute(packet);
+      case Command.STMT_EXECUTE -> statements.execute(packet, session);
       case Command.STMT_PREPARE -> {
         PacketReader sql = convertToUtf8(packet);
         int length = sql.remaining();

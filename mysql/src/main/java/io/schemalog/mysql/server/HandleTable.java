@@ -49,6 +49,11 @@ final class HandleTable<T> {
     return slot < values.size() && handles[slot] == handle ? values.get(slot) : null;
   }
 
+  /** Replaces the object of {@code handle}, which must be open. */
+  void set(int handle, T value) {
+    values.set(handle & (MAX_SIZE - 1), value);
+  }
+
   @Nullable T remove(int handle) {
     T value = get(handle);
     if (value != null) {

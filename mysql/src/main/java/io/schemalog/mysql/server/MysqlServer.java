@@ -1,5 +1,7 @@
 package io.schemalog.mysql.server;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.Executor;
@@ -18,7 +20,8 @@ public final class MysqlServer {
   private final MemoryBudget bufferBudget;
   private final MemoryBudget preparedBudget;
   private final Executor encodingExecutor;
-  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Map<SessionHandler.Statement, SharedStatement> sharedStatements = new ConcurrentHashMap<>();
+ private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger lastConnectionId = new AtomicInteger();
 
   /**
@@ -67,7 +70,9 @@ public final class MysqlServer {
     return encodingExecutor;
   }
 
-  MemoryBudget getPreparedBudget() {
+  Map<SessionHandler.Statement, SharedStatement> getSharedStatements() { return sharedStatements; }
+
+ MemoryBudget getPreparedBudget() {
     return preparedBudget;
   }
 

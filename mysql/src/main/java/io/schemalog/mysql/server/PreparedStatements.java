@@ -1,5 +1,8 @@
 package io.schemalog.mysql.server;
 
+import io.schemalog.mysql.server.SharedStatement.State;
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.schemalog.catalog.SqlError;
@@ -21,51 +24,28 @@ final class PreparedStatements {
   /** Estimates the memory of a statement besides its text. */
   private static final int STATEMENT_OVERHEAD_BYTES = 256;
 
-  private static final class Entry {
-    final SessionHandler.Statement statement;
-    final long reservedBytes;
-    final boolean transcoded;
+  /** Estimates the memory of a handle whose state no other connection shares, besides its types. */
+  private static final int HANDLE_OVERHEAD_BYTES = 96;
 
-    /** Clients send the types only when they change. */
-    final int[] parameterTypes;
 
-    boolean hasTypes;
-
-    @Nullable CachedColumnNames cachedNames;
-    @Nullable IntObjectMap<ByteWriter> longData;
+  /** What a client has sent for a statement's next execution. */
+  private static final class LongData {
+    final IntObjectMap<ByteWriter> values = new IntObjectHashMap<>();
 
     /** Sending long data has no reply, so its failure is reported by the next execution. */
-    @Nullable SqlException longDataError;
-
-    Entry(SessionHandler.Statement statement, long reservedBytes, boolean transcoded) {
-      this.statement = statement;
-      this.reservedBytes = reservedBytes;
-      this.transcoded = transcoded;
-      this.parameterTypes = new int[statement.getParameterCount()];
-    }
-
-    /** Not for a NULL: Connector/J sends no types until some parameter has a value. */
-    int getParameterType(int index) {
-      if (!hasTypes) {
-        throw new MalformedDataException("parameter " + index + " has a value but no type");
-      }
-      return parameterTypes[index];
-    }
+    @Nullable SqlException error;
   }
 
   private final ClientConnection connection;
-  private final ServerLimits limits;
-  private final MemoryBudget statementBudget;
-  private final MemoryBudget bufferBudget;
-  private final HandleTable<Entry> entries = new HandleTable<>();
-
+  private final MysqlServer server;
+  private final HandleTable<State> states = new HandleTable<>();
+  private final Map<Integer, LongData> longData = new HashMap<>(0);
   private long totalLongDataLength;
+  private int executingId;
 
   PreparedStatements(ClientConnection connection, MysqlServer server) {
     this.connection = connection;
-    this.limits = server.getLimits();
-    this.statementBudget = server.getPreparedBudget();
-    this.bufferBudget = server.getBufferBudget();
+    this.server = server;
   }
 
   /**
@@ -84,159 +64,171 @@ final class PreparedStatements {
     if (connection.usesDeclaredSigns()) {
       DeclaredSigns.checkPrepare(statement);
     }
-    long reservedBytes =
-        STATEMENT_OVERHEAD_BYTES
-            + sqlLength
-            + Integer.BYTES * (long) statement.getParameterCount()
-            + statement.estimateParsedBytes();
-    if (entries.size() >= limits.maxPreparedStatements()
-        || !statementBudget.tryReserve(reservedBytes)) {
+    SharedStatement shared = server.getSharedStatements().get(statement);
+    long addedBytes = 0;
+    if (shared == null) {
+      addedBytes = STATEMENT_OVERHEAD_BYTES + sqlLength + statement.estimateParsedBytes();
+      shared = new SharedStatement(statement, addedBytes);
+    }
+    ServerLimits limits = server.getLimits();
+    if (states.size() >= limits.maxPreparedStatements() || !server.getPreparedBudget().tryReserve(addedBytes + estimateHandleBytes(shared))) {
       throw new SqlException(
           SqlError.TOO_MANY_PREPARED_STATEMENTS,
           "A connection can hold %d prepared statements, and all connections %d bytes of them"
               .formatted(limits.maxPreparedStatements(), limits.maxPreparedBytes()));
     }
-
-    Entry entry = new Entry(statement, reservedBytes, connection.isStatementTranscoded());
-    entry.cachedNames = connection.cachesColumnNames() ? new CachedColumnNames(columns) : null;
-    connection.sendPrepared(entries.add(entry), statement.getParameterCount(), columns);
+    if (shared.handleCount++ == 0) {
+      server.getSharedStatements().put(statement, shared);
+    }
+    int id = states.add(shared.getState(connection.isStatementTranscoded(), null, columns == null ? null : columns.getNamesDigest()));
+    connection.sendPrepared(id, shared.parameterCount, columns);
   }
 
-  void execute(PacketReader packet) {
-    Entry entry = getEntry(packet.readInt4());
-
-    if (entry.transcoded) {
+  void execute(PacketReader packet, SessionHandler session) {
+    int id = packet.readInt4();
+    LongData sent = discardLongData(id);
+    int nullBitmapOffset = readHeader(id, packet);
+    if (sent != null && sent.error != null) {
+      throw sent.error;
+    }
+    State state = getState(id);
+    SharedStatement shared = state.getShared();
+    if (state.transcoded) {
       connection.markStatementTranscoded();
     }
-    @Nullable Object[] arguments;
-    try {
-      arguments = readArguments(entry, packet);
-    } finally {
-      discardLongData(entry);
+    @Nullable Object[] arguments = new Object[shared.parameterCount];
+    for (int index = 0; index < arguments.length; index++) {
+      ByteWriter data = sent == null ? null : sent.values.get(index);
+      if (data != null) {
+        arguments[index] = ParameterDecoder.decodeString(state.getParameterType(index), data.array(), 0, data.size(), connection);
+      } else if ((packet.array()[nullBitmapOffset + index / 8] & (1 << (index % 8))) == 0) {
+        arguments[index] = ParameterDecoder.readValue(state.getParameterType(index), packet, connection);
+      }
     }
-    if (connection.usesDeclaredSigns()) {
-      DeclaredSigns.checkArguments(entry.statement, entry.parameterTypes, arguments);
+    if (connection.usesDeclaredSigns() && state.parameterTypes != null) {
+      DeclaredSigns.checkArguments(shared.statement, state.parameterTypes, arguments);
     }
-    connection.setCachedNames(entry.cachedNames);
-    entry.statement.execute(arguments);
+    executingId = id;
+    session.execute(shared.statement, arguments);
+  }
+
+  /** Returns a retryable error unless the client would label the current execution's result correctly. */
+  @Nullable SqlException checkColumnNames(ResultLayout result) {
+    State state = states.get(executingId);
+    if (state == null || result.getNamesDigest().equals(state.namesDigest)) {
+      return null;
+    }
+    if (state.namesDigest == null) {
+      states.set(executingId, state.getShared().getState(state.transcoded, state.parameterTypes, result.getNamesDigest()));
+      return null;
+    }
+    return new SqlException(SqlError.SCHEMA_MISMATCH, "The result's columns changed to %s; prepare the statement again".formatted(result.getNames()));
   }
 
   void appendLongData(PacketReader packet) {
-    Entry entry = entries.get(packet.readInt4());
+    int id = packet.readInt4();
     int parameterIndex = packet.readInt2();
     int length = packet.remaining();
-    if (entry == null || entry.longDataError != null) {
+    LongData sent = findOrAddLongData(id);
+    if (sent == null || sent.error != null) {
       return;
     }
-    if (parameterIndex >= entry.statement.getParameterCount()) {
-      entry.longDataError =
-          new SqlException(
-              SqlError.WRONG_ARGUMENTS, "Long data for unknown parameter " + parameterIndex);
-    } else if (totalLongDataLength + length > limits.maxPacketLength()) {
-      entry.longDataError =
-          new SqlException(
-              SqlError.LIMIT_EXCEEDED,
-              "Long data exceeds max_allowed_packet (" + limits.maxPacketLength() + " bytes)");
-    } else if (!bufferBudget.tryReserve(length)) {
-      entry.longDataError = bufferBudget.createOverloadError("long data");
+    int maxLength = server.getLimits().maxPacketLength();
+    if (parameterIndex >= getState(id).getShared().parameterCount) {
+      sent.error = new SqlException(SqlError.WRONG_ARGUMENTS, "Long data for unknown parameter " + parameterIndex);
+    } else if (totalLongDataLength + length > maxLength) {
+      sent.error = new SqlException(SqlError.LIMIT_EXCEEDED, "Long data exceeds max_allowed_packet (" + maxLength + " bytes)");
+    } else if (!server.getBufferBudget().tryReserve(length)) {
+      sent.error = server.getBufferBudget().createOverloadError("long data");
     } else {
-      if (entry.longData == null) {
-        entry.longData = new IntObjectHashMap<>();
-      }
-      ByteWriter data = entry.longData.computeIfAbsent(parameterIndex, _ -> new ByteWriter(0));
+      ByteWriter data = sent.values.computeIfAbsent(parameterIndex, _ -> new ByteWriter(0));
       data.writeRaw(packet.array(), packet.skip(length), length);
       totalLongDataLength += length;
     }
   }
 
   void failNextExecution(int id, SqlException error) {
-    Entry entry = entries.get(id);
-    if (entry != null) {
-      entry.longDataError = error;
+    LongData sent = findOrAddLongData(id);
+    if (sent != null) {
+      sent.error = error;
     }
   }
 
   /** Takes only the types from an execution that is shed, since its retry will not repeat them. */
   void abandonExecution(PacketReader packet) {
-    Entry entry = getEntry(packet.readInt4());
-    discardLongData(entry);
-    readHeader(entry, packet);
+    int id = packet.readInt4();
+    discardLongData(id);
+    readHeader(id, packet);
   }
 
   void reset(int id) {
-    discardLongData(getEntry(id));
+    getState(id);
+    discardLongData(id);
   }
 
   void remove(int id) {
-    Entry entry = entries.remove(id);
-    if (entry != null) {
-      discardLongData(entry);
-      statementBudget.release(entry.reservedBytes);
+    State state = states.remove(id);
+    if (state != null) {
+      discardLongData(id);
+      SharedStatement shared = state.getShared();
+      server.getPreparedBudget().release(estimateHandleBytes(shared));
+      if (--shared.handleCount == 0) {
+        server.getSharedStatements().remove(shared.statement);
+        server.getPreparedBudget().release(shared.reservedBytes);
+      }
     }
   }
 
   void clear() {
-    Arrays.stream(entries.listHandles()).forEach(this::remove);
+    Arrays.stream(states.listHandles()).forEach(this::remove);
   }
 
   /** Reads up to the values, and returns the offset of the NULL bitmap. */
-  private static int readHeader(Entry entry, PacketReader packet) {
-    int count = entry.statement.getParameterCount();
+  private int readHeader(int id, PacketReader packet) {
+    State state = getState(id);
+    SharedStatement shared = state.getShared();
+    int count = shared.parameterCount;
     packet.skip(EXECUTE_OPTIONS_LENGTH);
     int nullBitmapOffset = packet.skip((count + 7) / 8);
     if (count > 0 && packet.readInt1() != 0) {
       // If the new types are cut short, the old ones must not be applied to later values.
-      entry.hasTypes = false;
-      for (int index = 0; index < count; index++) {
-        entry.parameterTypes[index] = packet.readInt2();
+      int[] types = packet.remaining() < Short.BYTES * count ? null : new int[count];
+      if (types != null) {
+        Arrays.setAll(types, _ -> packet.readInt2());
       }
-      entry.hasTypes = true;
+      states.set(id, shared.getState(state.transcoded, types, state.namesDigest));
+      if (types == null) {
+        throw new MalformedDataException("expected the types of " + count + " parameters");
+      }
     }
     return nullBitmapOffset;
   }
 
-  private @Nullable Object[] readArguments(Entry entry, PacketReader packet) {
-    int count = entry.statement.getParameterCount();
-    int nullBitmapOffset = readHeader(entry, packet);
-    if (entry.longDataError != null) {
-      throw entry.longDataError;
-    }
-    @Nullable Object[] arguments = new Object[count];
-    for (int index = 0; index < count; index++) {
-      ByteWriter data = entry.longData == null ? null : entry.longData.get(index);
-      if (data != null) {
-        arguments[index] =
-            ParameterDecoder.decodeString(
-                entry.getParameterType(index), data.array(), 0, data.size(), connection);
-      } else if ((packet.array()[nullBitmapOffset + index / 8] & (1 << (index % 8))) == 0) {
-        arguments[index] =
-            ParameterDecoder.readValue(entry.getParameterType(index), packet, connection);
-      }
-    }
-    return arguments;
+  private @Nullable LongData findOrAddLongData(int id) {
+    return states.get(id) == null ? null : longData.computeIfAbsent(id, _ -> new LongData());
   }
 
-  /** Stores nothing in the usual case: each store into an old entry lengthens the next young GC. */
-  private void discardLongData(Entry entry) {
-    if (entry.longData == null && entry.longDataError == null) {
-      return;
-    }
-    if (entry.longData != null) {
-      for (ByteWriter data : entry.longData.values()) {
+  /** Releases the long data of a statement, and returns it if there was any. */
+  private @Nullable LongData discardLongData(int id) {
+    LongData sent = longData.isEmpty() ? null : longData.remove(id);
+    if (sent != null) {
+      for (ByteWriter data : sent.values.values()) {
         totalLongDataLength -= data.size();
-        bufferBudget.release(data.size());
+        server.getBufferBudget().release(data.size());
       }
     }
-    entry.longData = null;
-    entry.longDataError = null;
+    return sent;
   }
 
-  private Entry getEntry(int id) {
-    Entry entry = entries.get(id);
-    if (entry == null) {
-      throw new SqlException(
-          SqlError.UNKNOWN_STATEMENT_HANDLER, "Unknown prepared statement handler (" + id + ")");
+  private State getState(int id) {
+    State state = states.get(id);
+    if (state == null) {
+      throw new SqlException(SqlError.UNKNOWN_STATEMENT_HANDLER, "Unknown prepared statement handler (" + id + ")");
     }
-    return entry;
+    return state;
+  }
+
+  private static long estimateHandleBytes(SharedStatement shared) {
+    return HANDLE_OVERHEAD_BYTES + Integer.BYTES * (long) shared.parameterCount;
   }
 }

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * text is UTF-8 and valid only during the call, unless it is over 16 KiB.
  */
 public interface SessionHandler {
-  /** A prepared statement. */
+  /** A prepared statement. Connections share equal ones, so those must belong to one event loop. */
   interface Statement {
     int getParameterCount();
 
-    /** Estimates the heap that preparing this statement allocated, besides its text. */
+    /** Estimates the heap that this statement retains, besides its text. */
     default long estimateParsedBytes() {
       return 0;
     }
@@ -27,13 +27,14 @@ public interface SessionHandler {
     /** Returns the columns that an execution would have now, or null if none or unknown. */
     @Nullable ResultLayout predictColumns();
 
-    /**
-     * Starts the statement, which must end in one reply through {@link ClientConnection}.
-     *
-     * @param arguments represented as in {@link io.schemalog.catalog.Values}
-     */
-    void execute(@Nullable Object[] arguments);
   }
+
+  /**
+   * Starts {@code statement}, which must end in one reply through {@link ClientConnection}.
+   *
+   * @param arguments represented as in {@link io.schemalog.catalog.Values}
+   */
+  void execute(Statement statement, @Nullable Object[] arguments);
 
   /** Starts a text statement, which must end in one reply through {@link ClientConnection}. */
   void execute(byte[] sql, int offset, int length);

@@ -111,6 +111,34 @@ class CommandTest {
   }
 
   @Test
+  void aPreparedStatementDoesNotRetainItsColumns() {
+    client.prepareStatement(1);
+    System.gc();
+
+    assertThat(ScriptedClient.predictedNames.get()).isNull();
+  }
+
+  @Test
+  void aSharedStatementIsChargedUntilItsLastConnectionClosesAndKeepsEachOnesTypes() {
+    MysqlServer server = ScriptedClient.createServer();
+    ScriptedClient first = ScriptedClient.logIn(server);
+    ScriptedClient second = ScriptedClient.logIn(server);
+    int firstId = first.prepareStatement(1);
+    int secondId = second.prepareStatement(1);
+    first.send(packet -> beginExecute(packet, firstId, 0, FieldType.TINY).writeInt1(-1));
+    second.send(packet -> beginExecute(packet, secondId, 0, FieldType.TINY | UNSIGNED).writeInt1(-1));
+    first.send(packet -> packet.writeInt1(Command.STMT_EXECUTE).writeInt4(firstId).writeZeros(7).writeInt1(-2));
+    assertThat(first.executed).containsExactly(-1L, -2L);
+    assertThat(second.executed).containsExactly(255L);
+
+    first.channel.close();
+    assertThat(server.getSharedStatements()).hasSize(1);
+    second.channel.close();
+    assertThat(server.getSharedStatements()).isEmpty();
+    assertThat(server.getPreparedBudget().tryReserve(ScriptedClient.LIMITS.maxPreparedBytes())).isTrue();
+  }
+
+  @Test
   void parametersAreDecodedWithTheirSignsAndFractions() {
     int[] types = {
       FieldType.TINY,

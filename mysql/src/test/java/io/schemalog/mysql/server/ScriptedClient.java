@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import java.lang.ref.WeakReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,6 +32,22 @@ final class ScriptedClient implements SessionHandler {
 
   /** The session leaves a statement that starts with this unanswered. */
   static final String SLOW_STATEMENT = "slow";
+
+  private record ScriptedStatement(int parameterCount) implements Statement {
+    @Override
+    public int getParameterCount() {
+      return parameterCount;
+    }
+
+    @Override
+    public ResultLayout predictColumns() {
+      ResultLayout layout = new ResultLayout(List.of(ResultField.of("a", ColumnType.INT)));
+      predictedNames = new WeakReference<>(layout.getNames());
+      return layout;
+    }
+  }
+
+  static WeakReference<List<String>> predictedNames;
 
   final EmbeddedChannel channel;
   final List<Object> executed = new ArrayList<>();
@@ -167,23 +184,13 @@ final class ScriptedClient implements SessionHandler {
 
   @Override
   public Statement prepare(byte[] sql, int offset, int length) {
-    return new Statement() {
-      @Override
-      public int getParameterCount() {
-        return length;
-      }
+return new ScriptedStatement(length);
+  }
 
-      @Override
-      public ResultLayout predictColumns() {
-        return new ResultLayout(List.of(ResultField.of("a", ColumnType.INT)));
-      }
-
-      @Override
-      public void execute(Object[] arguments) {
-        executed.addAll(Arrays.asList(arguments));
-        connection.sendOk(0, 0);
-      }
-    };
+  @Override
+  public void execute(Statement statement, Object[] arguments) {
+    executed.addAll(Arrays.asList(arguments));
+    connection.sendOk(0, 0);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.schemalog.router.routing;
 
+import java.util.List;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.query.Query;
@@ -19,7 +20,7 @@ record QueryPreparation(
     Query query,
     boolean countFoundRows,
     @Nullable TableDefinition routedWith,
-    Set<TableDefinition> definitions)
+    List<TableDefinition> definitions)
     implements Runnable {
   @Override
   public void run() {

@@ -170,15 +170,12 @@ public final class QueryRouter {
   }
 
   /** Returns the distinct definitions of {@code table} in the target's views. */
-  public Set<TableDefinition> listDefinitions(String table, Target target) {
-    Set<TableDefinition> definitions = new LinkedHashSet<>();
-    for (int shard : target.listShards(shards.size())) {
-      TableDefinition definition = context.findTable(shard, table);
-      if (definition != null) {
-        definitions.add(definition);
-      }
+  public List<TableDefinition> listDefinitions(String table, Target target) {
+    if (!target.isOneShard()) {
+      return context.view().listDefinitions(table);
     }
-    return definitions;
+    TableDefinition definition = context.findTable(target.shard(), table);
+    return definition == null ? List.of() : List.of(definition);
   }
 
   /** Returns the shards in turn, skipping those without a working primary. */

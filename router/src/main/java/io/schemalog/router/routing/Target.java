@@ -1,5 +1,6 @@
 package io.schemalog.router.routing;
 
+import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -34,6 +35,11 @@ public record Target(int shard, boolean replica) {
         SqlError.UNKNOWN_DATABASE,
         "Unknown database '%s'; expected %s[:SHARD][@replica], with a shard from 0 to %d"
             .formatted(name, ClusterDirectory.DATABASE, shardCount - 1));
+  }
+
+  /** Returns the target of a table that is qualified with {@code database}, or not at all. */
+  public Target resolve(@Nullable String database, int shardCount) {
+    return database == null || database.equals(ClusterDirectory.DATABASE) ? this : parse(database, shardCount);
   }
 
   public boolean isOneShard() {

@@ -20,8 +20,5 @@ record OtherStatement(int parameterCount, List<String> labels, Consumer<@Nullabl
     return labels.isEmpty() ? null : new LocalResult(labels).createLayout();
   }
 
-  @Override
-  public void execute(@Nullable Object[] arguments) {
-    action.accept(arguments);
-  }
+  
 }

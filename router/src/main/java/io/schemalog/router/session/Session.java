@@ -46,48 +46,6 @@ import org.jspecify.annotations.Nullable;
  * the connection's event loop.
  */
 final class Session implements SessionHandler {
-  private final class QueryStatement implements Statement {
-    private final PreparedQuery query;
-    private final Collation collation = state.getVariables().getCollation();
-    private final long parsedBytes;
-    private final Target defaultTarget = state.getTarget();
-
-    QueryStatement(PreparedQuery query, long parsedBytes) {
-      this.query = query;
-      this.parsedBytes = parsedBytes;
-    }
-
-    @Override
-    public long estimateParsedBytes() {
-      return parsedBytes;
-    }
-
-    @Override
-    public int getParameterCount() {
-      return query.parameterCount();
-    }
-
-    @Override
-    public @Nullable ResultLayout predictColumns() {
-      return predictQueryColumns(query, defaultTarget);
-    }
-
-    @Override
-    public BitSet findUnsignedParameters() {
-      BitSet parameters = new BitSet();
-      for (TableDefinition definition :
-          context.getRouter().listDefinitions(query.tableName(), defaultTarget)) {
-        parameters.or(query.findUnsignedParameters(definition));
-      }
-      return parameters;
-    }
-
-    @Override
-    public void execute(@Nullable Object[] arguments) {
-      executeQuery(query.bind(arguments, collation), defaultTarget);
-    }
-  }
-
   private final SessionContext context;
   private final ClientConnection connection;
   private final ClientLabel client;
@@ -131,16 +89,26 @@ final class Session implements SessionHandler {
     if (statement.parameterCount() > 0) {
       throw new SqlException(SqlError.SYNTAX_ERROR, "Only a prepared statement can contain '?'");
     }
-    statement.execute(new Object[0]);
+    execute(statement, new Object[0]);
   }
 
   @Override
   public Statement prepare(byte[] sql, int offset, int length) {
-    long parsedBytes = context.estimateParsedBytes(sql, offset, length);
-    PreparedQuery query = QueryText.prepare(context, context.getParser(), sql, offset, length);
-    return query == null
-        ? prepareOther(sql, offset, length)
-        : new QueryStatement(query, parsedBytes);
+    
+return createStatement(QueryText.prepare(context, context.getParser(), sql, offset, length), sql, offset, length);
+  }
+
+  private Statement createStatement(@Nullable PreparedQuery query, byte[] sql, int offset, int length) {
+    return query == null ? prepareOther(sql, offset, length) : new QueryStatement(context, query, length, state.getVariables().getCollation(), state.getTarget());
+  }
+
+  @Override
+  public void execute(Statement statement, @Nullable Object[] arguments) {
+    if (statement instanceof QueryStatement prepared) {
+      executeQuery(prepared.query().bind(arguments, prepared.collation()), prepared.defaultTarget());
+    } else {
+      ((OtherStatement) statement).action().accept(arguments);
+    }
   }
 
   @Override
@@ -149,14 +117,12 @@ final class Session implements SessionHandler {
       listener.accept(prepare(sql, offset, length));
       return;
     }
-    long parsedBytes = context.estimateParsedBytes(sql, offset, length);
+    
     backgroundParser.<@Nullable PreparedQuery>parseText(
         parser -> QueryText.prepare(context, parser, sql, offset, length),
         query ->
             listener.accept(
-                query == null
-                    ? prepareOther(sql, offset, length)
-                    : new QueryStatement(query, parsedBytes)));
+                createStatement(query, sql, offset, length)));
   }
 
   @Override
@@ -216,30 +182,6 @@ final class Session implements SessionHandler {
         arguments ->
             new SessionStatementExecutor(context, state, defaultTarget, arguments)
                 .execute(statement));
-  }
-
-  /** Predicts nothing while the shards would name the columns differently. */
-  private @Nullable ResultLayout predictQueryColumns(PreparedQuery prepared, Target defaultTarget) {
-    ResultLayout predicted = null;
-    Query query;
-    try {
-      query = prepared.bind(new Object[prepared.parameterCount()]);
-    } catch (SqlException e) {
-      // Only an INSERT evaluates its arguments when they are bound, and it has no columns.
-      return null;
-    }
-    for (QueryPlan plan :
-        context
-            .getRouter()
-            .listPlans(query, state.resolveTarget(defaultTarget, query.databaseName()))) {
-      ResultLayout layout = context.getLayout(plan);
-      if (layout.getNames().isEmpty()
-          || (predicted != null && !predicted.getNames().equals(layout.getNames()))) {
-        return null;
-      }
-      predicted = layout;
-    }
-    return predicted;
   }
 
   private void executeQuery(Query parsed, Target defaultTarget) {

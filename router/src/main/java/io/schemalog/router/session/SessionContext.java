@@ -78,13 +78,6 @@ public final class SessionContext {
             createKey(sql, offset, length), _ -> textParser.prepare(sql, offset, length));
   }
 
-  /** Pooled connections prepare the same statements, and only the first has to parse each. */
-  long estimateParsedBytes(byte[] sql, int offset, int length) {
-    return preparedQueries.asMap().containsKey(createKey(sql, offset, length))
-        ? 0
-        : (long) PlanCache.BYTES_PER_TEXT_BYTE * length;
-  }
-
   /** One character per byte, so that the key is lossless even where the text is not valid UTF-8. */
   private static String createKey(byte[] sql, int offset, int length) {
     return new String(sql, offset, length, ISO_8859_1);

@@ -47,9 +47,7 @@ final class SessionState {
    * statement whose default database is {@code defaultTarget}.
    */
   Target resolveTarget(Target defaultTarget, @Nullable String database) {
-    return database == null || database.equals(ClusterDirectory.DATABASE)
-        ? defaultTarget
-        : Target.parse(database, router.getContext().settings().shardCount());
+    return defaultTarget.resolve(database, router.getContext().settings().shardCount());
   }
 
   void setTarget(Target newTarget) {
