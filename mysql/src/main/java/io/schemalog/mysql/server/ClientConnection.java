@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
@@ -31,14 +32,21 @@ public final class ClientConnection {
 
   private static final int CHUNK_BYTES = 128 << 10;
 
+  /** A reply is built within one call, so a loop's connections share a buffer that stays cached. */
+  private static final FastThreadLocal<PacketWriter> WRITERS = new FastThreadLocal<>() {
+    @Override
+    protected PacketWriter initialValue() {
+      return new PacketWriter();
+    }
+  };
+
   private final Channel channel;
   private final int id;
   private final HandshakeResponse handshake;
   private final MemoryBudget budget;
   private final Executor encodingExecutor;
   private final CommandHandler commands;
-  private final PacketWriter writer = new PacketWriter();
-  private final RowTranscoder transcoder = new RowTranscoder(writer);
+  
   private final boolean deprecateEof;
   private CharacterSet statementCharacterSet;
   private CharacterSet resultCharacterSet;
@@ -131,8 +139,9 @@ public final class ClientConnection {
 
   public void sendOk(long affectedRows, long lastInsertId) {
     lastAffectedRows = affectedRows;
-    StatusPackets.writeOk(beginReply(), affectedRows, lastInsertId, getStatusFlags());
-    finishReply();
+    PacketWriter writer = beginReply();
+    StatusPackets.writeOk(writer, affectedRows, lastInsertId, getStatusFlags());
+    finishReply(writer);
   }
 
   public void sendError(SqlException error) {
@@ -140,8 +149,9 @@ public final class ClientConnection {
     if (error.error().isRetryable()) {
       commands.getSession().rollBackTransaction();
     }
-    StatusPackets.writeError(beginReply(), error, resultCharacterSet);
-    finishReply();
+    PacketWriter writer = beginReply();
+    StatusPackets.writeError(writer, error, resultCharacterSet);
+    finishReply(writer);
   }
 
   /**
@@ -160,20 +170,20 @@ public final class ClientConnection {
     int status = getStatusFlags();
     // The rows and their encoding.
     long requiredBytes = 2 * MemoryBudget.estimateArrayBytes(rows.length);
-    beginReply();
     if (rows.length <= MAX_INLINE_ROW_BYTES) {
-      finishRows(encodeRows(layout, databaseName, tableName, rowCount, rows, status));
+      PacketWriter writer = beginReply();
+      finishRows(writer, encodeRows(writer, layout, databaseName, tableName, rowCount, rows, status));
     } else if (budget.tryReserve(requiredBytes)) {
-      // No other command runs while a reply is pending, so the executor owns the writer until then.
+      PacketWriter writer = new PacketWriter().setSequence(firstSequence);
       CompletableFuture.supplyAsync(
-              () -> encodeRows(layout, databaseName, tableName, rowCount, rows, status),
+              () -> encodeRows(writer, layout, databaseName, tableName, rowCount, rows, status),
               encodingExecutor)
           .whenCompleteAsync(
               (encodingError, failure) -> {
                 // Not sooner: the encoding stays in the heap until the loop has taken it.
                 budget.release(requiredBytes);
                 if (failure == null) {
-                  finishRows(encodingError);
+                  finishRows(writer, encodingError);
                 }
               },
               channel.eventLoop())
@@ -186,8 +196,8 @@ public final class ClientConnection {
     }
   }
 
-  /** Writes a result set to {@link #writer}, or returns the error to send instead. */
-  private @Nullable SqlException encodeRows(
+  /** Writes a result set to {@code writer}, or returns the error to send instead. */
+  private @Nullable SqlException encodeRows(PacketWriter writer,
       ResultLayout layout,
       String databaseName,
       String tableName,
@@ -199,7 +209,7 @@ public final class ClientConnection {
       writer.beginPacket().writeLengthEncodedInteger(layout.getTypes().size()).endPacket();
       layout.writeDefinitions(writer, resultCharacterSet, databaseName, tableName);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, status);
-      transcoder.writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
+      new RowTranscoder(writer).writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
       StatusPackets.writeEndOfRows(writer, deprecateEof, status);
       return null;
     } catch (SqlException e) {
@@ -210,16 +220,16 @@ public final class ClientConnection {
     }
   }
 
-  private void finishRows(@Nullable SqlException encodingError) {
+  private void finishRows(PacketWriter writer,@Nullable SqlException encodingError) {
     int length = writer.size();
     long heldBytes =
         length < MIN_CHUNKED_BYTES ? length : MemoryBudget.estimateArrayBytes(writer.getCapacity());
     if (encodingError != null) {
       sendError(encodingError);
     } else if (length <= MemoryBudget.EXEMPT_LENGTH) {
-      finishReply();
+      finishReply(writer);
     } else if (budget.tryReserve(heldBytes)) {
-      finishReply(channel.newPromise().addListener(_ -> budget.release(heldBytes)));
+      finishReply(writer, channel.newPromise().addListener(_ -> budget.release(heldBytes)));
     } else {
       sendOverloadError(length);
     }
@@ -238,7 +248,8 @@ public final class ClientConnection {
   }
 
   void sendPrepared(int statementId, int parameterCount, @Nullable ResultLayout columns) {
-    beginReply().beginPacket().writeInt1(Marker.OK).writeInt4(statementId);
+    PacketWriter writer = beginReply();
+ writer.beginPacket().writeInt1(Marker.OK).writeInt4(statementId);
     writer.writeInt2(columns == null ? 0 : columns.getTypes().size());
     writer.writeInt2(parameterCount).writeZeros(3).endPacket();
     if (parameterCount > 0) {
@@ -249,7 +260,7 @@ public final class ClientConnection {
       columns.writeDefinitions(writer, resultCharacterSet, "", "");
       StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
     }
-    finishReply();
+    finishReply(writer);
   }
 
   void beginCommand(int replySequence, boolean binary) {
@@ -287,15 +298,14 @@ public final class ClientConnection {
     if (!replyPending) {
       throw new IllegalStateException("connection " + id + " has no command awaiting a reply");
     }
-    writer.clear();
+    PacketWriter writer = WRITERS.get(); writer.clear();
     return writer.setSequence(firstSequence);
   }
 
-  private void finishReply() {
-    finishReply(channel.voidPromise());
+  private void finishReply(PacketWriter writer) { finishReply(writer, channel.voidPromise());
   }
 
-  private void finishReply(ChannelPromise written) {
+  private void finishReply(PacketWriter writer, ChannelPromise written) {
     replyPending = false;
     if (!channel.isActive()) {
       written.trySuccess();

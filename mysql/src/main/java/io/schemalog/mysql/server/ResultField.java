@@ -28,7 +28,7 @@ public record ResultField(
 
   /** Encodes the part of a column definition that follows the table names. */
   byte[] encode(CharacterSet characterSet) {
-    PacketWriter writer = new PacketWriter();
+    PacketWriter writer = new PacketWriter(64);
     writer.writeLengthEncodedBytes(characterSet.encode(name));
     writer.writeLengthEncodedBytes(characterSet.encode(source == null ? "" : source.name()));
     writer.writeInt1(FIXED_FIELDS_LENGTH);

@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import io.schemalog.codec.ByteReader;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TypeKind;
@@ -14,14 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultLayout {
   private static final byte[] CATALOG_NAME = {'d', 'e', 'f'};
-  private static final byte[] NO_NAME = {};
+  private static final byte[] NO_TABLE_PREFIX = encodePrefix(new byte[0], new byte[0]);
   private static final byte[] PARAMETER_DEFINITION =
       ResultField.of("?", ColumnType.of(TypeKind.VARBINARY)).encode(CharacterSet.UTF8MB4);
 
   private final List<ResultField> fields;
   private final List<String> names;
   private final List<ColumnType> types;
-  private final byte[][] utf8Definitions;
+  /** For each column, whether it has a table, and the rest of its definition. */
+private final byte[] utf8Definitions;
 
   /** Computed at its first use, by any thread. */
   private @Nullable Fingerprint namesDigest;
@@ -53,33 +55,34 @@ public final class ResultLayout {
   }
 
   static void writeParameters(PacketWriter writer, int parameterCount) {
-    for (int index = 0; index < parameterCount; index++) {
-      writeDefinition(writer, NO_NAME, NO_NAME, PARAMETER_DEFINITION);
+for (int index = 0; index < parameterCount; index++) {
+      writer.beginPacket().writeBytes(NO_TABLE_PREFIX).writeBytes(PARAMETER_DEFINITION).endPacket();
     }
   }
 
   void writeDefinitions(
       PacketWriter writer, CharacterSet characterSet, String databaseName, String tableName) {
-    byte[][] definitions =
-        characterSet == CharacterSet.UTF8MB4 ? utf8Definitions : encodeDefinitions(characterSet);
-    byte[] database = characterSet.encode(databaseName);
-    byte[] table = characterSet.encode(tableName);
-
-    for (int index = 0; index < definitions.length; index++) {
-      boolean hasTable = fields.get(index).source() != null;
-      writeDefinition(
-          writer, hasTable ? database : NO_NAME, hasTable ? table : NO_NAME, definitions[index]);
+ByteReader definitions = new ByteReader(characterSet == CharacterSet.UTF8MB4 ? utf8Definitions : encodeDefinitions(characterSet));
+    byte[] tablePrefix = encodePrefix(characterSet.encode(databaseName), characterSet.encode(tableName));
+    while (definitions.remaining() > 0) {
+      writer.beginPacket().writeBytes(definitions.readBoolean() ? tablePrefix : NO_TABLE_PREFIX);
+      int length = definitions.readVarInt();
+      writer.writeBytes(definitions.array(), definitions.skip(length), length).endPacket();
     }
   }
 
-  private byte[][] encodeDefinitions(CharacterSet characterSet) {
-    return fields.stream().map(field -> field.encode(characterSet)).toArray(byte[][]::new);
+  private byte[] encodeDefinitions(CharacterSet characterSet) {
+    ByteWriter writer = new ByteWriter(32 * fields.size());
+    for (ResultField field : fields) {
+      writer.writeBoolean(field.source() != null);
+      writer.writeBytes(field.encode(characterSet));
+    }
+    return writer.toByteArray();
   }
 
-  private static void writeDefinition(
-      PacketWriter writer, byte[] database, byte[] table, byte[] definition) {
-    writer.beginPacket().writeLengthEncodedBytes(CATALOG_NAME).writeLengthEncodedBytes(database);
-    writer.writeLengthEncodedBytes(table).writeLengthEncodedBytes(table);
-    writer.writeBytes(definition).endPacket();
+  private static byte[] encodePrefix(byte[] database, byte[] table) {
+    PacketWriter writer = new PacketWriter(8 + database.length + 2 * table.length);
+    writer.writeLengthEncodedBytes(CATALOG_NAME).writeLengthEncodedBytes(database);
+    return writer.writeLengthEncodedBytes(table).writeLengthEncodedBytes(table).toByteArray();
   }
 }

@@ -20,7 +20,7 @@ final class RowTranscoder {
   /** A binary row's NULL bitmap starts with two unused bits. */
   private static final int NULL_BITMAP_OFFSET = 2;
 
-  private static final byte[] NO_ROW = {};
+  
 
   private final PacketWriter writer;
   private final RowCursor cursor = new RowCursor();
@@ -31,20 +31,6 @@ final class RowTranscoder {
   }
 
   void writeRows(
-      List<ColumnType> types,
-      CharacterSet characterSet,
-      boolean binary,
-      int rowCount,
-      byte[] rows) {
-    try {
-      transcodeRows(types, characterSet, binary, rowCount, rows);
-    } finally {
-      // An idle connection must not retain its last result.
-      cursor.reset(NO_ROW);
-    }
-  }
-
-  private void transcodeRows(
       List<ColumnType> types,
       CharacterSet characterSet,
       boolean binary,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes the commands of one connection, one at a time, on the connection's event loop. Any
  * method may throw {@link io.schemalog.catalog.SqlException}, which becomes the reply. Statement
- * text is UTF-8 and valid only during the call, unless it is over 16 KiB.
+ * text is UTF-8.
  */
 public interface SessionHandler {
   /** A prepared statement. Connections share equal ones, so those must belong to one event loop. */

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * bytes received, never with a declared length. Not thread-safe.
  */
 public final class PacketAssembler {
-  private static final int INITIAL_CAPACITY = 512;
-  private static final int MAX_RETAINED_CAPACITY = 16 * 1024;
+  private static final byte[] NO_PAYLOAD = {};
 
-  private byte[] payload = new byte[INITIAL_CAPACITY];
+  /** Allocated for each packet: one kept for each of thousands of connections would miss the cache. */
+private byte[] payload = NO_PAYLOAD;
   private int payloadLength;
   private int header;
   private int headerLength;
@@ -29,8 +29,7 @@ public final class PacketAssembler {
   /**
    * Consumes {@code input} up to the end of the next packet.
    *
-   * @return the payload, valid until the next call (for good if over 16 KiB), or null once {@code
-   *     input} is exhausted
+   * @return the payload, or null once {@code input} is exhausted
    * @throws TooLongFrameException if the payload is longer than {@code maxPayloadLength}
    */
   public @Nullable PacketReader readPacket(ByteBuf input, int maxPayloadLength) {
@@ -110,9 +109,7 @@ public final class PacketAssembler {
     payloadLength = 0;
     skippedLength = 0;
     skipping = false;
-    if (payload.length > MAX_RETAINED_CAPACITY) {
-      payload = new byte[INITIAL_CAPACITY];
-    }
+    payload = NO_PAYLOAD;
     return packet;
   }
 }

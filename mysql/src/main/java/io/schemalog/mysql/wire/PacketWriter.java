@@ -21,12 +21,16 @@ public final class PacketWriter {
   private static final int INITIAL_CAPACITY = 512;
   private static final int MAX_RETAINED_CAPACITY = 32 * 1024;
 
-  private byte[] array = new byte[INITIAL_CAPACITY];
+  private byte[] array;
   private int size;
   private int packetOffset;
   private int sequence;
 
-  /** Sets the sequence id of the next packet. A command starts at 0. */
+  public PacketWriter() { this(INITIAL_CAPACITY); }
+
+public PacketWriter(int capacity) { array = new byte[capacity]; }
+
+/** Sets the sequence id of the next packet. A command starts at 0. */
   public PacketWriter setSequence(int sequence) {
     this.sequence = sequence;
     return this;
