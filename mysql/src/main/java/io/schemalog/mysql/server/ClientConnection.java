@@ -1,11 +1,11 @@
 package io.schemalog.mysql.server;
 
-import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.stream.ChunkedStream;
 import io.netty.handler.stream.ChunkedWriteHandler;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -33,12 +33,13 @@ public final class ClientConnection {
   private static final int CHUNK_BYTES = 128 << 10;
 
   /** A reply is built within one call, so a loop's connections share a buffer that stays cached. */
-  private static final FastThreadLocal<PacketWriter> WRITERS = new FastThreadLocal<>() {
-    @Override
-    protected PacketWriter initialValue() {
-      return new PacketWriter();
-    }
-  };
+  private static final FastThreadLocal<PacketWriter> WRITERS =
+      new FastThreadLocal<>() {
+        @Override
+        protected PacketWriter initialValue() {
+          return new PacketWriter();
+        }
+      };
 
   private final Channel channel;
   private final int id;
@@ -46,11 +47,11 @@ public final class ClientConnection {
   private final MemoryBudget budget;
   private final Executor encodingExecutor;
   private final CommandHandler commands;
-  
+
   private final boolean deprecateEof;
   private CharacterSet statementCharacterSet;
   private CharacterSet resultCharacterSet;
-  
+
   private long lastAffectedRows;
   private int firstSequence;
   private boolean binaryRows;
@@ -161,7 +162,10 @@ public final class ClientConnection {
    */
   public void sendRows(
       ResultLayout layout, String databaseName, String tableName, int rowCount, byte[] rows) {
-    SqlException mismatch = binaryRows && cachesColumnNames() ? commands.getStatements().checkColumnNames(layout) : null;
+    SqlException mismatch =
+        binaryRows && cachesColumnNames()
+            ? commands.getStatements().checkColumnNames(layout)
+            : null;
     if (mismatch != null) {
       sendError(mismatch);
       return;
@@ -172,7 +176,8 @@ public final class ClientConnection {
     long requiredBytes = 2 * MemoryBudget.estimateArrayBytes(rows.length);
     if (rows.length <= MAX_INLINE_ROW_BYTES) {
       PacketWriter writer = beginReply();
-      finishRows(writer, encodeRows(writer, layout, databaseName, tableName, rowCount, rows, status));
+      finishRows(
+          writer, encodeRows(writer, layout, databaseName, tableName, rowCount, rows, status));
     } else if (budget.tryReserve(requiredBytes)) {
       PacketWriter writer = new PacketWriter().setSequence(firstSequence);
       CompletableFuture.supplyAsync(
@@ -197,7 +202,8 @@ public final class ClientConnection {
   }
 
   /** Writes a result set to {@code writer}, or returns the error to send instead. */
-  private @Nullable SqlException encodeRows(PacketWriter writer,
+  private @Nullable SqlException encodeRows(
+      PacketWriter writer,
       ResultLayout layout,
       String databaseName,
       String tableName,
@@ -205,11 +211,12 @@ public final class ClientConnection {
       byte[] rows,
       int status) {
     try {
-      
+
       writer.beginPacket().writeLengthEncodedInteger(layout.getTypes().size()).endPacket();
       layout.writeDefinitions(writer, resultCharacterSet, databaseName, tableName);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, status);
-      new RowTranscoder(writer).writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
+      new RowTranscoder(writer)
+          .writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
       StatusPackets.writeEndOfRows(writer, deprecateEof, status);
       return null;
     } catch (SqlException e) {
@@ -220,7 +227,7 @@ public final class ClientConnection {
     }
   }
 
-  private void finishRows(PacketWriter writer,@Nullable SqlException encodingError) {
+  private void finishRows(PacketWriter writer, @Nullable SqlException encodingError) {
     int length = writer.size();
     long heldBytes =
         length < MIN_CHUNKED_BYTES ? length : MemoryBudget.estimateArrayBytes(writer.getCapacity());
@@ -249,7 +256,7 @@ public final class ClientConnection {
 
   void sendPrepared(int statementId, int parameterCount, @Nullable ResultLayout columns) {
     PacketWriter writer = beginReply();
- writer.beginPacket().writeInt1(Marker.OK).writeInt4(statementId);
+    writer.beginPacket().writeInt1(Marker.OK).writeInt4(statementId);
     writer.writeInt2(columns == null ? 0 : columns.getTypes().size());
     writer.writeInt2(parameterCount).writeZeros(3).endPacket();
     if (parameterCount > 0) {
@@ -268,7 +275,6 @@ public final class ClientConnection {
     binaryRows = binary;
     replyPending = true;
     statementTranscoded = false;
-    
   }
 
   /** Ends a command to which the protocol defines no reply. */
@@ -298,11 +304,13 @@ public final class ClientConnection {
     if (!replyPending) {
       throw new IllegalStateException("connection " + id + " has no command awaiting a reply");
     }
-    PacketWriter writer = WRITERS.get(); writer.clear();
+    PacketWriter writer = WRITERS.get();
+    writer.clear();
     return writer.setSequence(firstSequence);
   }
 
-  private void finishReply(PacketWriter writer) { finishReply(writer, channel.voidPromise());
+  private void finishReply(PacketWriter writer) {
+    finishReply(writer, channel.voidPromise());
   }
 
   private void finishReply(PacketWriter writer, ChannelPromise written) {

@@ -68,9 +68,11 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     this.session = sessionFactory.apply(connection);
   }
 
-  PreparedStatements getStatements() { return statements; }
+  PreparedStatements getStatements() {
+    return statements;
+  }
 
- SessionHandler getSession() {
+  SessionHandler getSession() {
     return session;
   }
 

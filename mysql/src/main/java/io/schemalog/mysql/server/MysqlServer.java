@@ -1,9 +1,9 @@
 package io.schemalog.mysql.server;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SslContext;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -20,8 +20,9 @@ public final class MysqlServer {
   private final MemoryBudget bufferBudget;
   private final MemoryBudget preparedBudget;
   private final Executor encodingExecutor;
-  private final Map<SessionHandler.Statement, SharedStatement> sharedStatements = new ConcurrentHashMap<>();
- private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Map<SessionHandler.Statement, SharedStatement> sharedStatements =
+      new ConcurrentHashMap<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger lastConnectionId = new AtomicInteger();
 
   /**
@@ -70,9 +71,11 @@ public final class MysqlServer {
     return encodingExecutor;
   }
 
-  Map<SessionHandler.Statement, SharedStatement> getSharedStatements() { return sharedStatements; }
+  Map<SessionHandler.Statement, SharedStatement> getSharedStatements() {
+    return sharedStatements;
+  }
 
- MemoryBudget getPreparedBudget() {
+  MemoryBudget getPreparedBudget() {
     return preparedBudget;
   }
 

@@ -1,16 +1,16 @@
 package io.schemalog.mysql.server;
 
-import io.schemalog.mysql.server.SharedStatement.State;
-import java.util.HashMap;
-import java.util.Map;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
+import io.schemalog.mysql.server.SharedStatement.State;
 import io.schemalog.mysql.wire.PacketReader;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's prepared statements and their commands. Owned by the channel's event loop. */
@@ -26,7 +26,6 @@ final class PreparedStatements {
 
   /** Estimates the memory of a handle whose state no other connection shares, besides its types. */
   private static final int HANDLE_OVERHEAD_BYTES = 96;
-
 
   /** What a client has sent for a statement's next execution. */
   private static final class LongData {
@@ -71,7 +70,8 @@ final class PreparedStatements {
       shared = new SharedStatement(statement, addedBytes);
     }
     ServerLimits limits = server.getLimits();
-    if (states.size() >= limits.maxPreparedStatements() || !server.getPreparedBudget().tryReserve(addedBytes + estimateHandleBytes(shared))) {
+    if (states.size() >= limits.maxPreparedStatements()
+        || !server.getPreparedBudget().tryReserve(addedBytes + estimateHandleBytes(shared))) {
       throw new SqlException(
           SqlError.TOO_MANY_PREPARED_STATEMENTS,
           "A connection can hold %d prepared statements, and all connections %d bytes of them"
@@ -80,7 +80,12 @@ final class PreparedStatements {
     if (shared.handleCount++ == 0) {
       server.getSharedStatements().put(statement, shared);
     }
-    int id = states.add(shared.getState(connection.isStatementTranscoded(), null, columns == null ? null : columns.getNamesDigest()));
+    int id =
+        states.add(
+            shared.getState(
+                connection.isStatementTranscoded(),
+                null,
+                columns == null ? null : columns.getNamesDigest()));
     connection.sendPrepared(id, shared.parameterCount, columns);
   }
 
@@ -100,9 +105,12 @@ final class PreparedStatements {
     for (int index = 0; index < arguments.length; index++) {
       ByteWriter data = sent == null ? null : sent.values.get(index);
       if (data != null) {
-        arguments[index] = ParameterDecoder.decodeString(state.getParameterType(index), data.array(), 0, data.size(), connection);
+        arguments[index] =
+            ParameterDecoder.decodeString(
+                state.getParameterType(index), data.array(), 0, data.size(), connection);
       } else if ((packet.array()[nullBitmapOffset + index / 8] & (1 << (index % 8))) == 0) {
-        arguments[index] = ParameterDecoder.readValue(state.getParameterType(index), packet, connection);
+        arguments[index] =
+            ParameterDecoder.readValue(state.getParameterType(index), packet, connection);
       }
     }
     if (connection.usesDeclaredSigns() && state.parameterTypes != null) {
@@ -112,17 +120,27 @@ final class PreparedStatements {
     session.execute(shared.statement, arguments);
   }
 
-  /** Returns a retryable error unless the client would label the current execution's result correctly. */
+  /**
+   * Returns a retryable error unless the client would label the current execution's result
+   * correctly.
+   */
   @Nullable SqlException checkColumnNames(ResultLayout result) {
     State state = states.get(executingId);
     if (state == null || result.getNamesDigest().equals(state.namesDigest)) {
       return null;
     }
     if (state.namesDigest == null) {
-      states.set(executingId, state.getShared().getState(state.transcoded, state.parameterTypes, result.getNamesDigest()));
+      states.set(
+          executingId,
+          state
+              .getShared()
+              .getState(state.transcoded, state.parameterTypes, result.getNamesDigest()));
       return null;
     }
-    return new SqlException(SqlError.SCHEMA_MISMATCH, "The result's columns changed to %s; prepare the statement again".formatted(result.getNames()));
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "The result's columns changed to %s; prepare the statement again"
+            .formatted(result.getNames()));
   }
 
   void appendLongData(PacketReader packet) {
@@ -135,9 +153,14 @@ final class PreparedStatements {
     }
     int maxLength = server.getLimits().maxPacketLength();
     if (parameterIndex >= getState(id).getShared().parameterCount) {
-      sent.error = new SqlException(SqlError.WRONG_ARGUMENTS, "Long data for unknown parameter " + parameterIndex);
+      sent.error =
+          new SqlException(
+              SqlError.WRONG_ARGUMENTS, "Long data for unknown parameter " + parameterIndex);
     } else if (totalLongDataLength + length > maxLength) {
-      sent.error = new SqlException(SqlError.LIMIT_EXCEEDED, "Long data exceeds max_allowed_packet (" + maxLength + " bytes)");
+      sent.error =
+          new SqlException(
+              SqlError.LIMIT_EXCEEDED,
+              "Long data exceeds max_allowed_packet (" + maxLength + " bytes)");
     } else if (!server.getBufferBudget().tryReserve(length)) {
       sent.error = server.getBufferBudget().createOverloadError("long data");
     } else {
@@ -223,7 +246,8 @@ final class PreparedStatements {
   private State getState(int id) {
     State state = states.get(id);
     if (state == null) {
-      throw new SqlException(SqlError.UNKNOWN_STATEMENT_HANDLER, "Unknown prepared statement handler (" + id + ")");
+      throw new SqlException(
+          SqlError.UNKNOWN_STATEMENT_HANDLER, "Unknown prepared statement handler (" + id + ")");
     }
     return state;
   }

@@ -1,9 +1,9 @@
 package io.schemalog.mysql.server;
 
-import io.schemalog.codec.ByteReader;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.util.List;
@@ -22,8 +22,9 @@ public final class ResultLayout {
   private final List<ResultField> fields;
   private final List<String> names;
   private final List<ColumnType> types;
+
   /** For each column, whether it has a table, and the rest of its definition. */
-private final byte[] utf8Definitions;
+  private final byte[] utf8Definitions;
 
   /** Computed at its first use, by any thread. */
   private @Nullable Fingerprint namesDigest;
@@ -55,15 +56,20 @@ private final byte[] utf8Definitions;
   }
 
   static void writeParameters(PacketWriter writer, int parameterCount) {
-for (int index = 0; index < parameterCount; index++) {
+    for (int index = 0; index < parameterCount; index++) {
       writer.beginPacket().writeBytes(NO_TABLE_PREFIX).writeBytes(PARAMETER_DEFINITION).endPacket();
     }
   }
 
   void writeDefinitions(
       PacketWriter writer, CharacterSet characterSet, String databaseName, String tableName) {
-ByteReader definitions = new ByteReader(characterSet == CharacterSet.UTF8MB4 ? utf8Definitions : encodeDefinitions(characterSet));
-    byte[] tablePrefix = encodePrefix(characterSet.encode(databaseName), characterSet.encode(tableName));
+    ByteReader definitions =
+        new ByteReader(
+            characterSet == CharacterSet.UTF8MB4
+                ? utf8Definitions
+                : encodeDefinitions(characterSet));
+    byte[] tablePrefix =
+        encodePrefix(characterSet.encode(databaseName), characterSet.encode(tableName));
     while (definitions.remaining() > 0) {
       writer.beginPacket().writeBytes(definitions.readBoolean() ? tablePrefix : NO_TABLE_PREFIX);
       int length = definitions.readVarInt();

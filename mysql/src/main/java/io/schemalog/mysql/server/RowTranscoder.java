@@ -20,8 +20,6 @@ final class RowTranscoder {
   /** A binary row's NULL bitmap starts with two unused bits. */
   private static final int NULL_BITMAP_OFFSET = 2;
 
-  
-
   private final PacketWriter writer;
   private final RowCursor cursor = new RowCursor();
   private final ByteWriter text = new ByteWriter(32);

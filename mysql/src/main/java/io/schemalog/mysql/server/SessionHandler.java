@@ -26,7 +26,6 @@ public interface SessionHandler {
 
     /** Returns the columns that an execution would have now, or null if none or unknown. */
     @Nullable ResultLayout predictColumns();
-
   }
 
   /**

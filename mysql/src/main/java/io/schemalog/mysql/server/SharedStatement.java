@@ -26,7 +26,8 @@ final class SharedStatement {
      */
     final @Nullable Fingerprint namesDigest;
 
-    private State(boolean transcoded, int @Nullable [] parameterTypes, @Nullable Fingerprint namesDigest) {
+    private State(
+        boolean transcoded, int @Nullable [] parameterTypes, @Nullable Fingerprint namesDigest) {
       this.transcoded = transcoded;
       this.parameterTypes = parameterTypes;
       this.namesDigest = namesDigest;
@@ -59,10 +60,14 @@ final class SharedStatement {
     this.reservedBytes = reservedBytes;
   }
 
-  State getState(boolean transcoded, int @Nullable [] parameterTypes, @Nullable Fingerprint namesDigest) {
+  State getState(
+      boolean transcoded, int @Nullable [] parameterTypes, @Nullable Fingerprint namesDigest) {
     int index = parameterTypes == null ? 0 : 1;
     State state = latestStates[index];
-    if (state == null || state.transcoded != transcoded || !Arrays.equals(state.parameterTypes, parameterTypes) || !Objects.equals(state.namesDigest, namesDigest)) {
+    if (state == null
+        || state.transcoded != transcoded
+        || !Arrays.equals(state.parameterTypes, parameterTypes)
+        || !Objects.equals(state.namesDigest, namesDigest)) {
       state = new State(transcoded, parameterTypes, namesDigest);
       latestStates[index] = state;
     }

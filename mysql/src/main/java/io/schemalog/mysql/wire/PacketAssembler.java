@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class PacketAssembler {
   private static final byte[] NO_PAYLOAD = {};
 
-  /** Allocated for each packet: one kept for each of thousands of connections would miss the cache. */
-private byte[] payload = NO_PAYLOAD;
+  /**
+   * Allocated for each packet: one kept for each of thousands of connections would miss the cache.
+   */
+  private byte[] payload = NO_PAYLOAD;
+
   private int payloadLength;
   private int header;
   private int headerLength;

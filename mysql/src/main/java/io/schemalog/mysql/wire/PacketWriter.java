@@ -26,11 +26,15 @@ public final class PacketWriter {
   private int packetOffset;
   private int sequence;
 
-  public PacketWriter() { this(INITIAL_CAPACITY); }
+  public PacketWriter() {
+    this(INITIAL_CAPACITY);
+  }
 
-public PacketWriter(int capacity) { array = new byte[capacity]; }
+  public PacketWriter(int capacity) {
+    array = new byte[capacity];
+  }
 
-/** Sets the sequence id of the next packet. A command starts at 0. */
+  /** Sets the sequence id of the next packet. A command starts at 0. */
   public PacketWriter setSequence(int sequence) {
     this.sequence = sequence;
     return this;

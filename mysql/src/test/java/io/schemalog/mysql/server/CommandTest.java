@@ -126,8 +126,10 @@ class CommandTest {
     int firstId = first.prepareStatement(1);
     int secondId = second.prepareStatement(1);
     first.send(packet -> beginExecute(packet, firstId, 0, FieldType.TINY).writeInt1(-1));
-    second.send(packet -> beginExecute(packet, secondId, 0, FieldType.TINY | UNSIGNED).writeInt1(-1));
-    first.send(packet -> packet.writeInt1(Command.STMT_EXECUTE).writeInt4(firstId).writeZeros(7).writeInt1(-2));
+    second.send(
+        packet -> beginExecute(packet, secondId, 0, FieldType.TINY | UNSIGNED).writeInt1(-1));
+    first.send(packet ->
+        packet.writeInt1(Command.STMT_EXECUTE).writeInt4(firstId).writeZeros(7).writeInt1(-2));
     assertThat(first.executed).containsExactly(-1L, -2L);
     assertThat(second.executed).containsExactly(255L);
 
@@ -135,7 +137,8 @@ class CommandTest {
     assertThat(server.getSharedStatements()).hasSize(1);
     second.channel.close();
     assertThat(server.getSharedStatements()).isEmpty();
-    assertThat(server.getPreparedBudget().tryReserve(ScriptedClient.LIMITS.maxPreparedBytes())).isTrue();
+    assertThat(server.getPreparedBudget().tryReserve(ScriptedClient.LIMITS.maxPreparedBytes()))
+        .isTrue();
   }
 
   @Test

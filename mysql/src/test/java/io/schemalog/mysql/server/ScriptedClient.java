@@ -1,6 +1,5 @@
 package io.schemalog.mysql.server;
 
-import java.lang.ref.WeakReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import io.schemalog.mysql.wire.PacketAssembler;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
 import io.schemalog.mysql.wire.StatusFlag;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,7 +184,7 @@ final class ScriptedClient implements SessionHandler {
 
   @Override
   public Statement prepare(byte[] sql, int offset, int length) {
-return new ScriptedStatement(length);
+    return new ScriptedStatement(length);
   }
 
   @Override

@@ -1,11 +1,10 @@
 package io.schemalog.router.routing;
 
-import java.util.List;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.Route;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.schemalog.router.routing;
 
-import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a session's database name selects: {@code orders}, {@code orders:17}, {@code orders@replica}
@@ -39,7 +39,9 @@ public record Target(int shard, boolean replica) {
 
   /** Returns the target of a table that is qualified with {@code database}, or not at all. */
   public Target resolve(@Nullable String database, int shardCount) {
-    return database == null || database.equals(ClusterDirectory.DATABASE) ? this : parse(database, shardCount);
+    return database == null || database.equals(ClusterDirectory.DATABASE)
+        ? this
+        : parse(database, shardCount);
   }
 
   public boolean isOneShard() {

@@ -19,6 +19,4 @@ record OtherStatement(int parameterCount, List<String> labels, Consumer<@Nullabl
     // The types depend on the values, and every client reads them from each result.
     return labels.isEmpty() ? null : new LocalResult(labels).createLayout();
   }
-
-  
 }

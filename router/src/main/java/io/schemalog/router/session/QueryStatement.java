@@ -14,7 +14,13 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A prepared query, with the collation and the database that its session had at the prepare. */
-record QueryStatement(SessionContext context, PreparedQuery query, int textLength, Collation collation, Target defaultTarget) implements SessionHandler.Statement {
+record QueryStatement(
+    SessionContext context,
+    PreparedQuery query,
+    int textLength,
+    Collation collation,
+    Target defaultTarget)
+    implements SessionHandler.Statement {
   @Override
   public long estimateParsedBytes() {
     return (long) PlanCache.BYTES_PER_TEXT_BYTE * textLength;
@@ -38,8 +44,9 @@ record QueryStatement(SessionContext context, PreparedQuery query, int textLengt
     ResultLayout predicted = null;
     Target target = defaultTarget.resolve(query.databaseName(), context.getShardCount());
     for (QueryPlan plan : context.getRouter().listPlans(bound, target)) {
-      ResultLayout layout = context.getLayout(plan);
-      if (layout.getNames().isEmpty() || (predicted != null && !predicted.getNames().equals(layout.getNames()))) {
+      ResultLayout layout = SessionContext.getLayout(plan);
+      if (layout.getNames().isEmpty()
+          || (predicted != null && !predicted.getNames().equals(layout.getNames()))) {
         return null;
       }
       predicted = layout;
@@ -50,7 +57,8 @@ record QueryStatement(SessionContext context, PreparedQuery query, int textLengt
   @Override
   public BitSet findUnsignedParameters() {
     BitSet parameters = new BitSet();
-    for (TableDefinition definition : context.getRouter().listDefinitions(query.tableName(), defaultTarget)) {
+    for (TableDefinition definition :
+        context.getRouter().listDefinitions(query.tableName(), defaultTarget)) {
       parameters.or(query.findUnsignedParameters(definition));
     }
     return parameters;

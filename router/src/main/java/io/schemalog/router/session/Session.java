@@ -31,11 +31,9 @@ import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;
-import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.sql.query.StatementClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -94,18 +92,24 @@ final class Session implements SessionHandler {
 
   @Override
   public Statement prepare(byte[] sql, int offset, int length) {
-    
-return createStatement(QueryText.prepare(context, context.getParser(), sql, offset, length), sql, offset, length);
+
+    return createStatement(
+        QueryText.prepare(context, context.getParser(), sql, offset, length), sql, offset, length);
   }
 
-  private Statement createStatement(@Nullable PreparedQuery query, byte[] sql, int offset, int length) {
-    return query == null ? prepareOther(sql, offset, length) : new QueryStatement(context, query, length, state.getVariables().getCollation(), state.getTarget());
+  private Statement createStatement(
+      @Nullable PreparedQuery query, byte[] sql, int offset, int length) {
+    return query == null
+        ? prepareOther(sql, offset, length)
+        : new QueryStatement(
+            context, query, length, state.getVariables().getCollation(), state.getTarget());
   }
 
   @Override
   public void execute(Statement statement, @Nullable Object[] arguments) {
     if (statement instanceof QueryStatement prepared) {
-      executeQuery(prepared.query().bind(arguments, prepared.collation()), prepared.defaultTarget());
+      executeQuery(
+          prepared.query().bind(arguments, prepared.collation()), prepared.defaultTarget());
     } else {
       ((OtherStatement) statement).action().accept(arguments);
     }
@@ -117,12 +121,10 @@ return createStatement(QueryText.prepare(context, context.getParser(), sql, offs
       listener.accept(prepare(sql, offset, length));
       return;
     }
-    
+
     backgroundParser.<@Nullable PreparedQuery>parseText(
         parser -> QueryText.prepare(context, parser, sql, offset, length),
-        query ->
-            listener.accept(
-                createStatement(query, sql, offset, length)));
+        query -> listener.accept(createStatement(query, sql, offset, length)));
   }
 
   @Override
@@ -226,7 +228,7 @@ return createStatement(QueryText.prepare(context, context.getParser(), sql, offs
     state.onQueryFinished();
     switch (outcome) {
       case Outcome.Rows rows ->
-          sendRows(context.getLayout(rows.plan()), query, rows.rowCount(), rows.rows());
+          sendRows(SessionContext.getLayout(rows.plan()), query, rows.rowCount(), rows.rows());
       case Outcome.MergedRows(MergedResult merged) ->
           sendRows(
               SessionContext.createLayout(merged.columns(), _ -> false),

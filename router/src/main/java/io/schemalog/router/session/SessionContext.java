@@ -14,7 +14,6 @@ import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.usage.UsageRecorder;
-import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.QueryParser;
 import io.schemalog.sql.query.QueryPlan;
@@ -22,8 +21,6 @@ import io.schemalog.sql.query.ResultColumn;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +32,6 @@ public final class SessionContext {
   private final SchemaChangeService schemaChanges;
   private final MetadataService metadata;
   private final UsageRecorder usage;
-
-  /** Weak keys, so that the plan cache's bound holds here too. */
-  private final Map<QueryPlan, ResultLayout> layouts = new WeakHashMap<>();
 
   /** Pooled connections prepare the same statements; one copy of each stays in the CPU's caches. */
   private final Cache<String, PreparedQuery> preparedQueries =
@@ -99,18 +93,15 @@ public final class SessionContext {
     return router.getContext().settings().shardCount();
   }
 
-  ResultLayout getLayout(QueryPlan plan) {
-    ResultLayout layout = layouts.get(plan);
-    if (layout == null) {
+  static ResultLayout getLayout(QueryPlan plan) {
+    return plan.getDerivedLayout(ResultLayout.class, SessionContext::createPlanLayout);
+  }
 
-      TableDefinition table = plan.definition();
-      layout =
-          createLayout(
-              plan.columns(),
-              column -> table.primaryKeyOrdinals().contains(table.findOrdinalById(column.id())));
-      layouts.put(plan, layout);
-    }
-    return layout;
+  private static ResultLayout createPlanLayout(QueryPlan plan) {
+    TableDefinition table = plan.definition();
+    return createLayout(
+        plan.columns(),
+        column -> table.primaryKeyOrdinals().contains(table.findOrdinalById(column.id())));
   }
 
   static ResultLayout createLayout(List<ResultColumn> columns, Predicate<Column> isPrimaryKey) {

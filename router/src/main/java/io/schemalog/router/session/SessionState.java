@@ -2,7 +2,6 @@ package io.schemalog.router.session;
 
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.wire.StatusFlag;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.Target;

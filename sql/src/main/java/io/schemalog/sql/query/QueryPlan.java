@@ -10,8 +10,13 @@ import io.schemalog.plan.Plan;
 import io.schemalog.plan.PlanCodec;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** A shape planned against one table definition. Immutable; compared by identity. */
+/**
+ * A shape planned against one table definition. Immutable but for one cached value; compared by
+ * identity.
+ */
 public final class QueryPlan {
   private final TableDefinition definition;
   private final byte[] encoded;
@@ -20,6 +25,9 @@ public final class QueryPlan {
   private final List<Column> readColumns;
   private final boolean isLocking;
   private final boolean isPointLookup;
+
+  /** What a wire protocol derives from the columns. Any thread may compute it. */
+  private @Nullable Object derivedLayout;
 
   QueryPlan(
       TableDefinition definition,
@@ -89,6 +97,18 @@ public final class QueryPlan {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns {@code factory}'s result, which must be immutable, and keeps it as long as this plan.
+   */
+  public <T> T getDerivedLayout(Class<T> type, Function<QueryPlan, T> factory) {
+    Object layout = derivedLayout;
+    if (layout == null) {
+      layout = factory.apply(this);
+      derivedLayout = layout;
+    }
+    return type.cast(layout);
   }
 
   /** Returns the table's columns that any part of the statement reads. */
