@@ -26,6 +26,7 @@ import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.usage.RouterUsage;
+import io.schemalog.router.usage.UsageRecorder;
 import io.schemalog.router.web.ShardMonitor;
 import io.schemalog.router.web.StatusPage;
 import io.schemalog.sql.query.PlanCache;
@@ -76,7 +77,10 @@ final class Router {
     ShardMonitor shardMonitor = new ShardMonitor(tracker.view(), InstantSource.system());
     tracker.start();
     RouterUsage usage =
-        new RouterUsage(Runtime.getRuntime().maxMemory(), getQueryThreadCount(config));
+        new RouterUsage(
+            directory.getDataDirectory(name).resolve("usage"),
+            Runtime.getRuntime().maxMemory(),
+            getQueryThreadCount(config));
     RolloutService rollouts = new RolloutService(controlLoop, name, tracker.view(), usage);
 
     PlanCache plans = new PlanCache();
@@ -117,8 +121,7 @@ final class Router {
       warmUpLoops.add(
           new ClientAcceptor.QueryLoop(
               loop.getThread(),
-              new SessionContext(
-                  router, rollouts, metadata, new RouterUsage(0, 1).createRecorder(loop))));
+              new SessionContext(router, rollouts, metadata, new UsageRecorder(0, 0))));
     }
     loadParser(plans);
     ViewHealth health = new ViewHealth(tracker.view());
@@ -134,7 +137,13 @@ final class Router {
                 .findProblem()
                 .or(() -> warmUp.isDone() ? Optional.empty() : Optional.of("warming up"));
     ClientAcceptor acceptor = ClientAcceptor.listen(address.resolve(), mysql, queryLoops);
-    Runtime.getRuntime().addShutdownHook(new Thread(acceptor::drainConnections, "shutdown"));
+    usage.startSaving();
+    Runnable shutdown =
+        () -> {
+          acceptor.drainConnections();
+          usage.close();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
 
     MetricRegistry registry = new MetricRegistry();
     ProcessMetrics.register(registry, traffic);

@@ -78,7 +78,8 @@ final class StandInBackend implements ShardBackend {
   @Override
   public void setLeaderTerm(@Nullable PrimaryTerm term) {
     queries.setPrimaryTerm(term);
-    changer = term == null ? null : new SchemaChanger(context, term);
+    changer =
+        term == null ? null : new SchemaChanger(context, term, queries::abortLosingTransactions);
   }
 
   @Override

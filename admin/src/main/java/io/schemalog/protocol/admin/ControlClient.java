@@ -2,6 +2,8 @@ package io.schemalog.protocol.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
@@ -118,10 +120,24 @@ public final class ControlClient {
   }
 
   private ControlResponse call(NodeName server, ControlRequest request, Duration timeout) {
+    if (needsRevision1(request) && Futures.await(rpc.getPeerRevision(server, timeout)) == 0) {
+      if (call(server, new ControlRequest.DescribeTables(List.of()), timeout)
+          instanceof ControlResponse.NotPrimary redirect) {
+        return redirect;
+      }
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED, server + " runs release 0.3.0, which cannot make this check");
+    }
     ControlResponse response = Futures.await(rpc.call(server, request, timeout));
     if (response instanceof ControlResponse.Failed failed) {
       throw failed.error();
     }
     return response;
+  }
+
+  /** Under {@code requiresExactValues}, release 0.3.0 refuses only to round a value. */
+  private static boolean needsRevision1(ControlRequest request) {
+    return request instanceof ControlRequest.ApplySchemaChanges batch
+        && batch.requiresExactValues();
   }
 }

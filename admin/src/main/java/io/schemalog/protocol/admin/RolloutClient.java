@@ -78,6 +78,14 @@ public final class RolloutClient {
     }
   }
 
+  /** Throws a {@link RolloutException} if commands go through a router of release 0.3.0. */
+  public void requireCurrentRouter(String feature) {
+    NodeName router = getRouter();
+    if (Futures.await(rpc.getPeerRevision(router, STATUS_TIMEOUT)) == 0) {
+      throw new RolloutException(feature + " needs " + router + " to run release 0.4.0 or later");
+    }
+  }
+
   /** Starts {@code script} with no canary. */
   public Rollout startRollout(String script, Duration duration, boolean allowBreaking) {
     return sendCommand(new RouterRequest.StartRollout(script, duration, 0, allowBreaking, false))

@@ -21,4 +21,8 @@ public final class RolloutException extends RuntimeException {
   public List<UsageSubject> getAffected() {
     return affected;
   }
+
+  public static RolloutException createUnknown(String id) {
+    return new RolloutException("there is no rollout '" + id + "'; see 'rollout list'");
+  }
 }

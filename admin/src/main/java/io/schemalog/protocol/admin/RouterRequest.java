@@ -201,7 +201,7 @@ public sealed interface RouterRequest {
   /**
    * Cancels the rollout, and gets a new one that undoes what it has saved.
    *
-   * @param allowBreaking whether restoring a column's type may round its values
+   * @param allowBreaking whether it may discard or round stored values
    */
   record RevertRollout(String id, Duration duration, boolean allowBreaking)
       implements RouterRequest {

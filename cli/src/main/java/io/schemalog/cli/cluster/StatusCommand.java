@@ -6,6 +6,7 @@ import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.JsonOutput;
 import io.schemalog.cli.ReaderOutput;
 import io.schemalog.cli.TextTable;
+import io.schemalog.cli.schema.RolloutOutput;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
@@ -17,13 +18,17 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.router.rollout.RolloutReport;
+import io.schemalog.router.rollout.RolloutReporter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,6 +41,7 @@ import picocli.CommandLine.Mixin;
     footer = "%nExample:%n  schemalog status --json")
 public final class StatusCommand implements Runnable {
   private static final int MAX_TABLES_SHOWN = 20;
+  private static final int ROLLOUT_TIMEOUT_SECONDS = 5;
 
   @Mixin private ClusterOption cluster = new ClusterOption();
   @Mixin private JsonOutput json = new JsonOutput();
@@ -56,16 +62,37 @@ public final class StatusCommand implements Runnable {
               () -> ReaderSurvey.collect(control, config), Thread::startVirtualThread);
       ClusterSurvey survey = ClusterSurvey.collect(control, config);
       ReaderSurvey readers = Futures.await(readerSurvey);
+      List<RolloutReport> rollouts = listOpenRollouts(control, survey);
       ObjectNode status = describeCluster(loop.getDirectory(), Futures.await(routers), survey);
       if (json.isEnabled()) {
         status.set("readers", ReaderOutput.toJson(readers));
+        status.set("open_rollouts", RolloutOutput.toJson(rollouts));
         System.out.println(status);
       } else {
         printNodes(status);
         printReaders(readers);
+        RolloutOutput.printOpenRollouts(rollouts);
         printDifferences(survey);
       }
     }
+  }
+
+  /** Returns none unless shard 0, which stores them, has a primary that answers. */
+  private static List<RolloutReport> listOpenRollouts(ControlClient control, ClusterSurvey survey) {
+    boolean hasPrimary =
+        NodeName.serversOf(0).stream()
+            .map(survey.statuses()::get)
+            .anyMatch(status -> status != null && status.role() == ServerRole.PRIMARY);
+    return !hasPrimary
+        ? List.of()
+        : Futures.await(
+            CompletableFuture.supplyAsync(
+                    () ->
+                        RolloutReporter.listReports(control).stream()
+                            .filter(RolloutReport::needsAttention)
+                            .toList(),
+                    Thread::startVirtualThread)
+                .completeOnTimeout(List.of(), ROLLOUT_TIMEOUT_SECONDS, TimeUnit.SECONDS));
   }
 
   private static ObjectNode describeCluster(

@@ -3,21 +3,17 @@ package io.schemalog.cli.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.JsonOutput;
-import io.schemalog.cli.ProgressReporter;
-import io.schemalog.protocol.admin.Rollout;
-import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.RolloutException;
-import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
-import io.schemalog.protocol.admin.RouterResponse;
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.router.rollout.RolloutReport;
+import io.schemalog.router.rollout.RolloutReporter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -67,6 +63,37 @@ public final class RolloutCommand {
     private boolean enabled;
   }
 
+  /** The options that check a change against the recorded uses of what it removes. */
+  static final class EvidenceOptions {
+    @Option(
+        names = "--dry-run",
+        description =
+            "Only runs the checks, and shows who uses what is dropped, renamed or narrowed.")
+    private boolean dryRun;
+
+    @Option(
+        names = "--require-unused-for",
+        paramLabel = "DURATION",
+        description = "Refuses unless the routers' records show no use of that for this long.")
+    private @Nullable Duration unusedFor;
+
+    private RolloutLauncher.Preview preview(RolloutLauncher launcher, RouterRequest request) {
+      return launcher.preview(request, unusedFor, dryRun ? System.out : System.err);
+    }
+
+    /** Sends the request that {@code requests} gives for a dry run, for a real one, or both. */
+    private int launch(
+        RolloutLauncher launcher, WaitOption wait, Function<Boolean, RouterRequest> requests) {
+      if (dryRun || unusedFor != null) {
+        RolloutLauncher.Preview preview = preview(launcher, requests.apply(true));
+        if (dryRun) {
+          return preview.printNotes();
+        }
+      }
+      return launcher.launch(requests.apply(false), wait.enabled);
+    }
+  }
+
   @Command(
       name = "start",
       description = "Checks a change on every shard, starts it and prints its id.",
@@ -89,7 +116,7 @@ public final class RolloutCommand {
       @Option(
               names = "--allow-breaking",
               description =
-                  "Allows drops, truncation, renames, reordering, narrowing and new required columns.")
+                  "Allows drops, truncation, renames, reordering, narrowing, new required columns, changed defaults and lost unique keys.")
           boolean allowBreaking,
       @Option(
               names = "--keep-old-names",
@@ -102,11 +129,7 @@ public final class RolloutCommand {
               paramLabel = "LIST",
               description = "Shards to change, such as 0,4-7 (default: all).")
           @Nullable String shardList,
-      @Option(
-              names = "--dry-run",
-              description =
-                  "Only runs the check, and shows who uses what the change drops, renames or narrows.")
-          boolean dryRun,
+      @Mixin EvidenceOptions evidence,
       @Mixin WaitOption wait) {
     if ((sql == null) == (file == null)) {
       throw new IllegalArgumentException("pass either --sql or --file");
@@ -117,19 +140,22 @@ public final class RolloutCommand {
     String script = sql != null ? sql : readScript(requireNonNull(file));
     List<Integer> shards =
         shardList == null ? List.of() : ShardRanges.parse(shardList).stream().distinct().toList();
-    return launch(
-        cluster,
-        wait,
-        config ->
-            new RouterRequest.StartRollout(
-                script,
-                getDuration(duration, shards.isEmpty() ? config.shardCount() : shards.size()),
-                pauseAfter,
-                allowBreaking,
-                dryRun,
-                keepOldNames,
-                maxReplicaLag,
-                shards));
+    try (RolloutLauncher launcher = new RolloutLauncher(cluster)) {
+      return evidence.launch(
+          launcher,
+          wait,
+          dryRun ->
+              new RouterRequest.StartRollout(
+                  script,
+                  getDuration(
+                      duration, shards.isEmpty() ? launcher.getShardCount() : shards.size()),
+                  pauseAfter,
+                  allowBreaking,
+                  dryRun,
+                  keepOldNames,
+                  maxReplicaLag,
+                  shards));
+    }
   }
 
   @Command(
@@ -137,26 +163,28 @@ public final class RolloutCommand {
       description = "Lists the unfinished and the last 200 finished rollouts.",
       footer = "%nExample:%n  schemalog rollout list --json")
   void list(@Mixin ClusterOption cluster, @Mixin JsonOutput json) {
-    List<Rollout> rollouts = send(cluster, new RouterRequest.ListRollouts());
+    List<RolloutReport> reports = listReports(cluster);
     if (json.isEnabled()) {
-      ArrayNode array = JsonOutput.createObject().arrayNode();
-      rollouts.forEach(rollout -> array.add(RolloutOutput.toJson(rollout)));
-      System.out.println(array);
+      System.out.println(RolloutOutput.toJson(reports));
     } else {
-      RolloutOutput.printList(rollouts);
+      RolloutOutput.printList(reports);
     }
   }
 
   @Command(
       name = "show",
-      description = "Shows each shard as queued, pending, saved or failed.",
+      description = "Shows a rollout's state, its next steps and each shard.",
       footer = "%nExample:%n  schemalog rollout show r42")
   void show(@Mixin Target target, @Mixin JsonOutput json) {
-    Rollout rollout = send(target.cluster, new RouterRequest.GetRollout(target.id)).getFirst();
+    RolloutReport report =
+        listReports(target.cluster).stream()
+            .filter(candidate -> candidate.rollout().id().equals(target.id))
+            .findFirst()
+            .orElseThrow(() -> RolloutException.createUnknown(target.id));
     if (json.isEnabled()) {
-      System.out.println(RolloutOutput.toJson(rollout));
+      System.out.println(RolloutOutput.toJson(report));
     } else {
-      RolloutOutput.printShards(rollout);
+      RolloutOutput.printShards(report);
     }
   }
 
@@ -165,9 +193,7 @@ public final class RolloutCommand {
       description = "Returns once no further shard can save the change.",
       footer = "%nExample:%n  schemalog rollout pause r42")
   void pause(@Mixin Target target) {
-    System.out.println(
-        RolloutOutput.formatProgress(
-            send(target.cluster, new RouterRequest.PauseRollout(target.id)).getFirst()));
+    stopRollout(target.cluster, new RouterRequest.PauseRollout(target.id));
   }
 
   @Command(
@@ -185,10 +211,10 @@ public final class RolloutCommand {
       @Option(names = "--max-replica-lag", paramLabel = "DURATION", description = LAG_HELP)
           @Nullable Duration maxReplicaLag,
       @Mixin WaitOption wait) {
-    return launch(
-        target.cluster,
-        wait,
-        _ -> new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag));
+    try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
+      return launcher.launch(
+          new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag), wait.enabled);
+    }
   }
 
   @Command(
@@ -196,9 +222,7 @@ public final class RolloutCommand {
       description = "Stops a rollout for good. Shards that saved the change keep it.",
       footer = "%nExample:%n  schemalog rollout cancel r42")
   void cancel(@Mixin Target target) {
-    System.out.println(
-        RolloutOutput.formatProgress(
-            send(target.cluster, new RouterRequest.CancelRollout(target.id)).getFirst()));
+    stopRollout(target.cluster, new RouterRequest.CancelRollout(target.id));
   }
 
   @Command(
@@ -209,20 +233,23 @@ public final class RolloutCommand {
   int complete(
       @Mixin Target target,
       @Option(
-              names = "--dry-run",
-              description = "Only shows the names that would be removed, and who uses them.")
-          boolean dryRun,
-      @Mixin WaitOption wait) {
-    wait.enabled = true;
-    if (!dryRun) {
-      try (NettyEventLoop loop = target.cluster.startAdminLoop()) {
-        RouterResponse.Rollouts preview =
-            new RolloutClient(loop, loop.getDirectory().config())
-                .sendCommand(new RouterRequest.CompleteRollout(target.id, /* dryRun= */ true));
-        UsageReport.collectLines(loop, preview.affected()).forEach(System.err::println);
+              names = "--allow-breaking",
+              description = "Allows it while a named stream reader still takes the old names.")
+          boolean allowBreaking,
+      @Mixin EvidenceOptions evidence,
+      @Mixin WaitOption alwaysWaits) {
+    try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
+      RolloutLauncher.Preview preview =
+          evidence.preview(
+              launcher, new RouterRequest.CompleteRollout(target.id, /* dryRun= */ true));
+      if (!allowBreaking) {
+        preview.usage().requireNoReaderOfOldNames();
       }
+      return evidence.dryRun
+          ? preview.printNotes()
+          : launcher.launch(
+              new RouterRequest.CompleteRollout(target.id, /* dryRun= */ false), /* waits= */ true);
     }
-    return launch(target.cluster, wait, _ -> new RouterRequest.CompleteRollout(target.id, dryRun));
   }
 
   @Command(
@@ -238,21 +265,20 @@ public final class RolloutCommand {
               description = "The time over which the shards are spread (default: 0s, all at once).")
           Duration duration,
       @Option(
-              names = "--dry-run",
-              description = "Shows what would be undone, and what prevents it.")
-          boolean dryRun,
-      @Option(
               names = "--allow-breaking",
-              description = "Allows restoring a column's type to round its stored values.")
+              description = "Allows it to discard or round stored values.")
           boolean allowBreaking,
+      @Mixin EvidenceOptions evidence,
       @Mixin WaitOption wait) {
-    return launch(
-        target.cluster,
-        wait,
-        _ ->
-            dryRun
-                ? new RouterRequest.PreviewRevert(target.id, allowBreaking)
-                : new RouterRequest.RevertRollout(target.id, duration, allowBreaking));
+    try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
+      return evidence.launch(
+          launcher,
+          wait,
+          dryRun ->
+              dryRun
+                  ? new RouterRequest.PreviewRevert(target.id, allowBreaking)
+                  : new RouterRequest.RevertRollout(target.id, duration, allowBreaking));
+    }
   }
 
   private static Duration getDuration(@Nullable Duration given, int shardCount) {
@@ -277,49 +303,16 @@ public final class RolloutCommand {
     }
   }
 
-  private static List<Rollout> send(ClusterOption cluster, RouterRequest request) {
+  private static List<RolloutReport> listReports(ClusterOption cluster) {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      return new RolloutClient(loop, loop.getDirectory().config()).sendCommand(request).rollouts();
+      return RolloutReporter.listReports(new ControlClient(loop));
     }
   }
 
-  /** Sends a command that sets a rollout going, and prints the rollout's id. */
-  private static int launch(
-      ClusterOption cluster, WaitOption wait, Function<ClusterConfig, RouterRequest> request) {
-    try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      ClusterConfig config = loop.getDirectory().config();
-      RolloutClient client = new RolloutClient(loop, config);
-      RouterResponse.Rollouts response;
-      try {
-        response = client.sendCommand(request.apply(config));
-      } catch (RolloutException e) {
-        UsageReport.collectLines(loop, e.getAffected()).forEach(System.out::println);
-        throw e;
-      }
-      UsageReport.collectLines(loop, response.affected()).forEach(System.out::println);
-      if (response.rollouts().isEmpty()) {
-        response.notes().forEach(System.out::println);
-        return ExitStatus.SUCCESS;
-      }
-      response.notes().forEach(System.err::println);
-      String id = response.rollouts().getFirst().id();
-      System.out.println(id);
-      if (!wait.enabled) {
-        return ExitStatus.SUCCESS;
-      }
-      ProgressReporter progress = new ProgressReporter();
-      Rollout last =
-          client.waitForRollout(
-              id,
-              rollout -> {
-                if (rollout.status().needsDriver()) {
-                  progress.report(RolloutOutput.formatProgress(rollout));
-                }
-              });
-      System.err.println(RolloutOutput.formatProgress(last));
-      return last.status() == RolloutStatus.DONE || last.status() == RolloutStatus.PAUSED
-          ? ExitStatus.SUCCESS
-          : ExitStatus.FAILURE;
+  private static void stopRollout(ClusterOption cluster, RouterRequest request) {
+    try (RolloutLauncher launcher = new RolloutLauncher(cluster)) {
+      System.out.println(
+          RolloutOutput.formatProgress(launcher.send(request).rollouts().getFirst()));
     }
   }
 }

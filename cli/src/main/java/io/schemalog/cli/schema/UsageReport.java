@@ -6,14 +6,19 @@ import io.schemalog.protocol.admin.ClientUsage;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,12 +38,17 @@ final class UsageReport {
   private final Map<NodeName, Long> completeSinceMillis = new TreeMap<>();
   private final Set<NodeName> silentRouters = new TreeSet<>();
 
+  private final Set<String> readersOfOldNames = new TreeSet<>();
+
+  /** When each subject that has been used was last used. */
+  private final Map<String, Long> lastUsedMillis = new LinkedHashMap<>();
+
   private UsageReport() {}
 
-  /** Asks every router and server, and returns the report's lines. */
-  static List<String> collectLines(NettyEventLoop loop, List<UsageSubject> subjects) {
+  /** Asks every router and server. */
+  static UsageReport collect(NettyEventLoop loop, List<UsageSubject> subjects) {
     if (subjects.isEmpty()) {
-      return List.of();
+      return new UsageReport();
     }
     ClusterConfig config = loop.getDirectory().config();
     RolloutClient client = new RolloutClient(loop, config);
@@ -67,7 +77,43 @@ final class UsageReport {
         .distinct()
         .forEach(table -> report.addReaders(table, readers));
     report.addUnknowns(readers);
-    return report.lines;
+    return report;
+  }
+
+  List<String> getLines() {
+    return lines;
+  }
+
+  /** Throws unless every router has recorded all of the last {@code period}, and no use in it. */
+  void requireUnusedFor(Duration period) {
+    long sinceMillis = System.currentTimeMillis() - period.toMillis();
+    List<String> reasons = new ArrayList<>();
+    lastUsedMillis.forEach((subject, millis) -> {
+      if (millis >= sinceMillis) {
+        reasons.add(subject + " was used at " + Times.format(millis));
+      }
+    });
+    completeSinceMillis.forEach((router, millis) -> {
+      if (millis > sinceMillis) {
+        reasons.add(router + " has complete records only since " + Times.format(millis));
+      }
+    });
+    silentRouters.forEach(router -> reasons.add(router + " does not answer"));
+    if (!reasons.isEmpty()) {
+      throw new RolloutException(
+          "--require-unused-for %s is not met, and nothing was changed:\n  %s"
+              .formatted(Durations.format(period), String.join("\n  ", reasons)));
+    }
+  }
+
+  /** Throws if a named reader of one of the tables would see a column's name change. */
+  void requireNoReaderOfOldNames() {
+    if (!readersOfOldNames.isEmpty()) {
+      throw new RolloutException(
+          "these stream readers still take the old names: "
+              + String.join(", ", readersOfOldNames)
+              + "; restart each with --new-names, remove it with 'reader forget', or pass --allow-breaking");
+    }
   }
 
   private void addSubject(UsageSubject subject, List<ClientUsage> usages) {
@@ -75,6 +121,7 @@ final class UsageReport {
         subject.column() == null
             ? "table " + subject.table()
             : "column " + subject.table() + "." + subject.column();
+    usages.stream().findFirst().ifPresent(latest -> lastUsedMillis.put(name, latest.timeMillis()));
     lines.add(
         name
             + ": last used "
@@ -102,7 +149,12 @@ final class UsageReport {
     List<ReaderSurvey.Reader> readers =
         survey.readers().stream().filter(reader -> reader.readsTable(table)).toList();
     lines.add("readers of " + table + ":" + (readers.isEmpty() ? " none known" : ""));
-    readers.forEach(reader -> lines.add("  " + ReaderOutput.formatReader(reader)));
+    for (ReaderSurvey.Reader reader : readers) {
+      lines.add("  " + ReaderOutput.formatReader(reader));
+      if (reader.takesOldNames(table) && !reader.name().equals(ReaderRecord.DEFAULT_NAME)) {
+        readersOfOldNames.add(reader.name());
+      }
+    }
   }
 
   private void addUnknowns(ReaderSurvey readers) {

@@ -98,6 +98,7 @@ public sealed interface ControlRequest {
    * @param epoch compared with the fence of each change's rollout; ignored outside a rollout
    * @param validateOnly logs nothing: a change that would be saved gets {@link
    *     ChangeOutcome.NoEffect}
+   * @param requiresExactValues rejects a change that would discard or round a stored value
    * @param encodedChanges encoded, so that the server can decode a large batch in slices
    */
   record ApplySchemaChanges(

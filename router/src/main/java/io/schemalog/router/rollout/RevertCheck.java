@@ -1,12 +1,16 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.sql.ddl.BreakingChanges;
+import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.Revert;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,13 +31,16 @@ final class RevertCheck {
   private final Map<String, BitSet> shardsByConflict = new LinkedHashMap<>();
   private final Set<String> notes = new LinkedHashSet<>();
 
+  private final Set<UsageSubject> affected = new LinkedHashSet<>();
+
   private RevertCheck() {}
 
   /**
    * Checks the shards of {@code rollout} other than {@code revertedShards}.
    *
    * @param predatesArchive whether the rollout started when pruning still discarded its changes
-   * @param allowBreaking whether stored values may be rounded, so that the rows need no check
+   * @param allowBreaking whether stored values may be discarded or rounded, so that the rows need
+   *     no check
    */
   static RevertCheck run(
       RolloutContext context,
@@ -65,6 +72,7 @@ final class RevertCheck {
                 Revert revert =
                     ShardRevert.planRevert(context, rollout.id(), history, ColumnAlignment.NONE);
                 check.addShard(shard, revert);
+                check.addAffected(revert, history.current().tables());
                 if (!allowBreaking) {
                   check.addShard(
                       shard,
@@ -116,6 +124,22 @@ final class RevertCheck {
       }
     }
     return false;
+  }
+
+  /** Returns the tables and columns that the revert drops, renames or narrows. */
+  List<UsageSubject> listAffected() {
+    return List.copyOf(affected);
+  }
+
+  private synchronized void addAffected(Revert revert, Map<String, TableVersion> tables) {
+    InMemorySchema schema = new InMemorySchema(tables);
+    for (Revert.Change change : revert.changes()) {
+      BreakingChanges.forEachAffected(
+          schema.getTables(),
+          change.tables(),
+          (table, column) -> affected.add(new UsageSubject(table, column)));
+      schema.applyChanges(change.tables());
+    }
   }
 
   private synchronized void addShard(int shard, Revert revert) {

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The aliases that a rollout adds to every shard before its statements run or, for {@code rollout
@@ -83,7 +85,16 @@ record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
         new RolloutAliases(List.copyOf(renames), true), List.copyOf(unrenamedShards));
   }
 
-  static Map<String, TableVersion> fetchAliasedTables(PrimaryCaller control, int shard) {
+  /** Returns the rollouts that have an alias. All shards get and lose one together. */
+  static Set<String> listOwners(PrimaryCaller control) {
+    return fetchAliasedTables(control, 0).values().stream()
+        .flatMap(version -> version.definition().columns().stream())
+        .flatMap(column -> Stream.ofNullable(column.alias()))
+        .map(ColumnAlias::rolloutId)
+        .collect(Collectors.toSet());
+  }
+
+  private static Map<String, TableVersion> fetchAliasedTables(PrimaryCaller control, int shard) {
     return control
         .callPrimary(
             shard, new ControlRequest.DescribeAliasedTables(), ControlResponse.Tables.class)

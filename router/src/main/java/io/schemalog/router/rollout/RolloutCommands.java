@@ -280,7 +280,7 @@ final class RolloutCommands {
     lines.addAll(check.listConflicts().isEmpty() ? listRevertNotes(id, check) : check.listNotes());
     requireNoConflicts(rollout, check, lines);
     lines.add("nothing was changed");
-    return new RouterResponse.Rollouts(List.of(), lines);
+    return new RouterResponse.Rollouts(List.of(), lines, check.listAffected());
   }
 
   private RolloutPlan loadRevertiblePlan(String id) {

@@ -19,6 +19,7 @@ import io.schemalog.tracker.ClusterView;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -98,9 +99,13 @@ public final class RolloutService implements SchemaChangeService {
     controller.startWatchingLeases();
   }
 
-  /** Returns the unfinished and the recent rollouts, oldest first. Blocks. */
-  public List<TimedRollout> listRollouts() {
-    return store.listTimed();
+  /**
+   * Returns the unfinished and the recent rollouts, oldest first. Blocks.
+   *
+   * @param aliasRolloutIds the rollouts whose aliases still exist
+   */
+  public List<RolloutReport> listReports(Set<String> aliasRolloutIds) {
+    return RolloutReporter.listReports(store, aliasRolloutIds);
   }
 
   /** Throws a {@link RolloutException} if no rollout has this {@code id}. Blocks. */

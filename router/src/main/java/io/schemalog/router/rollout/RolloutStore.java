@@ -22,10 +22,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,18 +46,6 @@ final class RolloutStore {
   private static final String COUNTER_KEY = "rollout/counter";
   private static final String REQUESTS_KEY = "rollout/requests";
   private static final int RETAINED_REQUESTS = 200;
-
-  private enum Kind {
-    ACTIVE,
-    SPEC,
-    /** Written only in format 1, as SQL. It marks a rollout that started in that format. */
-    UNDO,
-    FLOORS,
-    /** The pace that a {@code resume} has set. */
-    PACE,
-    REVERTED,
-    STATE
-  }
 
   /** A rollout's state, with the version that the next write must name. */
   record Stored(Rollout rollout, long version) {}
@@ -91,8 +80,12 @@ final class RolloutStore {
       new SystemRecord(COUNTER_KEY, SystemRecord.ABSENT, encode(writer -> writer.writeVarLong(0)));
 
   RolloutStore(RolloutContext context) {
-    this.control = context.control();
-    this.creationLock = new Mutex(context.scheduler());
+    this(context.control(), context.scheduler());
+  }
+
+  RolloutStore(PrimaryCaller control, Scheduler scheduler) {
+    this.control = control;
+    this.creationLock = new Mutex(scheduler);
   }
 
   /**
@@ -117,13 +110,14 @@ final class RolloutStore {
         String id = "r" + number;
         Rollout rollout = factory.apply(id);
         List<RecordUpdate> updates = new ArrayList<>();
-        updates.add(createUpdate(Kind.SPEC, id, specValue));
-        updates.add(createUpdate(Kind.STATE, id, RolloutRecords.encodeState(rollout)));
-        updates.add(createUpdate(Kind.ACTIVE, id, queueValue));
+        updates.add(RecordKind.SPEC.createUpdate(id, specValue));
+        updates.add(RecordKind.STATE.createUpdate(id, RolloutRecords.encodeState(rollout)));
+        updates.add(RecordKind.ACTIVE.createUpdate(id, queueValue));
         if (revertedId != null) {
           requireNotReverted(revertedId);
           updates.add(
-              createUpdate(Kind.REVERTED, revertedId, encode(writer -> writer.writeString(id))));
+              RecordKind.REVERTED.createUpdate(
+                  revertedId, encode(writer -> writer.writeString(id))));
         }
         if (requestId != null) {
           List<CompletedRequest> requests = listCompletedRequests();
@@ -149,7 +143,7 @@ final class RolloutStore {
         }
         knownCounter = requireNonNull(((ControlResponse.RecordConflict) response).current());
         // A write that was resent after a failover conflicts with itself.
-        SystemRecord existing = findRecord(Kind.SPEC, id).orElse(null);
+        SystemRecord existing = findRecord(RecordKind.SPEC, id).orElse(null);
         if (existing != null && Arrays.equals(existing.value(), specValue)) {
           return new Creation(new Stored(rollout, existing.version()), false);
         }
@@ -182,7 +176,7 @@ final class RolloutStore {
         expected,
         rollout,
         rollout.status().isFinal()
-            ? List.of(createUpdate(Kind.ACTIVE, rollout.id(), null))
+            ? List.of(RecordKind.ACTIVE.createUpdate(rollout.id(), null))
             : List.of());
   }
 
@@ -191,17 +185,19 @@ final class RolloutStore {
     return update(
         expected,
         rollout,
-        List.of(createUpdate(Kind.FLOORS, rollout.id(), encode(check.alignment()::encode))));
+        List.of(RecordKind.FLOORS.createUpdate(rollout.id(), encode(check.alignment()::encode))));
   }
 
   /** Like {@link #update}, and replaces the pace. */
   Optional<Stored> updatePace(Stored expected, Rollout rollout, RolloutPace pace) {
     return update(
-        expected, rollout, List.of(createUpdate(Kind.PACE, rollout.id(), encode(pace::encode))));
+        expected,
+        rollout,
+        List.of(RecordKind.PACE.createUpdate(rollout.id(), encode(pace::encode))));
   }
 
   RolloutPace getPace(String id, RolloutSpec spec) {
-    return findRecord(Kind.PACE, id)
+    return findRecord(RecordKind.PACE, id)
         .map(record -> decode(record, RolloutPace::decode))
         .orElse(spec.pace());
   }
@@ -209,7 +205,7 @@ final class RolloutStore {
   private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> updates) {
     byte[] value = RolloutRecords.encodeState(rollout);
     ControlResponse response =
-        write(getKey(Kind.STATE, rollout.id()), expected.version(), value, updates);
+        write(RecordKind.STATE.getKey(rollout.id()), expected.version(), value, updates);
     if (response instanceof ControlResponse.RecordWritten written) {
       return Optional.of(new Stored(rollout, written.version()));
     }
@@ -248,29 +244,30 @@ final class RolloutStore {
   }
 
   Optional<Stored> find(String id) {
-    return findRecord(Kind.STATE, id)
+    return findRecord(RecordKind.STATE, id)
         .map(record -> new Stored(decode(record, Rollout::decode), record.version()));
   }
 
   Stored get(String id) {
-    return find(id).orElseThrow(() -> createUnknownError(id));
+    return find(id).orElseThrow(() -> RolloutException.createUnknown(id));
   }
 
   RolloutSpec getSpec(String id) {
-    return findSpec(id).orElseThrow(() -> createUnknownError(id));
+    return findSpec(id).orElseThrow(() -> RolloutException.createUnknown(id));
   }
 
   Optional<RolloutSpec> findSpec(String id) {
-    return findRecord(Kind.SPEC, id).map(record -> decodeVersioned(record, RolloutSpec::decode));
+    return findRecord(RecordKind.SPEC, id)
+        .map(record -> decodeVersioned(record, RolloutSpec::decode));
   }
 
   /** Returns the rollouts that are not final, in queue order. */
   List<QueueEntry> listQueue() {
-    return readRecords(getPrefix(Kind.ACTIVE)).stream()
+    return readRecords(RecordKind.ACTIVE.getPrefix()).stream()
         .sorted(Comparator.comparingLong(SystemRecord::version))
         .map(record ->
             new QueueEntry(
-                parseId(Kind.ACTIVE, record), decode(record, reader -> reader.readStrings())))
+                RecordKind.ACTIVE.parseId(record), decode(record, reader -> reader.readStrings())))
         .toList();
   }
 
@@ -280,7 +277,7 @@ final class RolloutStore {
   }
 
   List<TimedRollout> listTimed() {
-    return readRecords(getPrefix(Kind.STATE)).stream()
+    return readRecords(RecordKind.STATE.getPrefix()).stream()
         .map(RolloutRecords::decodeState)
         .sorted(
             Comparator.comparingLong(timed -> Long.parseLong(timed.rollout().id().substring(1))))
@@ -289,20 +286,29 @@ final class RolloutStore {
 
   /** Returns whether rollout {@code id} started when pruning still discarded its changes. */
   boolean predatesArchive(String id) {
-    return findRecord(Kind.UNDO, id).isPresent();
+    return findRecord(RecordKind.UNDO, id).isPresent();
   }
 
   ColumnAlignment getColumnAlignment(String id) {
-    return findRecord(Kind.FLOORS, id)
+    return findRecord(RecordKind.FLOORS, id)
         .map(record -> decode(record, ColumnAlignment::decode))
         .orElse(ColumnAlignment.NONE);
   }
 
   /** Returns the latest revert of rollout {@code id}. */
   Optional<Rollout> findRevert(String id) {
-    return findRecord(Kind.REVERTED, id)
+    return findRecord(RecordKind.REVERTED, id)
         .flatMap(record -> find(decode(record, ByteReader::readString)))
         .map(Stored::rollout);
+  }
+
+  /** Returns the id of the latest revert of each rollout that has one. */
+  Map<String, String> mapRevertIds() {
+    return readRecords(RecordKind.REVERTED.getPrefix()).stream()
+        .collect(
+            Collectors.toMap(
+                record -> RecordKind.REVERTED.parseId(record),
+                record -> decode(record, ByteReader::readString)));
   }
 
   /** Throws a {@link RolloutException} if rollout {@code id} has a revert that was not given up. */
@@ -317,13 +323,13 @@ final class RolloutStore {
 
   /** Deletes a final rollout. */
   void delete(String id) {
-    findRecord(Kind.STATE, id).ifPresent(state -> deleteAll(List.of(state)));
+    findRecord(RecordKind.STATE, id).ifPresent(state -> deleteAll(List.of(state)));
   }
 
   /** Deletes the final rollouts other than those that finished last. */
   void deleteOldRollouts() {
     deleteAll(
-        readRecords(getPrefix(Kind.STATE)).stream()
+        readRecords(RecordKind.STATE.getPrefix()).stream()
             .filter(state -> decode(state, Rollout::decode).status().isFinal())
             .sorted(Comparator.comparingLong(SystemRecord::version).reversed())
             .skip(RETAINED_FINAL_ROLLOUTS)
@@ -339,8 +345,8 @@ final class RolloutStore {
           null,
           states.stream()
               .flatMap(state ->
-                  Stream.of(Kind.values())
-                      .map(kind -> createUpdate(kind, parseId(Kind.STATE, state), null)))
+                  Stream.of(RecordKind.values())
+                      .map(kind -> kind.createUpdate(RecordKind.STATE.parseId(state), null)))
               .toList());
     }
   }
@@ -353,16 +359,8 @@ final class RolloutStore {
             new ControlRequest.WriteRecord(key, expectedVersion, value), updates));
   }
 
-  private static RecordUpdate createUpdate(Kind kind, String id, byte @Nullable [] value) {
-    return new RecordUpdate(getKey(kind, id), value);
-  }
-
-  private static String parseId(Kind kind, SystemRecord record) {
-    return record.key().substring(getPrefix(kind).length(), record.key().length() - 1);
-  }
-
-  private Optional<SystemRecord> findRecord(Kind kind, String id) {
-    return findRecord(getKey(kind, id));
+  private Optional<SystemRecord> findRecord(RecordKind kind, String id) {
+    return findRecord(kind.getKey(id));
   }
 
   private Optional<SystemRecord> findRecord(String key) {
@@ -374,18 +372,5 @@ final class RolloutStore {
         .callPrimary(
             SHARD, new ControlRequest.ReadRecords(keyPrefix), ControlResponse.Records.class)
         .records();
-  }
-
-  private static String getPrefix(Kind kind) {
-    return "rollout/" + kind.name().toLowerCase(Locale.ROOT) + "/";
-  }
-
-  /** The final slash keeps the key of r1 from being a prefix of the key of r10. */
-  private static String getKey(Kind kind, String id) {
-    return getPrefix(kind) + id + "/";
-  }
-
-  private static RolloutException createUnknownError(String id) {
-    return new RolloutException("there is no rollout '" + id + "'; see 'rollout list'");
   }
 }

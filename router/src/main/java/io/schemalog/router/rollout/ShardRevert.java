@@ -1,16 +1,12 @@
 package io.schemalog.router.rollout;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.identity.ColumnAlignment;
-import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -21,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +33,7 @@ final class ShardRevert implements ShardTask {
   private final String rolloutId;
   private final long epoch;
   private final boolean allowBreaking;
+  private Map<String, TableVersion> plannedTables = Map.of();
   private int savedCount;
   private @Nullable LogPosition finalPosition;
 
@@ -81,33 +79,45 @@ final class ShardRevert implements ShardTask {
   /** Returns why a stored value of the shard would not survive {@code revert}, if one would not. */
   static List<String> listValueConflicts(
       RolloutContext context, int shard, Revert revert, Map<String, TableVersion> tables) {
+    List<Revert.Change> lossy =
+        revert.changes().stream()
+            .filter(change -> DataLoss.isPossible(tables, change.tables()))
+            .toList();
     List<String> conflicts = new ArrayList<>();
-    for (Revert.Change change : revert.changes()) {
-      if (change.tables().stream().noneMatch(table -> convertsValues(table, tables))) {
-        continue;
+    try {
+      for (List<Revert.Change> batch : splitIntoBatches(lossy)) {
+        List<ChangeOutcome> outcomes =
+            ShardMigration.awaitValidation(
+                context,
+                shard,
+                new ControlRequest.ApplySchemaChanges(
+                    0,
+                    /* validateOnly= */ true,
+                    /* requiresExactValues= */ true,
+                    encodeChanges(batch, null)));
+        for (int index = 0; index < batch.size(); index++) {
+          if (outcomes.get(index) instanceof ChangeOutcome.Rejected rejected) {
+            String table = batch.get(index).tables().getFirst().name();
+            conflicts.add("table " + table + ": " + rejected.error().getMessage());
+          }
+        }
       }
-      byte[] encoded =
-          ControlRequest.ApplySchemaChanges.encodeChange(
-              new SchemaChange(change.changeId(), "", null, change.tables()));
-      ControlRequest.ApplySchemaChanges request =
-          new ControlRequest.ApplySchemaChanges(
-              0, /* validateOnly= */ true, /* requiresExactValues= */ true, List.of(encoded));
-      if (ShardMigration.awaitValidation(context, shard, request).getFirst()
-          instanceof ChangeOutcome.Rejected rejected) {
-        conflicts.add(
-            "table " + change.tables().getFirst().name() + ": " + rejected.error().getMessage());
-      }
+    } catch (SqlException e) {
+      conflicts.add("the rows cannot be checked without --allow-breaking: " + e.getMessage());
     }
     return conflicts;
   }
 
-  private static boolean convertsValues(TableChange change, Map<String, TableVersion> tables) {
-    return change instanceof TableChange.Alter alter
-        && RowConverter.between(
-                requireNonNull(tables.get(alter.sourceName())).definition(),
-                alter.definition(),
-                alter.fillValues())
-            .canFail();
+  private static List<List<Revert.Change>> splitIntoBatches(List<Revert.Change> changes) {
+    return changes.stream().gather(Gatherers.windowFixed(MAX_BATCH_CHANGES)).toList();
+  }
+
+  private static List<byte[]> encodeChanges(
+      List<Revert.Change> changes, @Nullable String rolloutId) {
+    return changes.stream()
+        .map(change -> change.toSchemaChange(rolloutId))
+        .map(ControlRequest.ApplySchemaChanges::encodeChange)
+        .toList();
   }
 
   @Override
@@ -156,6 +166,7 @@ final class ShardRevert implements ShardTask {
     List<SavedChange> saved =
         history.changes().stream().filter(change -> rolloutId.equals(change.rolloutId())).toList();
     savedCount = saved.size();
+    plannedTables = history.current().tables();
     if (revert.changes().isEmpty() && revert.conflicts().isEmpty()) {
       finalPosition = saved.isEmpty() ? history.current().position() : saved.getLast().position();
     }
@@ -164,16 +175,15 @@ final class ShardRevert implements ShardTask {
 
   /** Returns early if a change is not saved. One that overtakes a change that it needs is stale. */
   private void sendChanges(List<Revert.Change> changes) {
-    for (int start = 0; start < changes.size(); start += MAX_BATCH_CHANGES) {
+    for (List<Revert.Change> batch : splitIntoBatches(changes)) {
       ControlRequest request =
           new ControlRequest.ApplySchemaChanges(
               epoch,
               /* validateOnly= */ false,
-              /* requiresExactValues= */ !allowBreaking,
-              changes.subList(start, Math.min(changes.size(), start + MAX_BATCH_CHANGES)).stream()
-                  .map(change -> change.toSchemaChange(rolloutId))
-                  .map(ControlRequest.ApplySchemaChanges::encodeChange)
-                  .toList());
+              /* requiresExactValues= */ !allowBreaking
+                  && batch.stream()
+                      .anyMatch(change -> DataLoss.isPossible(plannedTables, change.tables())),
+              encodeChanges(batch, rolloutId));
       List<ChangeOutcome> outcomes =
           context
               .control()
@@ -181,7 +191,12 @@ final class ShardRevert implements ShardTask {
               .outcomes();
       for (ChangeOutcome outcome : outcomes) {
         if (outcome instanceof ChangeOutcome.Rejected rejected) {
-          throw rejected.error();
+          throw allowBreaking || rejected.error().error() != SqlError.ROLLOUT_STOPPED
+              ? rejected.error()
+              : new SqlException(
+                  SqlError.ROLLOUT_STOPPED,
+                  "%s: cancel %s, then revert %s with that option"
+                      .formatted(rejected.error().getMessage(), rolloutId, revertedId));
         }
         if (outcome instanceof ChangeOutcome.Fenced) {
           throw new SupersededException(rolloutId);

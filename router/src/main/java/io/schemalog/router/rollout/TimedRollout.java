@@ -9,4 +9,4 @@ import org.jspecify.annotations.Nullable;
  * @param updatedMillis for a rollout that needs no driver, when it stopped; null if a release
  *     before 0.3.0 stored it
  */
-public record TimedRollout(Rollout rollout, @Nullable Long updatedMillis) {}
+record TimedRollout(Rollout rollout, @Nullable Long updatedMillis) {}

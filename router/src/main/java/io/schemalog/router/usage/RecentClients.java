@@ -1,7 +1,10 @@
 package io.schemalog.router.usage;
 
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.admin.ClientUsage;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** The clients that used something most recently, each with the time of its last use. */
 final class RecentClients {
@@ -51,6 +54,23 @@ final class RecentClients {
   void releaseLabels(UsageMemory memory) {
     for (int index = 0; index < clientCount; index++) {
       memory.releaseLabel(clients[index]);
+    }
+  }
+
+  void encode(ByteWriter writer, ToIntFunction<ClientLabel> labelOrdinals) {
+    writer.writeVarLong(displacedMillis);
+    writer.writeVarInt(clientCount);
+    for (int index = 0; index < clientCount; index++) {
+      writer.writeVarInt(labelOrdinals.applyAsInt(clients[index]));
+      writer.writeVarLong(timesMillis[index]);
+    }
+  }
+
+  /** Adds the uses that {@link #encode} wrote. */
+  void merge(ByteReader reader, List<ClientLabel> labels, UsageMemory memory) {
+    displacedMillis = Math.max(displacedMillis, reader.readVarLong());
+    for (int count = reader.readLength(); count > 0; count--) {
+      recordUse(labels.get(reader.readVarInt()), reader.readVarLong(), memory);
     }
   }
 

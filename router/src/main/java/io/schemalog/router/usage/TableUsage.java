@@ -1,5 +1,7 @@
 package io.schemalog.router.usage;
 
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.admin.ClientUsage;
 import io.schemalog.sql.query.ColumnReferences;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +90,33 @@ final class TableUsage {
     return usages;
   }
 
+  void encode(ByteWriter writer, ToIntFunction<ClientLabel> labelOrdinals) {
+    writer.writeVarLong(lastUsedMillis);
+    writer.writeVarInt(columnSets.length);
+    for (int index = 0; index < columnSets.length; index++) {
+      writer.writeStrings(List.copyOf(columnSets[index].names()));
+      writer.writeBoolean(columnSets[index].includesAll());
+      clientsBySet[index].encode(writer, labelOrdinals);
+    }
+    writer.writeVarInt(evictedByColumn.size());
+    evictedByColumn.forEach((key, clients) -> {
+      writer.writeString(key);
+      clients.encode(writer, labelOrdinals);
+    });
+  }
+
+  /** Adds the uses that {@link #encode} wrote. */
+  void merge(ByteReader reader, List<ClientLabel> labels) {
+    raiseLastUsed(reader.readVarLong());
+    for (int count = reader.readLength(); count > 0; count--) {
+      findOrAddClients(ColumnReferences.of(reader.readStrings(), reader.readBoolean()))
+          .merge(reader, labels, memory);
+    }
+    for (int count = reader.readLength(); count > 0; count--) {
+      findOrAddEvicted(reader.readString()).merge(reader, labels, memory);
+    }
+  }
+
   void releaseMemory() {
     for (RecentClients clients : clientsBySet) {
       clients.releaseLabels(memory);
@@ -112,26 +142,26 @@ final class TableUsage {
   }
 
   private void evictSet(ColumnReferences columns, RecentClients clients) {
-    if (evictedByColumn.isEmpty()) {
-      evictedByColumn = new HashMap<>();
-    }
-    columns.names().forEach(name -> mergeClients(clients, name));
-    mergeClients(clients, ANY_COLUMN);
+    columns.names().forEach(name -> clients.mergeInto(findOrAddEvicted(name), memory));
+    clients.mergeInto(findOrAddEvicted(ANY_COLUMN), memory);
     if (columns.includesAll()) {
-      mergeClients(clients, ALL_COLUMNS);
+      clients.mergeInto(findOrAddEvicted(ALL_COLUMNS), memory);
     }
     clients.releaseLabels(memory);
     addBytes(-estimateBytes(columns));
   }
 
-  private void mergeClients(RecentClients clients, String key) {
+  private RecentClients findOrAddEvicted(String key) {
+    if (evictedByColumn.isEmpty()) {
+      evictedByColumn = new HashMap<>();
+    }
     RecentClients target = evictedByColumn.get(key);
     if (target == null) {
       target = new RecentClients();
       evictedByColumn.put(key, target);
       addBytes(RecentClients.SIZE_BYTES + 2L * NAME_BYTES + key.length());
     }
-    clients.mergeInto(target, memory);
+    return target;
   }
 
   private static long estimateBytes(ColumnReferences columns) {

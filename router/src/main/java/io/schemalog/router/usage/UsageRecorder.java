@@ -3,12 +3,15 @@ package io.schemalog.router.usage;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.netty.util.collection.LongObjectHashMap;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.admin.ClientUsage;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.sql.query.ColumnReferences;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +78,51 @@ public final class UsageRecorder {
             .toList());
   }
 
+  /** Returns the keys of the tables that have uses, for {@link #encodeTables}. */
+  List<Long> listTableKeys() {
+    applyBatch();
+    return List.copyOf(tables.keySet());
+  }
+
+  /** Encodes those of the tables that are still recorded, with the labels that they use. */
+  byte[] encodeTables(List<Long> keys) {
+    Map<ClientLabel, Integer> ordinals = new LinkedHashMap<>();
+    ByteWriter content = new ByteWriter();
+    for (long key : keys) {
+      TableUsage usage = tables.get(key);
+      if (usage != null) {
+        content.writeLong(key);
+        usage.encode(content, label -> ordinals.computeIfAbsent(label, _ -> ordinals.size()));
+      }
+    }
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarLong(completeSinceMillis);
+    writer.writeStrings(ordinals.keySet().stream().map(label -> label.text).toList());
+    writer.writeRaw(content.toByteArray());
+    return writer.toByteArray();
+  }
+
+  /** Adds the uses that {@link #encodeTables} wrote. */
+  void mergeTables(byte[] encoded) {
+    ByteReader reader = new ByteReader(encoded);
+    completeSinceMillis = Math.max(completeSinceMillis, reader.readVarLong());
+    List<ClientLabel> clients =
+        reader.readList(input -> labels.get(input.readString(), ClientLabel::new));
+    while (reader.remaining() > 0) {
+      findOrAddTable(reader.readLong()).merge(reader, clients);
+    }
+    applyBatch();
+  }
+
+  private TableUsage findOrAddTable(long key) {
+    TableUsage usage = tables.get(key);
+    if (usage == null) {
+      usage = new TableUsage(memory);
+      tables.put(key, usage);
+    }
+    return usage;
+  }
+
   long getUsedBytes() {
     return memory.getUsedBytes();
   }
@@ -92,12 +140,7 @@ public final class UsageRecorder {
   private void applyBatch() {
     TableUsage[] usages = new TableUsage[batchCount];
     for (int index = 0; index < batchCount; index++) {
-      TableUsage usage = tables.get(batchTableHashes[index]);
-      if (usage == null) {
-        usage = new TableUsage(memory);
-        tables.put(batchTableHashes[index], usage);
-      }
-      usages[index] = usage;
+      usages[index] = findOrAddTable(batchTableHashes[index]);
     }
     for (int index = 0; index < batchCount; index++) {
       usages[index].raiseLastUsed(batchTimesMillis[index]);

@@ -7,8 +7,8 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.router.rollout.RolloutContent;
+import io.schemalog.router.rollout.RolloutReport;
 import io.schemalog.router.rollout.RolloutService;
-import io.schemalog.router.rollout.TimedRollout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -76,9 +76,9 @@ final class RolloutMonitor {
   Rollouts readRollouts() {
     List<Summary> summaries = new ArrayList<>();
     Set<String> changingTables = new HashSet<>();
-    for (TimedRollout timed : service.listRollouts().reversed()) {
-      Rollout rollout = timed.rollout();
-      summaries.add(summarizeRollout(timed));
+    for (RolloutReport report : service.listReports(Set.of()).reversed()) {
+      Rollout rollout = report.rollout();
+      summaries.add(summarizeRollout(report));
       if (rollout.started() && !rollout.status().isFinal()) {
         changingTables.addAll(readContent(rollout.id()).tables());
       }
@@ -99,8 +99,8 @@ final class RolloutMonitor {
     return content;
   }
 
-  static Summary summarizeRollout(TimedRollout timed) {
-    Rollout rollout = timed.rollout();
+  static Summary summarizeRollout(RolloutReport report) {
+    Rollout rollout = report.rollout();
     Map<GroupKey, List<Integer>> shardsByKey = new LinkedHashMap<>();
     for (ShardProgress progress : rollout.shards()) {
       GroupKey key =
@@ -118,7 +118,7 @@ final class RolloutMonitor {
     return new Summary(
         rollout.id(),
         rollout.status(),
-        timed.updatedMillis() == null ? null : new Since(timed.updatedMillis(), true),
+        report.updatedMillis() == null ? null : new Since(report.updatedMillis(), true),
         rollout.summary(),
         rollout.driver(),
         rollout.error() == null ? null : rollout.error().getMessage(),

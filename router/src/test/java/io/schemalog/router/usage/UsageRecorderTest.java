@@ -5,16 +5,26 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.admin.ClientUsage;
+import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class UsageRecorderTest {
   private final QueryParser parser = new QueryParser(new PlanCache(), InstantSource.system());
@@ -55,13 +65,52 @@ final class UsageRecorderTest {
     recorder = new UsageRecorder(50_000, 1);
     for (int time = 1; time <= 2_000; time++) {
       recordUse("SELECT a FROM t" + time, "client" + time, time);
-      assertThat(recorder.getUsedBytes()).isBetween(0L, 50_000L);
+      // A report applies the batch of uses, and with it the accounting.
+      assertThat(listUsages("t" + time, "a")).hasSize(1);
+      assertThat(recorder.getUsedBytes()).isBetween(time < 100 ? 500L : 36_000L, 50_000L);
     }
     long sinceMillis = recorder.getUsage(List.of()).completeSinceMillis();
     assertThat(sinceMillis).isBetween(2L, 1_990L);
     for (int time = 1; time <= 2_000; time++) {
       assertThat(listUsages("t" + time, "a")).hasSize(time >= sinceMillis ? 1 : 0);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stop", "crash", "damage"})
+  void recordsSurviveRestartAndAreCompleteOnlyAfterStop(String end, @TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("usage");
+    RouterUsage first = new RouterUsage(file, 1 << 30, 2);
+    for (int index = 0; index < 200; index++) {
+      if (index % 100 == 0) {
+        recorder = first.createRecorder(Runnable::run);
+      }
+      recordUse("SELECT c" + index + " FROM t", "client" + index % 3, 10 + index);
+      recordUse("SELECT * FROM t" + index, "export", 10 + index);
+    }
+    List<UsageSubject> subjects =
+        List.of(
+            new UsageSubject("t", "c0"),
+            new UsageSubject("t", "c199"),
+            new UsageSubject("t70", "a"));
+    RouterResponse.Usage before = first.collectUsage(subjects);
+    first.close();
+    if (end.equals("crash")) {
+      new RouterUsage(file, 1 << 30, 1).createRecorder(Runnable::run);
+    } else if (end.equals("damage")) {
+      Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 100));
+    }
+    Futures.sleep(Duration.ofMillis(5));
+
+    RouterUsage second = new RouterUsage(file, 1 << 30, 1);
+    second.createRecorder(Runnable::run);
+    RouterResponse.Usage after = second.collectUsage(subjects);
+
+    assertThat(before.usages()).allMatch(usages -> usages.size() == 1);
+    assertThat(after.usages().equals(before.usages())).isEqualTo(!end.equals("damage"));
+    assertThat(after.completeSinceMillis() - before.completeSinceMillis())
+        .matches(gapMillis -> end.equals("stop") ? gapMillis == 0 : gapMillis > 0);
   }
 
   @Test

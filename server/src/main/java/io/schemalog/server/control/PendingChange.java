@@ -12,6 +12,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.StorageGrowth;
@@ -42,6 +43,10 @@ final class PendingChange {
   private final boolean validateOnly;
   private final boolean requiresExactValues;
   private final List<String> tableNames;
+
+  /** The tables whose rows the change discards, and which it may not discard any of. */
+  private final List<String> requiredEmptyTables;
+
   private final List<Consumer<ChangeOutcome>> listeners = new ArrayList<>();
   private final List<Validation> validations = new ArrayList<>();
   private final List<TableGates> heldGates = new ArrayList<>();
@@ -58,6 +63,8 @@ final class PendingChange {
     this.change = change;
     this.validateOnly = validateOnly;
     this.requiresExactValues = requiresExactValues;
+    this.requiredEmptyTables =
+        requiresExactValues ? DataLoss.listDiscardedTables(change.tables()) : List.of();
     this.tableNames = change.tables().stream().map(TableChange::name).toList();
   }
 
@@ -107,7 +114,16 @@ final class PendingChange {
     }
     for (TableChange.Alter alter : alters) {
       Validation validation =
-          changer.context().rows().startValidation(getSource(alter), alter, requiresExactValues);
+          changer
+              .context()
+              .rows()
+              .startValidation(
+                  getSource(alter),
+                  alter,
+                  requiresExactValues
+                      ? new DataLoss(
+                          state.getHistory(), getSource(alter).version().definition(), alter)
+                      : null);
       if (validation != null) {
         validations.add(validation);
         if (validateOnly) {
@@ -162,7 +178,7 @@ final class PendingChange {
     if (!tryAcquire(term.writeGates(), this::holdWrites)) {
       return;
     }
-    if (validations.isEmpty()) {
+    if (validations.isEmpty() && requiredEmptyTables.isEmpty()) {
       propose();
     } else {
       term.awaitLogged(_ -> propose());
@@ -186,6 +202,9 @@ final class PendingChange {
         applied -> {
           storage.release(growth);
           changer.reserveTables(-addedTableCount);
+          if (applied && requiresExactValues) {
+            changer.abortLosingTransactions(change);
+          }
           finish(
               applied
                   ? new ChangeOutcome.Saved(state.appliedPosition())
@@ -213,6 +232,12 @@ final class PendingChange {
       SqlException violation = validation.findViolation();
       if (violation != null) {
         return new ChangeOutcome.Rejected(violation);
+      }
+    }
+    for (String name : requiredEmptyTables) {
+      StoredTable table = requireNonNull(changer.context().rows().findTable(name));
+      if (table.getRowCount() > 0 || table.isBuilding()) {
+        return new ChangeOutcome.Rejected(DataLoss.createError("The rows of table " + name));
       }
     }
     if (!changer.hasCapacityFor(countAddedTables())) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChanger {
   private final ServerContext context;
   private final PrimaryTerm term;
+  private final Consumer<SchemaChange> transactionAborter;
   private final TableGates changeGates;
   private final Map<String, PendingChange> pendingById = new HashMap<>();
   private final Set<ChangeBatch> batches = new HashSet<>();
@@ -25,7 +26,9 @@ public final class SchemaChanger {
   /** The tables that logged, unapplied changes create. */
   private int reservedTableCount;
 
-  public SchemaChanger(ServerContext context, PrimaryTerm term) {
+  public SchemaChanger(
+      ServerContext context, PrimaryTerm term, Consumer<SchemaChange> transactionAborter) {
+    this.transactionAborter = transactionAborter;
     this.context = context;
     this.term = term;
     this.changeGates = new TableGates(context.loop());
@@ -97,5 +100,10 @@ public final class SchemaChanger {
 
   void reserveTables(int tableCount) {
     reservedTableCount += tableCount;
+  }
+
+  /** Rolls back the open transactions that have set a column which {@code applied} has dropped. */
+  void abortLosingTransactions(SchemaChange applied) {
+    transactionAborter.accept(applied);
   }
 }

@@ -6,6 +6,7 @@ import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.plan.PlanCodec;
@@ -70,6 +71,15 @@ public final class QueryService {
       writePath.transactions().abortAll();
     }
     writePath = term == null ? null : new WritePath(context, term);
+  }
+
+  /** Rolls back the open transactions that have set a column which {@code applied} has dropped. */
+  public void abortLosingTransactions(SchemaChange applied) {
+    for (TableChange change : applied.tables()) {
+      if (writePath != null && change instanceof TableChange.Alter alter) {
+        writePath.transactions().abortLosing(context.state().getHistory(), alter);
+      }
+    }
   }
 
   /** Tells the open transactions of {@code change}, which has been applied. */

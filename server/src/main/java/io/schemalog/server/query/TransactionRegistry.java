@@ -7,7 +7,12 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.DataLoss;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
@@ -17,6 +22,7 @@ import io.schemalog.server.storage.TableLayout;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions that are open in one term, and their locks. Owned by the event loop. */
@@ -140,5 +146,28 @@ final class TransactionRegistry {
         }
       }
     }
+  }
+
+  /** Aborts the transactions whose rows have a value in a column that {@code alter} has dropped. */
+  void abortLosing(SchemaHistory history, TableChange.Alter alter) {
+    for (OpenTransaction transaction : List.copyOf(open)) {
+      if (transaction.tableWrites().stream()
+          .anyMatch(writes ->
+              writes.table().equals(alter.name()) && losesValue(writes, history, alter))) {
+        transaction.abort(OpenTransaction.createTableChangedError(alter.name()));
+      }
+    }
+  }
+
+  private static boolean losesValue(
+      OpenTransaction.TableWrites writes, SchemaHistory history, TableChange.Alter alter) {
+    if (!(history.findVersion(writes.table(), writes.versionIndex())
+        instanceof VersionLookup.Found(TableVersion version))) {
+      return true;
+    }
+    DataLoss loss = new DataLoss(history, version.definition(), alter);
+    return writes.changes().stream()
+        .flatMap(change -> Stream.ofNullable(change.after()))
+        .anyMatch(row -> loss.findViolation(new RowCursor().reset(row)) != null);
   }
 }

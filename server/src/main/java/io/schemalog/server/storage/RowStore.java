@@ -8,6 +8,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.transport.EventLoop;
 import java.util.ArrayList;
@@ -145,11 +146,13 @@ public final class RowStore {
   /**
    * Starts to check the rows of {@code table}, which has no unfinished build or validation, against
    * {@code alter}. Returns null if no row can violate it and it adds no index.
+   *
+   * @param loss if not null, a row also violates the change if it would lose or round a value
    */
   public @Nullable Validation startValidation(
-      StoredTable table, TableChange.Alter alter, boolean requiresExactValues) {
+      StoredTable table, TableChange.Alter alter, @Nullable DataLoss loss) {
     AlterPlan plan = planAlter(table, alter);
-    if (requiresExactValues) {
+    if (loss != null) {
       plan =
           new AlterPlan(
               plan.source(),
@@ -157,10 +160,10 @@ public final class RowStore {
               plan.converter().requireExactValues(),
               plan.fillValues());
     }
-    if (!Validation.isNeeded(table, plan, maxRowBytes)) {
+    if (!Validation.isNeeded(table, plan, maxRowBytes) && (loss == null || !loss.dropsColumns())) {
       return null;
     }
-    Validation validation = new Validation(map, table, alter, plan, budget, maxRowBytes);
+    Validation validation = new Validation(map, table, alter, plan, loss, budget, maxRowBytes);
     table.setValidation(validation);
     return validation;
   }

@@ -7,6 +7,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.ValueText;
@@ -31,6 +32,7 @@ public final class Validation {
   private final StoredTable table;
   private final TableChange.Alter alter;
   private final AlterPlan plan;
+  private final @Nullable DataLoss loss;
   private final StorageBudget budget;
   private final int maxRowBytes;
   private final boolean measuresRows;
@@ -61,12 +63,14 @@ public final class Validation {
       StoredTable table,
       TableChange.Alter alter,
       AlterPlan plan,
+      @Nullable DataLoss loss,
       StorageBudget budget,
       int maxRowBytes) {
     this.map = map;
     this.table = table;
     this.alter = alter;
     this.plan = plan;
+    this.loss = loss;
     this.budget = budget;
     this.maxRowBytes = maxRowBytes;
     this.measuresRows = needsMeasurement(table, plan, maxRowBytes);
@@ -189,6 +193,7 @@ public final class Validation {
     } else if (violation == null) {
       RowCursor row = formats.openRow(value, cursor);
       try {
+        requireNoLoss(row);
         plan.converter().checkRow(row);
         // An iterator would be most of what the scan allocates.
         for (int ordinal = 0; ordinal < indexes.size(); ordinal++) {
@@ -209,6 +214,9 @@ public final class Validation {
       return;
     }
     try {
+      if (after != null) {
+        requireNoLoss(cursor.reset(after));
+      }
       byte[] oldRow = before == null ? null : plan.converter().convert(before);
       byte[] newRow = after == null ? null : plan.converter().convert(after);
       if (measuresRows) {
@@ -224,6 +232,13 @@ public final class Validation {
       }
     } catch (SqlException e) {
       violation = e;
+    }
+  }
+
+  private void requireNoLoss(RowCursor row) {
+    SqlException error = loss == null ? null : loss.findViolation(row);
+    if (error != null) {
+      throw error;
     }
   }
 

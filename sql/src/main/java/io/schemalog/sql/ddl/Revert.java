@@ -7,6 +7,7 @@ import io.schemalog.catalog.history.SavedChange;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The forward changes that undo what a rollout did to one shard, and keep what others have done.
@@ -25,7 +26,7 @@ public record Revert(List<Change> changes, List<String> notes, List<String> conf
    * @param statements SQL with the same effect, for people and for stream readers
    */
   public record Change(String changeId, List<String> statements, List<TableChange> tables) {
-    public SchemaChange toSchemaChange(String revertRolloutId) {
+    public SchemaChange toSchemaChange(@Nullable String revertRolloutId) {
       return new SchemaChange(changeId, String.join(";\n", statements), revertRolloutId, tables);
     }
   }

@@ -18,7 +18,7 @@ final class RevertNotes {
       return List.of(
           "rows written to the new table "
               + requireNonNull(step.after()).name()
-              + " are discarded");
+              + " are discarded, which needs --allow-breaking");
     }
     String table = step.before().name();
     if (step.after() == null) {
@@ -58,7 +58,7 @@ final class RevertNotes {
                 .formatted(alias.name(), table, oldColumn.name()));
       } else if (oldColumn == null) {
         notes.add(
-            "values written to the added column %s.%s are discarded"
+            "values written to the added column %s.%s are discarded, which needs --allow-breaking"
                 .formatted(table, column.name()));
       }
     }

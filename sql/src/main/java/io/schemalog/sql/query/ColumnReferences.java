@@ -34,6 +34,11 @@ public record ColumnReferences(Set<String> names, boolean includesAll) {
           update.assignments().forEach(assignment -> names.add(assignment.column()));
       case Statement.Delete _ -> {}
     }
+    return of(names, includesAll);
+  }
+
+  /** Returns the canonical instance. */
+  public static ColumnReferences of(Collection<String> names, boolean includesAll) {
     return INTERNER.intern(
         new ColumnReferences(
             names.stream()

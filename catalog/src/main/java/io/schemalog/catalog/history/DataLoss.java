@@ -1,0 +1,118 @@
+package io.schemalog.catalog.history;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.catalog.row.RowCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a change discards stored values. Immutable. */
+public final class DataLoss {
+  /** Equals no value. */
+  private static final Object NO_VALUE = new Object();
+
+  /** {@code unwrittenValue} is what a row has in the column until a statement sets it. */
+  private record DroppedColumn(int ordinal, Column column, @Nullable Object unwrittenValue) {}
+
+  private final String table;
+  private final List<DroppedColumn> droppedColumns = new ArrayList<>();
+
+  /** Prepares to check rows in definition {@code source} for values that {@code alter} drops. */
+  public DataLoss(SchemaHistory history, TableDefinition source, TableChange.Alter alter) {
+    this.table = alter.sourceName();
+    for (int ordinal = 0; ordinal < source.columns().size(); ordinal++) {
+      Column column = source.columns().get(ordinal);
+      if (alter.definition().findColumnById(column.id()) == null) {
+        droppedColumns.add(
+            new DroppedColumn(ordinal, column, findUnwrittenValue(history, table, column)));
+      }
+    }
+  }
+
+  /** Returns whether {@code changes} to {@code tables} discard or round a value for some rows. */
+  public static boolean isPossible(Map<String, TableVersion> tables, List<TableChange> changes) {
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.Alter alter) {
+        TableVersion source = tables.get(alter.sourceName());
+        if (source == null || canLoseValue(source.definition(), alter)) {
+          return true;
+        }
+      }
+    }
+    return !listDiscardedTables(changes).isEmpty();
+  }
+
+  private static boolean canLoseValue(TableDefinition source, TableChange.Alter alter) {
+    return RowConverter.between(source, alter.definition(), alter.fillValues()).canFail()
+        || source.columns().stream()
+            .anyMatch(column -> alter.definition().findColumnById(column.id()) == null);
+  }
+
+  /** Returns the names whose rows {@code changes} drop or truncate. */
+  public static List<String> listDiscardedTables(List<TableChange> changes) {
+    List<String> names = new ArrayList<>();
+    changes.stream()
+        .filter(change -> change.expectedIndex() != TableChange.ABSENT)
+        .forEach(change -> names.add(change.name()));
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.Alter alter) {
+        names.remove(alter.sourceName());
+      }
+    }
+    return names;
+  }
+
+  public static SqlException createError(String subject) {
+    return new SqlException(
+        SqlError.ROLLOUT_STOPPED, subject + " would be discarded; that needs --allow-breaking");
+  }
+
+  public boolean dropsColumns() {
+    return !droppedColumns.isEmpty();
+  }
+
+  /** Returns an error if a statement has set one of the dropped columns in {@code row}. */
+  public @Nullable SqlException findViolation(RowCursor row) {
+    for (DroppedColumn dropped : droppedColumns) {
+      Object value = row.seek(dropped.ordinal()).getValue(dropped.column().type());
+      if (!Objects.deepEquals(value, dropped.unwrittenValue())) {
+        return createError("The values of column %s.%s".formatted(table, dropped.column().name()));
+      }
+    }
+    return null;
+  }
+
+  /** Returns the value that the column was added with or, failing that, its constant default. */
+  private static @Nullable Object findUnwrittenValue(
+      SchemaHistory history, String table, Column column) {
+    long addedIndex = 0;
+    for (TableVersion version : history.getVersions(table)) {
+      Column earlier = version.definition().findColumnById(column.id());
+      if (earlier != null && earlier.type().equals(column.type())) {
+        addedIndex = version.index();
+      } else if (addedIndex != 0) {
+        break;
+      }
+    }
+    SavedChange addition = history.findChange(addedIndex);
+    TableTransition transition = addition == null ? null : addition.findTable(table);
+    for (FillValue fill : transition == null ? List.<FillValue>of() : transition.fillValues()) {
+      if (fill.columnId() == column.id()) {
+        return fill.value();
+      }
+    }
+    return column.defaultValue() instanceof ColumnDefault.Literal literal
+        ? literal.value()
+        : column.nullable() ? null : NO_VALUE;
+  }
+}

@@ -1,0 +1,101 @@
+package io.schemalog.cli.schema;
+
+import io.schemalog.cli.ClusterOption;
+import io.schemalog.cli.ExitStatus;
+import io.schemalog.cli.ProgressReporter;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One command's connection to a cluster: checks the evidence for a rollout, and starts it. */
+final class RolloutLauncher implements AutoCloseable {
+  private final NettyEventLoop loop;
+  private final RolloutClient client;
+
+  RolloutLauncher(ClusterOption cluster) {
+    loop = cluster.startAdminLoop();
+    client = new RolloutClient(loop, loop.getDirectory().config());
+  }
+
+  int getShardCount() {
+    return loop.getDirectory().config().shardCount();
+  }
+
+  RouterResponse.Rollouts send(RouterRequest request) {
+    return client.sendCommand(request);
+  }
+
+  /**
+   * Sends {@code dryRun}, and prints to {@code output} who uses what it affects, also if it is
+   * refused.
+   *
+   * @param unusedFor if not null, throws unless the evidence shows no use in that time
+   */
+  Preview preview(RouterRequest dryRun, @Nullable Duration unusedFor, PrintStream output) {
+    if (unusedFor != null && dryRun instanceof RouterRequest.PreviewRevert) {
+      client.requireCurrentRouter("--require-unused-for on a revert");
+    }
+    RouterResponse.Rollouts response;
+    try {
+      response = send(dryRun);
+    } catch (RolloutException e) {
+      UsageReport.collect(loop, e.getAffected()).getLines().forEach(output::println);
+      throw e;
+    }
+    UsageReport usage = UsageReport.collect(loop, response.affected());
+    usage.getLines().forEach(output::println);
+    if (unusedFor != null) {
+      usage.requireUnusedFor(unusedFor);
+    }
+    return new Preview(response.notes(), usage);
+  }
+
+  /** The result of a dry run. */
+  record Preview(List<String> notes, UsageReport usage) {
+    int printNotes() {
+      notes.forEach(System.out::println);
+      return ExitStatus.SUCCESS;
+    }
+  }
+
+  /** Sends a command that sets a rollout going, prints its id and returns the exit status. */
+  int launch(RouterRequest request, boolean waits) {
+    RouterResponse.Rollouts response = send(request);
+    if (response.rollouts().isEmpty()) {
+      response.notes().forEach(System.out::println);
+      return ExitStatus.SUCCESS;
+    }
+    response.notes().forEach(System.err::println);
+    String id = response.rollouts().getFirst().id();
+    System.out.println(id);
+    if (!waits) {
+      return ExitStatus.SUCCESS;
+    }
+    ProgressReporter progress = new ProgressReporter();
+    Rollout last =
+        client.waitForRollout(
+            id,
+            rollout -> {
+              if (rollout.status().needsDriver()) {
+                progress.report(RolloutOutput.formatProgress(rollout));
+              }
+            });
+    System.err.println(RolloutOutput.formatProgress(last));
+    return last.status() == RolloutStatus.DONE || last.status() == RolloutStatus.PAUSED
+        ? ExitStatus.SUCCESS
+        : ExitStatus.FAILURE;
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,66 @@
+package io.schemalog.router.usage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.file.DurableDirectories;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A router's saved uses. The file holds a format version, these fields and a CRC-32C.
+ *
+ * @param isFinal whether the router saved it after its last query, so that no later use is missing
+ * @param chunksByLoop for each query loop, results of {@link UsageRecorder#encodeTables}
+ */
+record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop) {
+  private static final int FORMAT_VERSION = 1;
+
+  static UsageFile read(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int length = bytes.length - Integer.BYTES;
+    ByteReader reader = new ByteReader(bytes);
+    if (length < 1
+        || ByteBuffer.wrap(bytes).getInt(length) != computeChecksum(bytes, length)
+        || reader.readVarInt() != FORMAT_VERSION) {
+      throw new IOException("it is damaged, or has another format");
+    }
+    return new UsageFile(
+        reader.readBoolean(), reader.readList(_ -> reader.readList(ByteReader::readBytes)));
+  }
+
+  /** Replaces {@code file} atomically and durably. */
+  void write(Path file) throws IOException {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarInt(FORMAT_VERSION);
+    writer.writeBoolean(isFinal);
+    writer.writeList(
+        chunksByLoop,
+        (chunks, _) -> writer.writeList(chunks, (chunk, _) -> writer.writeBytes(chunk)));
+    writer.writeInt(computeChecksum(writer.array(), writer.size()));
+    Path directory = requireNonNull(file.getParent());
+    Path temporary = directory.resolve(file.getFileName() + ".new");
+    DurableDirectories.createDirectories(directory);
+    Files.write(
+        temporary,
+        writer.toByteArray(),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.DSYNC);
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableDirectories.syncDirectory(directory);
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}
