@@ -1,5 +1,6 @@
 package io.schemalog.workload.load;
 
+import java.nio.channels.ClosedChannelException;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.client.MysqlConnection;
@@ -63,6 +64,7 @@ final class LoadSession implements ResponseHandler {
           send(next, statements.multiShardReadAllColumns(), next.ids);
       case MULTI_SHARD_READ_NAMED_COLUMNS ->
           send(next, statements.multiShardReadNamedColumns(), next.ids);
+      case SCAN -> send(next, statements.scan(), next.ids);
       case UPDATE -> {
         parameters[0] = DatasetColumn.SELLER_ID.computeValue(next.table.index(), next.ids[0], 0);
         parameters[1] = next.ids[0];
@@ -103,7 +105,13 @@ final class LoadSession implements ResponseHandler {
             DatasetColumn.BALANCE.computeValue(
                 current.table.index(), current.ids[0], parameters[0]);
         parameters[2] = current.ids[0];
-        send(current, tracker.getStatements(current.table).overwrite(), parameters);
+        tracker.runAfterLockHoldTime(() -> {
+          if (connection.isOpen()) {
+            send(current, tracker.getStatements(current.table).overwrite(), parameters);
+          } else {
+            onDisconnect(new ClosedChannelException());
+          }
+        });
       }
       case OVERWRITE -> {
         checker.checkAffectedRowCount(current, affectedRowCount);

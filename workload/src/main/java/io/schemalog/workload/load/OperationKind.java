@@ -6,6 +6,8 @@ public enum OperationKind {
   READ_NAMED_COLUMNS,
   MULTI_SHARD_READ_ALL_COLUMNS,
   MULTI_SHARD_READ_NAMED_COLUMNS,
+  /** Reads one row by a condition that no index serves. */
+  SCAN,
   /** Increments a row's revision in one statement. */
   UPDATE,
   /** Increments a row's revision by SELECT FOR UPDATE and an UPDATE with the computed values. */

@@ -44,7 +44,13 @@ final class OperationSource {
   }
 
   Operation drawOperation(long elapsedNanos) {
-    if (isBurst(elapsedNanos) && random.nextBoolean()) {
+    if (workload == Workload.SCANS) {
+      int shard = random.nextInt(dataset.getShardCount());
+      return createPointOperation(
+          OperationKind.SCAN, 0, shard, random.nextInt(dataset.getRowCount(0)), false);
+    } else if (workload == Workload.LOCKED_ROW) {
+      return createPointOperation(OperationKind.TRANSACTION, 0, 0, dataset.getRowCount(0) - 1, false);
+    } else if (isBurst(elapsedNanos) && random.nextBoolean()) {
       OperationKind kind =
           random.nextBoolean() ? OperationKind.UPDATE : OperationKind.READ_ALL_COLUMNS;
       return createPointOperation(

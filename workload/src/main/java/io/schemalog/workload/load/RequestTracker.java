@@ -37,6 +37,7 @@ final class RequestTracker {
   static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(12);
 
   private static final int MAX_BACKOFF_EXPONENT = 6;
+  private static final long LOCK_HOLD_MILLIS = 2;
 
   private final IoThread loop;
   private final Dataset dataset;
@@ -47,6 +48,7 @@ final class RequestTracker {
   private final Consumer<CompletedOperation> listener;
   private final Applications applications;
   private final ClientSettings clients;
+  private final Workload workload;
   private final SellerNames sellerNames;
 
   /** For each table, without and then with the alias. */
@@ -79,9 +81,10 @@ final class RequestTracker {
     this.listener = listener;
     this.applications = new Applications(loop, context, this);
     this.clients = settings.clients();
+    this.workload = settings.workload();
     this.statements = new TableStatements[2 * getTableCount()];
     this.sellerNames = context.sellerNames();
-    boolean singleShard = settings.workload() == Workload.HOT_SHARD || dataset.getShardCount() == 1;
+    boolean singleShard = !workload.spreadsOverShards() || dataset.getShardCount() == 1;
     this.maxAdmittedPerShard =
         singleShard || settings.clients().poolSize() != ClientSettings.CAPPED_POOL
             ? Integer.MAX_VALUE
@@ -127,6 +130,15 @@ final class RequestTracker {
 
   boolean preparesStatements() {
     return clients.prepareStatements();
+  }
+
+  /** Runs a transaction's next statement, after the application's own work if it has any. */
+  void runAfterLockHoldTime(Runnable statement) {
+    if (workload == Workload.LOCKED_ROW) {
+      loop.getNettyLoop().schedule(statement, LOCK_HOLD_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      statement.run();
+    }
   }
 
   int getUnfinishedCount() {

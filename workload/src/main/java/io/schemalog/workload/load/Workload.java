@@ -13,7 +13,11 @@ public enum Workload {
   /** Like STEADY, with half of the requests reading several shards. */
   MULTI_SHARD(0.10, 0, 0.50),
   /** Enough of every kind of request to check it during faults. */
-  MIXED(0.25, 0.05, 0.05);
+  MIXED(0.25, 0.05, 0.05),
+  /** Only reads of one row of table 0 that use no index, and so scan it on every shard. */
+  SCANS(0, 0, 0),
+  /** Only transactions on one row of table 0, each of which holds its lock for 2 ms more. */
+  LOCKED_ROW(0, 1, 0);
 
   final double autocommitWriteShare;
   final double transactionShare;
@@ -23,5 +27,10 @@ public enum Workload {
     this.autocommitWriteShare = autocommitWriteShare;
     this.transactionShare = transactionShare;
     this.multiShardReadShare = multiShardReadShare;
+  }
+
+  /** Returns whether some requests could proceed while the others' shard is stalled. */
+  boolean spreadsOverShards() {
+    return this != HOT_SHARD && this != SCANS && this != LOCKED_ROW;
   }
 }
