@@ -45,7 +45,7 @@ class LargeStatementTest {
     probe.write("UPDATE other SET n = 1", "UPDATE item SET body = 'b' WHERE id = 500");
     assertThat(slow).isNotDone();
 
-    releaseWorker();
+    server.releaseWorker();
     assertThat(router.decodeRows(server.await(slow))).as("as of its start").containsExactly("0");
     assertThat(server.context.memory().getReservedBytes()).isZero();
   }
@@ -60,7 +60,7 @@ class LargeStatementTest {
     workerTasks.remove().run();
 
     assertThat(server.context.memory().getReservedBytes()).isGreaterThan(bodyLength);
-    releaseWorker();
+    server.releaseWorker();
     assertThat(router.decodeRows(server.await(scan))).containsExactly("0");
     assertThat(server.context.memory().getReservedBytes()).isZero();
   }
@@ -73,7 +73,7 @@ class LargeStatementTest {
     workerTasks.remove().run();
     assertThat(workerTasks).isEmpty();
 
-    releaseWorker();
+    server.releaseWorker();
     assertThat(router.decodeRows(server.await(first))).containsExactly("0");
     assertThat(probe.decodeRows(server.await(second))).containsExactly("0");
   }
@@ -82,7 +82,7 @@ class LargeStatementTest {
   void aStatementEndsBeforeTheQueryTimeout() {
     var slow = submitExpensiveRead();
     server.loop.advanceClock(Duration.ofMillis(9500));
-    releaseWorker();
+    server.releaseWorker();
     assertThat(server.await(slow))
         .isInstanceOfSatisfying(
             QueryResponse.Failed.class,
@@ -188,7 +188,7 @@ class LargeStatementTest {
     probe.write("UPDATE other SET n = 1");
     assertThat(List.of(commit, duplicate)).noneMatch(CompletableFuture::isDone);
 
-    releaseWorker();
+    server.releaseWorker();
     assertThat(server.await(commit)).isInstanceOf(QueryResponse.Written.class);
     assertThat(server.await(duplicate)).isInstanceOf(QueryResponse.Failed.class);
   }
@@ -226,11 +226,6 @@ class LargeStatementTest {
     server.runUntilIdle();
     assertThat(workerTasks).hasSize(1);
     return response;
-  }
-
-  private void releaseWorker() {
-    server.heldWorkerTasks = null;
-    workerTasks.forEach(Runnable::run);
   }
 
   private void applyWithoutStoring(CompletableFuture<QueryResponse> write) {

@@ -46,6 +46,7 @@ final class RouterFixture implements Connection<QueryMessage> {
   private long transactionId = QueryRequest.AUTOCOMMIT;
   private boolean beginsTransaction;
   private boolean closed;
+  private boolean usesDatagrams;
   private long sendCapacity = Long.MAX_VALUE;
   private QueryPlan lastPlan;
 
@@ -53,6 +54,7 @@ final class RouterFixture implements Connection<QueryMessage> {
     this.server = server;
     this.handler = server.backend.getQueries().newConnectionHandler();
     handler.onOpen(this);
+    server.disconnectActions.add(this::disconnect);
   }
 
   /** Plans against the schema that the server has now. */
@@ -189,6 +191,20 @@ final class RouterFixture implements Connection<QueryMessage> {
   void rollBack() {
     handler.onMessage(this, new QueryRequest.Rollback(transactionId));
     transactionId = QueryRequest.AUTOCOMMIT;
+  }
+
+  void cancel(Execute read) {
+    QueryRequest cancel = new QueryRequest.Cancel(read.correlationId());
+    handler.onMessage(this, QueryMessage.CODEC.fromBytes(QueryMessage.CODEC.toBytes(cancel)));
+  }
+
+  void setUsesDatagrams() {
+    usesDatagrams = true;
+  }
+
+  @Override
+  public boolean usesDatagrams() {
+    return usesDatagrams;
   }
 
   void disconnect() {

@@ -1,5 +1,6 @@
 package io.schemalog.server;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.agent.ShardStateMachine;
@@ -69,10 +70,24 @@ final class ServerFixture {
           failure -> {
             throw new AssertionError(failure);
           });
+
+  /** Closes the clients' connections, for the {@link BudgetCheck}. */
+  final List<Runnable> disconnectActions = new ArrayList<>();
+
   private int changeCount;
 
   ServerFixture() {
     log.attach(machine, loop::runIteration);
+    BudgetCheck.register(this);
+  }
+
+  /** Runs the tasks of {@link #heldWorkerTasks}, and holds no more. */
+  void releaseWorker() {
+    Queue<Runnable> tasks = heldWorkerTasks;
+    heldWorkerTasks = null;
+    if (tasks != null) {
+      tasks.forEach(Runnable::run);
+    }
   }
 
   private void runOnWorker(Runnable task) {

@@ -34,6 +34,7 @@ final class StreamReaderLoop extends SteppedLoop {
 
   StreamReaderLoop(ServerFixture server) {
     this.server = server;
+    server.disconnectActions.add(this::resetConnections);
   }
 
   ChangeStreamReader openReader(ReaderOptions options) throws StreamRefusedException {

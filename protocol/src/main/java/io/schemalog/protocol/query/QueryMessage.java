@@ -1,5 +1,6 @@
 package io.schemalog.protocol.query;
 
+import io.schemalog.protocol.query.QueryRequest.Cancel;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.query.QueryRequest.CheckPrimary;
@@ -35,6 +36,7 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(6, Relay.class, Relay::encode, Relay::decode)
           .add(7, Witnessed.class, Witnessed::encode, Witnessed::decode)
           .add(8, CheckPrimary.class, (_, _) -> {}, _ -> new CheckPrimary())
+          .add(9, Cancel.class, Cancel::encode, Cancel::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)

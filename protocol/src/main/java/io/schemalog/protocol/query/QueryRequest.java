@@ -108,6 +108,20 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
+  /**
+   * Ends an autocommit SELECT whose result is no longer awaited, if it is unfinished. It has no
+   * response of its own. Since revision 1.
+   */
+  record Cancel(long correlationId) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+    }
+
+    static Cancel decode(ByteReader reader) {
+      return new Cancel(reader.readVarLong());
+    }
+  }
+
   /** Tells a replica that a statement is waiting for the primary. It has no response. */
   record CheckPrimary() implements QueryRequest {}
 

@@ -135,6 +135,13 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     requireNonNull(connection).send(request);
   }
 
+  /** Tells the server that no receiver awaits the read with {@code correlationId} any more. */
+  void cancelRead(long correlationId) {
+    if (state == State.OPEN && requireNonNull(connection).getPeerRevision() >= 1) {
+      send(new QueryRequest.Cancel(correlationId));
+    }
+  }
+
   void sendDatagram(QueryRequest request) {
     prepareDatagrams();
     requireNonNull(connection).sendDatagram(request);

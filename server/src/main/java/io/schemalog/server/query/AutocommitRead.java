@@ -1,5 +1,6 @@
 package io.schemalog.server.query;
 
+import io.schemalog.catalog.SqlError;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
@@ -91,16 +92,18 @@ final class AutocommitRead extends StatementRun {
     ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
     QueryResponse response =
         new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.rows());
-    if (bestEffort && rows.rows().length <= Connection.MAX_DATAGRAM_PAYLOAD_BYTES) {
-      connection.respondWithDatagram(response);
-    } else {
-      connection.respond(response);
-    }
+    connection.respond(
+        response, bestEffort && rows.rows().length <= Connection.MAX_DATAGRAM_PAYLOAD_BYTES);
   }
 
   @Override
   void onError(SqlException error) {
-    respondIfConfirmed(new QueryResponse.Failed(request.correlationId(), error));
+    QueryResponse failure = new QueryResponse.Failed(request.correlationId(), error);
+    if (error.error() == SqlError.OVERLOADED) {
+      connection.respond(failure);
+    } else {
+      respondIfConfirmed(failure);
+    }
   }
 
   /** A witness vouches for rows only; another outcome may be that of a deposed primary. */

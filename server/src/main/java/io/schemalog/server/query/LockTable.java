@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * discarded, and runs again after the release. Owned by the event loop.
  */
 final class LockTable {
+  /** One hot row must not fill the server's and the routers' limits on unanswered requests. */
+  static final int MAX_WAITERS = 256;
+
   /** A statement that waits for a lock. */
   interface Waiter {
     /** Runs the statement again. */
@@ -39,11 +42,11 @@ final class LockTable {
       return owner != null && !owner.equals(requester);
     }
 
-    void addWaiter(Waiter waiter) {
+    boolean tryAddWaiter(Waiter waiter) {
       if (waiters == null) {
         waiters = new LinkedHashSet<>();
       }
-      waiters.add(waiter);
+      return waiters.size() < MAX_WAITERS && waiters.add(waiter);
     }
 
     void removeWaiter(Waiter waiter) {

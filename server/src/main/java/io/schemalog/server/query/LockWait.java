@@ -21,7 +21,7 @@ final class LockWait implements LockTable.Waiter {
   private LockTable.@Nullable RowLock awaitedLock;
   private EventLoop.@Nullable Timer timer;
 
-  /** Each wait ends in {@code retry}, or in {@code rollBack} after a deadlock or the timeout. */
+  /** Each wait ends in {@code retry}, or in {@code rollBack} after a deadlock, a refusal or the timeout. */
   LockWait(
       EventLoop loop,
       @Nullable OpenTransaction transaction,
@@ -39,21 +39,22 @@ final class LockWait implements LockTable.Waiter {
   }
 
   void waitFor(LockTable.RowLock lock) {
-    if (transaction != null) {
-      if (LockTable.wouldDeadlock(transaction, lock)) {
-        fail("Deadlock found when trying to get lock");
-        return;
-      }
+    if (transaction != null && LockTable.wouldDeadlock(transaction, lock)) {
+      fail(SqlError.CONFLICT, "Deadlock found when trying to get lock");
+      return;
+    } else if (!lock.tryAddWaiter(this)) {
+      fail(SqlError.OVERLOADED, LockTable.MAX_WAITERS + " statements already wait for the lock");
+      return;
+    } else if (transaction != null) {
       transaction.setLockWait(this);
     }
     awaitedLock = lock;
-    lock.addWaiter(this);
     timer =
         loop.schedule(
             Duration.ofNanos(Math.max(0, deadlineNanos - loop.nanoTime())),
             () -> {
               stop();
-              fail("Lock wait timeout exceeded");
+              fail(SqlError.CONFLICT, "Lock wait timeout exceeded");
             });
   }
 
@@ -78,7 +79,7 @@ final class LockWait implements LockTable.Waiter {
     }
   }
 
-  private void fail(String reason) {
-    rollBack.accept(new SqlException(SqlError.CONFLICT, reason + "; try restarting transaction"));
+  private void fail(SqlError error, String reason) {
+    rollBack.accept(new SqlException(error, reason + "; try restarting transaction"));
   }
 }

@@ -366,6 +366,8 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   }
 
   private void waitForLock(LockTable.RowLock lock) {
+    // The next execution computes it again, and nothing is charged for its row meanwhile.
+    predicate = null;
     if (lockWait == null) {
       lockWait = new LockWait(path.context().loop(), transaction, this, this::rollBack);
     }

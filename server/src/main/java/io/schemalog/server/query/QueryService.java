@@ -30,7 +30,13 @@ public final class QueryService {
   /** Requests beyond this many unanswered ones are shed. */
   static final int MAX_PENDING_REQUESTS = 8192;
 
+  /** Leaves time for the error to reach the router before it gives up, with an unknown outcome. */
+  private static final double FRACTION_OF_QUERY_TIMEOUT = 0.9;
+
   private final ServerContext context;
+  private final long timeoutNanos;
+  private final ScanQueue loopScans;
+  private final ScanQueue workerScans;
   private final PlanExecutor executor;
   private final StatementWorker worker;
   private final ReadRelay relay;
@@ -43,6 +49,10 @@ public final class QueryService {
   public QueryService(ServerContext context, NodeName name, Connector connector) {
     this.relay = new ReadRelay(context.loop(), connector, context.log(), name);
     this.context = context;
+    this.timeoutNanos =
+        (long) (FRACTION_OF_QUERY_TIMEOUT * context.options().queryTimeout().toNanos());
+    this.loopScans = new ScanQueue(context.loop(), timeoutNanos);
+    this.workerScans = new ScanQueue(context.loop(), timeoutNanos);
     this.executor = new PlanExecutor(context.state().shard(), context.options().shardCount());
     this.worker =
         new StatementWorker(
@@ -97,6 +107,15 @@ public final class QueryService {
     return context;
   }
 
+  /** Returns the time from a statement's arrival to its deadline. */
+  long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
+  ScanQueue getScanQueue(boolean usesWorker) {
+    return usesWorker ? workerScans : loopScans;
+  }
+
   StatementWorker getWorker() {
     return worker;
   }
@@ -143,6 +162,12 @@ public final class QueryService {
         OpenTransaction transaction = connection.transactions().get(transactionId);
         if (transaction != null) {
           transaction.close();
+        }
+      }
+      case QueryRequest.Cancel(long correlationId) -> {
+        StatementRun statement = connection.slicedStatements().get(correlationId);
+        if (statement != null) {
+          statement.cancel();
         }
       }
       case QueryRequest.GetTerm(long correlationId) -> {

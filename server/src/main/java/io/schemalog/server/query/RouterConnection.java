@@ -17,12 +17,8 @@ final class RouterConnection {
   /** The limit on results that are computed but await the primary's confirmation. */
   private static final long MAX_WITHHELD_BYTES = 8 << 20;
 
-  /** Each long scan may accumulate a result of the maximum size. */
-  private static final int MAX_LONG_SCANS = 4;
-
   private final ArrayDeque<Runnable> deferredReads = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> deferredScans = new ArrayDeque<>();
-  private int longScanCount;
+  private final Map<Long, StatementRun> slicedStatements = new HashMap<>();
   private final ConnectionMemory memory;
 
   private final Connection<QueryMessage> connection;
@@ -59,28 +55,32 @@ final class RouterConnection {
     return transactions;
   }
 
-  /** Finishes a request. Each gets exactly one call, also after the connection has closed. */
-  void respond(QueryResponse response) {
-    counters.recordResponse(response);
-    memory.releaseRequest(response.correlationId());
-    if (!closed) {
-      connection.send(response);
-      if (!connection.isWritable()) {
-        connection.setReading(false);
-        if (response instanceof QueryResponse.Rows rows) {
-          memory.getQueuedResults().forceReserve(rows.rows().length);
-        }
-      }
-    }
+  /** Returns the statements that are executing in slices, by correlation id. */
+  Map<Long, StatementRun> slicedStatements() {
+    return slicedStatements;
   }
 
-  /** Does the same with a small response, which may then be lost. */
-  void respondWithDatagram(QueryResponse response) {
-    if (connection.usesDatagrams()) {
-      counters.recordResponse(response);
+  /** Finishes a request. Each gets exactly one call, also after the connection has closed. */
+  void respond(QueryResponse response) {
+    respond(response, /* bestEffort= */ false);
+  }
+
+  /** A {@code bestEffort} response must fit in a datagram, and may be lost. */
+  void respond(QueryResponse response, boolean bestEffort) {
+    counters.recordResponse(response);
+    memory.releaseRequest(response.correlationId());
+    if (closed) {
+      return;
+    } else if (bestEffort && connection.usesDatagrams()) {
       connection.sendDatagram(response);
-    } else {
-      respond(response);
+      return;
+    }
+    connection.send(response);
+    if (!connection.isWritable()) {
+      connection.setReading(false);
+      if (response instanceof QueryResponse.Rows rows) {
+        memory.getQueuedResults().forceReserve(rows.rows().length);
+      }
     }
   }
 
@@ -110,24 +110,6 @@ final class RouterConnection {
     }
   }
 
-  /**
-   * Runs {@code scan} as soon as few enough others are between this and {@link #finishLongScan}.
-   */
-  void startLongScan(Runnable scan) {
-    if (++longScanCount <= MAX_LONG_SCANS) {
-      scan.run();
-    } else {
-      deferredScans.add(scan);
-    }
-  }
-
-  void finishLongScan() {
-    longScanCount--;
-    if (!deferredScans.isEmpty()) {
-      deferredScans.remove().run();
-    }
-  }
-
   private boolean isCongested() {
     return !closed
         && (memory.getWithheldResults().getSizeBytes() > MAX_WITHHELD_BYTES
@@ -141,6 +123,7 @@ final class RouterConnection {
       memory.releaseArrivingRequest();
       memory.getQueuedResults().close();
       List.copyOf(transactions.values()).forEach(OpenTransaction::close);
+      List.copyOf(slicedStatements.values()).forEach(StatementRun::cancel);
       resumeReads();
     }
   }

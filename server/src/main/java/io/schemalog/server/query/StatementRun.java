@@ -1,5 +1,6 @@
 package io.schemalog.server.query;
 
+import io.schemalog.protocol.transport.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -15,7 +16,6 @@ import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.PlanExecutor;
 import io.schemalog.server.execution.TableReader;
-import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.StoreSnapshot;
 import io.schemalog.server.storage.StoredTable;
@@ -38,30 +38,30 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** A few milliseconds, against which the two thread switches of a step are negligible. */
   private static final int ROWS_PER_WORKER_STEP = 4096;
 
-  private static final int LONG_SCAN_STEPS = 16;
-
-  /** Leaves time for the error to reach the router before it gives up, with an unknown outcome. */
-  private static final double FRACTION_OF_QUERY_TIMEOUT = 0.9;
+  /** Gives a step a cost under a simulated clock, which does not advance while it runs. */
+  private static final long MIN_STEP_NANOS = 10_000;
 
   final QueryService service;
   final RouterConnection connection;
   final QueryRequest.Execute request;
   private final PlanKind kind;
   private final Reservation memory;
+  private final long deadlineNanos;
   private @Nullable TableReader table;
   private @Nullable Execution execution;
   private @Nullable StoreSnapshot snapshot;
   private boolean usesWorker;
-  private int stepCount;
+  private boolean cancelled;
 
-  /** Zero until an execution has needed a second step. */
-  private long deadlineNanos;
+  /** Null unless the execution continues in slices. */
+  private ScanQueue.@Nullable Scan scan;
 
   StatementRun(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
     this.service = service;
     this.connection = connection;
     this.request = request;
     this.kind = PlanCodec.peekKind(request.plan());
+    this.deadlineNanos = service.context().loop().nanoTime() + service.getTimeoutNanos();
     MemoryBudget budget = service.context().memory();
     this.memory =
         kind == PlanKind.DELETE ? budget.createDeleteReservation() : budget.createReservation();
@@ -88,42 +88,77 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
     this.table = table;
-    stepCount = 0;
     if (!usesWorker && runStepOnLoop()) {
       return true;
     }
-    ServerContext context = service.context();
-    if (deadlineNanos == 0) {
-      long timeoutNanos = context.options().queryTimeout().toNanos();
-      deadlineNanos = context.loop().nanoTime() + (long) (FRACTION_OF_QUERY_TIMEOUT * timeoutNanos);
+    createScan().addCost(usesWorker ? 0 : MIN_STEP_NANOS);
+    // A locking statement does not queue here, since it holds its table's gate: it has waited there.
+    long nowNanos = service.context().loop().nanoTime();
+    long waitedNanos = nowNanos - (deadlineNanos - service.getTimeoutNanos());
+    if (kind != PlanKind.SELECT
+        && waitedNanos > service.getTimeoutNanos() / 10
+        && requireNonNull(scan).estimateCostNanos() > deadlineNanos - nowNanos) {
+      failAsOverloaded("The statement has waited too long to finish within query_timeout");
+      return true;
     }
     // The execution's view must now outlive the writes between its slices.
-    snapshot = context.rows().takeSnapshot();
-    context.slices().add(this);
+    snapshot = service.context().rows().takeSnapshot();
+    connection.slicedStatements().put(request.correlationId(), this);
+    scheduleStep();
     return false;
+  }
+
+  /** Ends an autocommit read in slices whose router no longer waits for it. */
+  final void cancel() {
+    if (kind == PlanKind.SELECT && request.transactionId() == QueryRequest.AUTOCOMMIT && scan != null) {
+      cancelled = true;
+      scan.refuseIfWaiting();
+    }
   }
 
   @Override
   public final boolean runStep() {
-    // A locking statement holds its table's gate, so it must not wait for one router.
-    if (kind == PlanKind.SELECT) {
-      if (connection.waitIfCongested(this::scheduleStep)) {
-        return true;
-      } else if (!usesWorker && ++stepCount == LONG_SCAN_STEPS) {
-        connection.startLongScan(this::scheduleStep);
-        return true;
-      }
+    ScanQueue.Scan current = requireNonNull(scan);
+    EventLoop loop = service.context().loop();
+    long startNanos = loop.nanoTime();
+    if (cancelled || startNanos - deadlineNanos >= 0) {
+      failAsOverloaded("The statement did not finish within query_timeout");
+      return true;
     }
-    if (service.context().loop().nanoTime() - deadlineNanos >= 0) {
-      fail(
-          new SqlException(
-              SqlError.OVERLOADED, "The statement did not finish within query_timeout"));
+    // A locking statement holds its table's gate, so it must not wait for one router.
+    if (kind == PlanKind.SELECT && connection.waitIfCongested(this::scheduleStep)) {
+      current.leave();
+      return true;
+    } else if (kind == PlanKind.SELECT && !current.tryAdmit()) {
       return true;
     } else if (usesWorker && !connection.isClosed()) {
-      service.getWorker().submitStep(this::runStepOnWorker, service.context().loop());
+      service.getWorker().submitStep(this::runStepOnWorker, loop);
+      return true;
+    } else if (runStepOnLoop()) {
       return true;
     }
-    return runStepOnLoop();
+    current.addCost(Math.max(MIN_STEP_NANOS, loop.nanoTime() - startNanos));
+    if (usesWorker) {
+      current.leave();
+      createScan();
+    }
+    return false;
+  }
+
+  private ScanQueue.Scan createScan() {
+    scan =
+        service
+            .getScanQueue(usesWorker)
+        .new Scan(
+            request.table(),
+            request.plan(),
+            deadlineNanos,
+            this::scheduleStep,
+            () ->
+                failAsOverloaded(
+                    "Too many scans of table '%s' are waiting; retry later, or use an index"
+                        .formatted(request.table())));
+    return scan;
   }
 
   private void scheduleStep() {
@@ -157,9 +192,18 @@ abstract class StatementRun implements SliceScheduler.Task {
   private Runnable runStepOnWorker(PlanExecutor executor) {
     try {
       // Many steps can be queued ahead of this one, so the deadline may have passed since.
-      boolean late = service.context().loop().nanoTime() - deadlineNanos >= 0;
+      long startNanos = service.context().loop().nanoTime();
+      boolean late = startNanos - deadlineNanos >= 0;
       ExecutionResult result = late ? null : resumeExecution(executor, ROWS_PER_WORKER_STEP);
-      return result == null ? this::scheduleStep : () -> succeed(result);
+      long costNanos = Math.max(MIN_STEP_NANOS, service.context().loop().nanoTime() - startNanos);
+      return () -> {
+        requireNonNull(scan).addCost(costNanos);
+        if (result == null) {
+          scheduleStep();
+        } else {
+          succeed(result);
+        }
+      };
     } catch (RuntimeException e) {
       return () -> fail(toInternalError(e));
     }
@@ -177,9 +221,16 @@ abstract class StatementRun implements SliceScheduler.Task {
   }
 
   private void succeed(ExecutionResult result) {
+    if (scan != null) {
+      scan.recordCost();
+    }
     onExecuted(requireNonNull(execution));
     releaseResources();
     onResult(result);
+  }
+
+  private void failAsOverloaded(String message) {
+    fail(new SqlException(SqlError.OVERLOADED, message));
   }
 
   private void fail(SqlException error) {
@@ -194,15 +245,16 @@ abstract class StatementRun implements SliceScheduler.Task {
       snapshot.close();
       snapshot = null;
     }
+    if (scan != null) {
+      scan.leave();
+      scan = null;
+      connection.slicedStatements().remove(request.correlationId(), this);
+    }
   }
 
   private void discardExecution() {
     execution = null;
     memory.close();
-    if (stepCount >= LONG_SCAN_STEPS) {
-      connection.finishLongScan();
-    }
-    stepCount = 0;
   }
 
   /** An execution changes nothing, so its defects fail one statement rather than the server. */

@@ -1,0 +1,197 @@
+package io.schemalog.server.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.protocol.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the reads that need more than one step. Scans that all share the processor all finish
+ * late, so those of one table and of similar cost run one after another, and are refused when they
+ * have waited too long. Other tables and other costs have queues of their own. See
+ * journal/server-admission.md. Owned by the event loop.
+ */
+final class ScanQueue {
+  static final int MAX_WAITING_SCANS = 1024;
+
+  /** A scan should end within this time, or within four times its cost if that is longer. */
+  private static final long TARGET_LATENCY_NANOS = 850_000_000;
+
+  /** The cheapest class has the costs below this, and each further class twice the last's. */
+  private static final long FIRST_CLASS_NANOS = 1 << 20;
+
+  /** With more, a scan would take over four times its cost: two for the wait and two for itself. */
+  private static final int MAX_RUNNING_TABLES = 2;
+
+  /** A pause or one unusual argument raises the estimate of a plan's cost by at most this. */
+  private static final int MAX_ESTIMATE_GROWTH = 4;
+
+  private static final int ESTIMATE_SLOT_COUNT = 512;
+
+  private final EventLoop loop;
+  private final long timeoutNanos;
+  private final Map<Integer, CostClass> classes = new HashMap<>();
+
+  /** The latest cost of each plan, direct-mapped by a hash of the plan and its table. */
+  private final long[] estimateNanos = new long[ESTIMATE_SLOT_COUNT];
+
+  private final int[] estimateHashes = new int[ESTIMATE_SLOT_COUNT];
+
+  /** {@code timeoutNanos} is the time after which a statement fails even if it is running. */
+  ScanQueue(EventLoop loop, long timeoutNanos) {
+    this.loop = loop;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  private static int computeCostClass(long costNanos) {
+    return Long.SIZE - Long.numberOfLeadingZeros(costNanos / FIRST_CLASS_NANOS);
+  }
+
+  /** One execution that runs in slices. */
+  final class Scan {
+    private final String table;
+    private final int planHash;
+    private final long deadlineNanos;
+    private final Runnable onAdmitted;
+    private final Runnable onRefused;
+    private long spentNanos;
+    private long waitedNanos;
+    private long waitStartNanos;
+
+    /** The class in which it runs or waits. */
+    private @Nullable CostClass costClass;
+
+    /** Null unless it waits. */
+    private EventLoop.@Nullable Timer timer;
+
+    Scan(String table, byte[] plan, long deadlineNanos, Runnable onAdmitted, Runnable onRefused) {
+      this.table = table;
+      this.planHash = 31 * table.hashCode() + Arrays.hashCode(plan);
+      this.deadlineNanos = deadlineNanos;
+      this.onAdmitted = onAdmitted;
+      this.onRefused = onRefused;
+    }
+
+    /** Returns the plan's usual cost, or what this execution has spent if that is more. */
+    long estimateCostNanos() {
+      int slot = Math.floorMod(planHash, ESTIMATE_SLOT_COUNT);
+      return Math.max(spentNanos, estimateHashes[slot] == planHash ? estimateNanos[slot] : 0);
+    }
+
+    void addCost(long nanos) {
+      spentNanos += nanos;
+    }
+
+    /** Makes what this finished execution has spent the estimate for its plan. */
+    void recordCost() {
+      int slot = Math.floorMod(planHash, ESTIMATE_SLOT_COUNT);
+      long limitNanos =
+          estimateHashes[slot] == planHash
+              ? MAX_ESTIMATE_GROWTH * Math.max(FIRST_CLASS_NANOS / 2, estimateNanos[slot])
+              : Long.MAX_VALUE;
+      estimateNanos[slot] = Math.min(spentNanos, limitNanos);
+      estimateHashes[slot] = planHash;
+    }
+
+    /** Returns whether a step may run now. If not, one of the two callbacks runs, now or later. */
+    boolean tryAdmit() {
+      // A lookup needs only its first step. One class of slack keeps a scan from being queued
+      // again just before its end.
+      if (spentNanos == 0
+          || (costClass != null && computeCostClass(spentNanos) <= costClass.number + 1)) {
+        return true;
+      }
+      leave();
+      long costNanos = estimateCostNanos();
+      CostClass target = classes.computeIfAbsent(computeCostClass(costNanos), CostClass::new);
+      if (target.hasRoomFor(table)) {
+        costClass = target;
+        target.runningTables.add(table);
+        return true;
+      }
+      waitStartNanos = loop.nanoTime();
+      long maxWaitNanos =
+          Math.min(
+              Math.max(TARGET_LATENCY_NANOS - 2 * costNanos, 2 * costNanos) - waitedNanos,
+              deadlineNanos - waitStartNanos - costNanos);
+      if (maxWaitNanos > 0 && target.tryAddWaiter(this)) {
+        costClass = target;
+        timer = loop.schedule(Duration.ofNanos(maxWaitNanos), this::refuseIfWaiting);
+      } else {
+        onRefused.run();
+      }
+      return false;
+    }
+
+    void refuseIfWaiting() {
+      if (timer != null) {
+        leave();
+        onRefused.run();
+      }
+    }
+
+    /** Stops running or waiting, until the next {@link #tryAdmit}. */
+    void leave() {
+      CostClass previous = costClass;
+      costClass = null;
+      if (previous != null && timer != null) {
+        stopWaiting(previous);
+      } else if (previous != null) {
+        previous.runningTables.remove(table);
+        previous.admitWaiter();
+      }
+    }
+
+    private void stopWaiting(CostClass current) {
+      requireNonNull(timer).cancel();
+      timer = null;
+      waitedNanos += loop.nanoTime() - waitStartNanos;
+      current.waiters.computeIfPresent(
+          table, (_, scans) -> scans.remove(this) && scans.isEmpty() ? null : scans);
+    }
+  }
+
+  /** The scans whose estimated costs are within a factor of two. */
+  private final class CostClass {
+    private final int number;
+    private final List<String> runningTables = new ArrayList<>();
+
+    /** The table that was served last is last. */
+    private final LinkedHashMap<String, LinkedHashSet<Scan>> waiters = new LinkedHashMap<>();
+
+    CostClass(int number) {
+      this.number = number;
+    }
+
+    boolean hasRoomFor(String table) {
+      long maxCostNanos = FIRST_CLASS_NANOS << number;
+      int limit = Math.clamp(timeoutNanos / maxCostNanos, 1, MAX_RUNNING_TABLES);
+      return runningTables.size() < limit && !runningTables.contains(table);
+    }
+
+    boolean tryAddWaiter(Scan scan) {
+      LinkedHashSet<Scan> scans = waiters.computeIfAbsent(scan.table, _ -> new LinkedHashSet<>());
+      return scans.size() < MAX_WAITING_SCANS && scans.add(scan);
+    }
+
+    void admitWaiter() {
+      String table = waiters.keySet().stream().filter(this::hasRoomFor).findFirst().orElse(null);
+      if (table != null) {
+        LinkedHashSet<Scan> scans = requireNonNull(waiters.get(table));
+        waiters.putLast(table, scans);
+        Scan next = scans.getFirst();
+        next.stopWaiting(this);
+        runningTables.add(table);
+        next.onAdmitted.run();
+      }
+    }
+  }
+}
