@@ -149,6 +149,10 @@ final class Router {
     ProcessMetrics.register(registry, traffic);
     metrics.register(registry);
     registry.addGauge("router_connections", "Open client connections.", mysql::getConnectionCount);
+    registry.addGauge(
+        "router_working_bytes",
+        "The memory that long statements, large results and prepared statements have reserved.",
+        () -> (double) mysql.getReservedBytes());
     registry.addGauge("router_cached_plans", "Plans in the cache.", plans::countPlans);
     health.register(registry);
     rollouts.getMetrics().register(registry);

@@ -78,7 +78,8 @@ class AdmissionTest {
 
   @Test
   void cancelledScansLeaveTheQueue() {
-    List<QueryRequest.Execute> requests = Stream.generate(() -> router.plan(SCAN)).limit(3).toList();
+    List<QueryRequest.Execute> requests =
+        Stream.generate(() -> router.plan(SCAN)).limit(3).toList();
     var scans = requests.stream().map(router::submit).toList();
     server.loop.runIteration();
     router.cancel(requests.get(1));

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs random operations on a table that no other client writes, and checks their outcomes. */
 final class ExtremeClient {
+  private static final String METADATA_QUERY = "metadata query";
   private static final int TABLE_FULL = 1114;
   private static final int OUTCOME_UNKNOWN = 9005;
   private static final int MAX_IDLE_READER_COUNT = 3;
@@ -42,6 +43,7 @@ final class ExtremeClient {
   private final Map<String, Integer> outcomeCounts;
   private final RowModel model = new RowModel();
   private final ExtremeStatements statements;
+  private final ExtremeReads reads;
   private final Connection connection;
 
   /** Open read transactions and stalled snapshot readers, which pin old rows. */
@@ -56,6 +58,7 @@ final class ExtremeClient {
     this.random = new Random(seed);
     this.outcomeCounts = outcomeCounts;
     this.statements = new ExtremeStatements(random, table, model);
+    this.reads = new ExtremeReads(cluster, table, random, statements);
     this.connection = connect();
     cluster.execute("orders", statements.generateCreateTable());
   }
@@ -65,8 +68,14 @@ final class ExtremeClient {
   }
 
   void runOperation() throws Exception {
-    int choice = random.nextInt(100);
-    if (choice < 38) {
+    int choice = random.nextInt(112);
+    if (choice >= 108) {
+      sendReads(METADATA_QUERY, reads::sendMetadataQuery);
+    } else if (choice >= 105) {
+      sendReads("prepared statements", reads::sendPreparedStatements);
+    } else if (choice >= 100) {
+      sendReads("lookups", reads::sendLookups);
+    } else if (choice < 38) {
       runWrite(statements.generateWrite());
     } else if (choice < 46) {
       runTransaction();
@@ -95,8 +104,18 @@ final class ExtremeClient {
   }
 
   void closeIdleReaders() throws Exception {
-    for (AutoCloseable reader : idleReaders) {
+    for (AutoCloseable reader; (reader = idleReaders.poll()) != null; ) {
       reader.close();
+    }
+  }
+
+  private void sendReads(String description, ExtremeReads.Sender sender) {
+    lastSql = description;
+    try {
+      sender.send();
+      outcomeCounts.merge(description, 1, Integer::sum);
+    } catch (SQLException error) {
+      checkError(description, error);
     }
   }
 
@@ -229,7 +248,9 @@ final class ExtremeClient {
   }
 
   private void checkError(String sql, SQLException error) {
-    if (!DocumentedErrors.contains(error)) {
+    // docs/information-schema.md gives this error for a query beyond its limits.
+    boolean exceedsMetadataLimit = error.getErrorCode() == 1235 && sql.equals(METADATA_QUERY);
+    if (!DocumentedErrors.contains(error) && !exceedsMetadataLimit) {
       throw new AssertionError("undocumented error " + error.getErrorCode() + " for " + sql, error);
     }
     outcomeCounts.merge("error " + error.getErrorCode(), 1, Integer::sum);

@@ -18,12 +18,14 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.junit.jupiter.api.Test;
 
 /**
  * Sends random valid statements of extreme sizes to small heaps, and restarts servers meanwhile. No
  * process may exit, no election may happen without a restart of the primary, every error must be
- * documented, and every acknowledged write must remain.
+ * documented, every acknowledged write must remain, and idle nodes must hold no working memory.
  *
  * <p>The properties {@code extreme.seed}, {@code extreme.seconds}, {@code extreme.heap}, {@code
  * extreme.routerHeap} and {@code extreme.ballastPercent} select the run. A seed fixes each client's
@@ -47,6 +49,9 @@ class ExtremeStatementTest {
   private final List<ExtremeClient> clients = new ArrayList<>();
   private final List<Future<?>> clientRuns = new ArrayList<>();
 
+  /** Clients hold the read lock during an operation. */
+  private final ReadWriteLock pauseLock = new ReentrantReadWriteLock(/* fair= */ true);
+
   @Test
   void noStatementStopsTheShard() throws Exception {
     ExecutorService executor =
@@ -64,12 +69,18 @@ class ExtremeStatementTest {
         clientRuns.add(executor.submit(() -> runClient(client, end)));
       }
       while (monitorUntilNextRestart(monitor)) {
+        if (random.nextInt(3) == 0) {
+          // A restart would hide a leak. The load resumes before it.
+          checkBudgets(monitor);
+          Thread.sleep(2000);
+        }
         List<NodeName> servers = ShardMonitor.SERVERS;
         int member = random.nextInt(servers.size() + 1);
         monitor.restartServers(
             member < servers.size() ? List.of(servers.get(member)) : servers, random.nextBoolean());
         outcomeCounts.merge("restarts", 1, Integer::sum);
       }
+      checkBudgets(monitor);
 
       monitor.restartServers(ShardMonitor.SERVERS, /* graceful= */ false);
       checkShard(monitor);
@@ -103,9 +114,14 @@ class ExtremeStatementTest {
     return rowCount;
   }
 
-  private static ExtremeClient runClient(ExtremeClient client, Deadline end) throws Exception {
+  private ExtremeClient runClient(ExtremeClient client, Deadline end) throws Exception {
     while (!end.hasPassed() && !Thread.currentThread().isInterrupted()) {
-      client.runOperation();
+      pauseLock.readLock().lock();
+      try {
+        client.runOperation();
+      } finally {
+        pauseLock.readLock().unlock();
+      }
     }
     return client;
   }
@@ -126,6 +142,25 @@ class ExtremeStatementTest {
       }
     }
     return running;
+  }
+
+  /** Pauses the clients, and waits until no node has reserved memory or retains a snapshot. */
+  private void checkBudgets(ShardMonitor monitor) throws Exception {
+    pauseLock.writeLock().lock();
+    try {
+      for (ExtremeClient client : clients) {
+        client.closeIdleReaders();
+      }
+      Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+      while (!monitor.listNonEmptyBudgets().isEmpty() && !deadline.hasPassed()) {
+        Thread.sleep(100);
+      }
+      checkShard(monitor);
+      assertThat(monitor.listNonEmptyBudgets()).as("budgets with seed %d", SEED).isEmpty();
+      outcomeCounts.merge("budget checks", 1, Integer::sum);
+    } finally {
+      pauseLock.writeLock().unlock();
+    }
   }
 
   private void checkShard(ShardMonitor monitor) {

@@ -1,13 +1,17 @@
 package io.schemalog.acceptance.limits;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.workload.monitor.MetricScraper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -16,10 +20,12 @@ final class ShardMonitor {
   static final List<NodeName> SERVERS = NodeName.serversOf(0);
 
   private final TestCluster cluster;
+  private final MetricScraper scraper;
   private long expectedTerm;
 
   ShardMonitor(TestCluster cluster) {
     this.cluster = cluster;
+    this.scraper = new MetricScraper(cluster.getDirectory());
     waitUntilRecovered();
     expectedTerm = getHighestTerm();
   }
@@ -34,6 +40,24 @@ final class ShardMonitor {
   /** Returns each exited node with the last lines of its log. */
   List<String> describeExits() {
     return findExitedNodes().stream().map(node -> node + ": " + readLogTail(node)).toList();
+  }
+
+  /** Returns the nodes' gauges of reserved memory and unanswered requests that are not zero. */
+  List<String> listNonEmptyBudgets() {
+    List<String> samples = new ArrayList<>();
+    for (NodeConfig node : cluster.getDirectory().config().nodes()) {
+      List<String> gauges =
+          scraper
+              .readLines(node.name(), "/metrics")
+              .filter(line ->
+                  line.matches("schemalog_\\w+_(working_bytes|snapshot_bytes|pending_requests) .*"))
+              .toList();
+      assertThat(gauges).as("gauges of %s", node.name()).isNotEmpty();
+      gauges.stream()
+          .filter(line -> !line.matches(".* 0(\\.0)?"))
+          .forEach(line -> samples.add(node.name() + ": " + line));
+    }
+    return samples;
   }
 
   /** Returns the number of terms that have begun since the primary was last restarted. */

@@ -41,6 +41,10 @@ public final class MemoryBudget {
     return false;
   }
 
+  long getReservedBytes() {
+    return reserved.get();
+  }
+
   public void release(long byteCount) {
     reserved.addAndGet(-byteCount);
   }

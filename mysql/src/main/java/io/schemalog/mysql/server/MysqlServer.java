@@ -75,6 +75,11 @@ public final class MysqlServer {
     return sharedStatements;
   }
 
+  /** Returns the memory that long statements, large results and prepared statements hold. */
+  public long getReservedBytes() {
+    return bufferBudget.getReservedBytes() + preparedBudget.getReservedBytes();
+  }
+
   MemoryBudget getPreparedBudget() {
     return preparedBudget;
   }

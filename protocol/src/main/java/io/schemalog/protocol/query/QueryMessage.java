@@ -1,8 +1,8 @@
 package io.schemalog.protocol.query;
 
-import io.schemalog.protocol.query.QueryRequest.Cancel;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.query.QueryRequest.Cancel;
 import io.schemalog.protocol.query.QueryRequest.CheckPrimary;
 import io.schemalog.protocol.query.QueryRequest.Commit;
 import io.schemalog.protocol.query.QueryRequest.Execute;

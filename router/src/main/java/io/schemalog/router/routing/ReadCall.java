@@ -136,9 +136,9 @@ final class ReadCall extends PlannedCall {
       releaseWindow(answered);
       carrier = null;
       hedgeable = false;
-    } else if (!answered && findLinkInFlight() instanceof ServerLink server) {
+    } else if (!answered && findLinkInFlight() != null) {
       // Shards admit scans independently. Only this makes them agree on which ones to finish.
-      server.cancelRead(getCorrelationId());
+      requireNonNull(findLinkInFlight()).cancelRead(getCorrelationId());
     }
   }
 

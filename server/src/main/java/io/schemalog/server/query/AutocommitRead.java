@@ -1,8 +1,8 @@
 package io.schemalog.server.query;
 
-import io.schemalog.catalog.SqlError;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;

@@ -21,7 +21,10 @@ final class LockWait implements LockTable.Waiter {
   private LockTable.@Nullable RowLock awaitedLock;
   private EventLoop.@Nullable Timer timer;
 
-  /** Each wait ends in {@code retry}, or in {@code rollBack} after a deadlock, a refusal or the timeout. */
+  /**
+   * Each wait ends in {@code retry}, or in {@code rollBack} after a deadlock, a refusal or the
+   * timeout.
+   */
   LockWait(
       EventLoop loop,
       @Nullable OpenTransaction transaction,

@@ -1,6 +1,5 @@
 package io.schemalog.server.query;
 
-import io.schemalog.protocol.transport.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -12,6 +11,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.PlanExecutor;
@@ -92,7 +92,8 @@ abstract class StatementRun implements SliceScheduler.Task {
       return true;
     }
     createScan().addCost(usesWorker ? 0 : MIN_STEP_NANOS);
-    // A locking statement does not queue here, since it holds its table's gate: it has waited there.
+    // A locking statement does not queue here, since it holds its table's gate: it has waited
+    // there.
     long nowNanos = service.context().loop().nanoTime();
     long waitedNanos = nowNanos - (deadlineNanos - service.getTimeoutNanos());
     if (kind != PlanKind.SELECT
@@ -110,7 +111,9 @@ abstract class StatementRun implements SliceScheduler.Task {
 
   /** Ends an autocommit read in slices whose router no longer waits for it. */
   final void cancel() {
-    if (kind == PlanKind.SELECT && request.transactionId() == QueryRequest.AUTOCOMMIT && scan != null) {
+    if (kind == PlanKind.SELECT
+        && request.transactionId() == QueryRequest.AUTOCOMMIT
+        && scan != null) {
       cancelled = true;
       scan.refuseIfWaiting();
     }
@@ -147,8 +150,7 @@ abstract class StatementRun implements SliceScheduler.Task {
 
   private ScanQueue.Scan createScan() {
     scan =
-        service
-            .getScanQueue(usesWorker)
+        service.getScanQueue(usesWorker)
         .new Scan(
             request.table(),
             request.plan(),

@@ -1,6 +1,5 @@
 package io.schemalog.workload.load;
 
-import java.nio.channels.ClosedChannelException;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.client.MysqlConnection;
@@ -9,6 +8,7 @@ import io.schemalog.client.ResultRow;
 import io.schemalog.client.ServerError;
 import io.schemalog.client.SqlTemplate;
 import io.schemalog.workload.dataset.DatasetColumn;
+import java.nio.channels.ClosedChannelException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one attempt of an operation at a time on one connection. Owned by one generator thread. */

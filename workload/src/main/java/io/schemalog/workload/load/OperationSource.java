@@ -49,7 +49,8 @@ final class OperationSource {
       return createPointOperation(
           OperationKind.SCAN, 0, shard, random.nextInt(dataset.getRowCount(0)), false);
     } else if (workload == Workload.LOCKED_ROW) {
-      return createPointOperation(OperationKind.TRANSACTION, 0, 0, dataset.getRowCount(0) - 1, false);
+      return createPointOperation(
+          OperationKind.TRANSACTION, 0, 0, dataset.getRowCount(0) - 1, false);
     } else if (isBurst(elapsedNanos) && random.nextBoolean()) {
       OperationKind kind =
           random.nextBoolean() ? OperationKind.UPDATE : OperationKind.READ_ALL_COLUMNS;

@@ -29,7 +29,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /** Reads a node's counters and schema timestamps from its HTTP port. */
-final class MetricScraper {
+public final class MetricScraper {
   static final String PROCESS_ID = "process_id";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -39,7 +39,7 @@ final class MetricScraper {
   private final ClusterDirectory cluster;
   private final HttpClient client;
 
-  MetricScraper(ClusterDirectory cluster) {
+  public MetricScraper(ClusterDirectory cluster) {
     this.cluster = cluster;
     HttpClient.Builder builder =
         HttpClient.newBuilder()
@@ -98,7 +98,7 @@ final class MetricScraper {
                 Long.parseLong(fields[2])));
   }
 
-  private Stream<String> readLines(NodeName node, String path) {
+  public Stream<String> readLines(NodeName node, String path) {
     URI uri =
         URI.create(
             (cluster.usesTls() ? "https://" : "http://")
