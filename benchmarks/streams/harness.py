@@ -38,6 +38,9 @@ class Cluster:
     def get_servers(self):
         return json.loads(self.run_command("status", "--json"))["servers"]
 
+    def get_shard_count(self):
+        return len(set(re.findall(r"\bshard\d+-", (self.directory / "cluster.yaml").read_text())))
+
     def get_server_pids(self):
         return {server["pid"] for server in self.get_servers()}
 
@@ -135,6 +138,24 @@ def time_consumer(command, line_count, source_pids, is_complete=None):
             )
         finally:
             process.kill()
+
+
+def time_resume(cluster, name, start, shard_count):
+    """Prints the time from `start` to an event of every shard, and returns those events' positions."""
+    positions = {}
+
+    def has_seen_all(chunk):
+        for position, shard in re.findall(rb'"position":"((\d+):\d+:\d+)"', chunk):
+            positions.setdefault(shard, position)
+        return len(positions) == shard_count
+
+    timing = time_consumer(cluster.create_command("stream", "--from", start), 1, [], has_seen_all)
+    print(
+        f"{name}: first event after {timing.first_line_seconds:.2f} s, of every shard after"
+        f" {timing.seconds:.2f} s ({timing.cpu_seconds:.2f} s of CPU)",
+        flush=True,
+    )
+    return b",".join(positions.values()).decode()
 
 
 def format_throughput(timing, row_count):

@@ -6,31 +6,13 @@ With --cluster, it uses a running cluster whose shards all have writes since --m
 import argparse
 import datetime
 import pathlib
-import re
 import subprocess
 import tempfile
+import time
 
-from harness import JAVA, ROOT, Cluster, format_throughput, time_consumer
+from harness import JAVA, ROOT, Cluster, format_throughput, time_consumer, time_resume
 
 TERM_COUNT = 6
-
-
-def time_resume(cluster, name, start, shard_count):
-    """Prints the time from `start` to an event of every shard, and returns those events' positions."""
-    positions = {}
-
-    def has_seen_all(chunk):
-        for position, shard in re.findall(rb'"position":"((\d+):\d+:\d+)"', chunk):
-            positions.setdefault(shard, position)
-        return len(positions) == shard_count
-
-    timing = time_consumer(cluster.create_command("stream", "--from", start), 1, [], has_seen_all)
-    print(
-        f"{name}: first event after {timing.first_line_seconds:.2f} s, of every shard after"
-        f" {timing.seconds:.2f} s ({timing.cpu_seconds:.2f} s of CPU)",
-        flush=True,
-    )
-    return b",".join(positions.values()).decode()
 
 
 def format_past_time(minutes):
@@ -93,9 +75,9 @@ def main():
             *("--servers-per-process", options.servers_per_process, "--set", f"tls={options.tls}"),
         )
         class_path = f"{ROOT}/acceptance/target/test-classes:{ROOT}/cli/target/lib/*"
-        generator = [JAVA, "-cp", class_path, "io.schemalog.acceptance.stream.GeneratedLog"]
-        sizes = [str(options.entries), str(options.tables), str(options.tables)]
-        subprocess.run([*generator, cluster.directory, *sizes], check=True)
+        generator = [JAVA, "-cp", class_path, "io.schemalog.acceptance.stream.GeneratedLogWriter"]
+        sizes = f"{options.entries},{options.tables},{options.tables}"
+        subprocess.run([*generator, cluster.directory, sizes, str(int(time.time()))], check=True)
         with cluster.start():
             measure(cluster, options)
 

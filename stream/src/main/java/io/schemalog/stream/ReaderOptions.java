@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException} for invalid values. Changes after a reader is opened do not affect it.
  */
 public final class ReaderOptions {
-  public static final int DEFAULT_BUFFER_BYTES = 16 << 20;
+  public static final int DEFAULT_BUFFER_BYTES = 64 << 20;
 
   private final String name;
   private @Nullable StartPoint start;

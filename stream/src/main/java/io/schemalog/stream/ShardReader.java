@@ -12,6 +12,7 @@ import io.schemalog.protocol.stream.StreamMessage.Definitions;
 import io.schemalog.protocol.stream.StreamMessage.Foreign;
 import io.schemalog.protocol.stream.StreamMessage.Heartbeat;
 import io.schemalog.protocol.stream.StreamMessage.Located;
+import io.schemalog.protocol.stream.StreamMessage.LogEnd;
 import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.protocol.stream.StreamMessage.Request;
 import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
@@ -139,6 +140,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
             onRefusal(new ForeignPositionException(cursor.describe(), LogMark.MISMATCH_REASON));
         case Subscribed accepted -> {
           subscribed = true;
+          // A new server assumes that the consumer has polled everything before the start.
+          if (window.getOldestUnpolledMillis() != Credit.NONE_UNPOLLED) {
+            sendCredit();
+          }
           cursor.onSubscribed(accepted);
           group.onSubscribed(shard);
         }
@@ -146,7 +151,8 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case CompressedBatch batch -> cursor.onBatch(batch.decompress(), source);
         case SnapshotEnd _ -> cursor.onSnapshotEnd(source);
         case Definitions fetched -> cursor.onDefinitions(fetched.definitions(), source);
-        case Heartbeat _ -> {}
+        case LogEnd end when !group.options.untilNow() -> window.progress.setEndIndex(end.index());
+        case Heartbeat _, LogEnd _ -> {}
         case Pruned pruned ->
             onRefusal(new PositionPrunedException(cursor.describe(), pruned.oldestPosition()));
         case Foreign foreign ->

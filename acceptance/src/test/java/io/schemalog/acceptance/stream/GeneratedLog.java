@@ -1,77 +1,113 @@
 package io.schemalog.acceptance.stream;
 
-import io.schemalog.acceptance.ShardKeys;
-import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.replica.ReplicaHost;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
-import io.schemalog.catalog.SchemaChange;
-import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.RowCodec;
-import io.schemalog.protocol.change.RowBatch;
-import io.schemalog.protocol.change.RowImages;
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.replication.LogEntry;
-import io.schemalog.replication.ReplicationSettings;
-import io.schemalog.replication.message.Generations;
-import io.schemalog.replication.storage.LocalDisk;
-import io.schemalog.replication.storage.MemberFile;
-import io.schemalog.replication.storage.SegmentLog;
-import io.schemalog.stream.ChangeEvent;
-import java.math.BigDecimal;
-import java.nio.file.Path;
+import io.schemalog.catalog.value.TextWriter;
+import io.schemalog.codec.ByteWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * A six-hour log, written straight to a shard's disks: table creations, then single-row writes with
- * schema changes and failovers spread evenly between them. Each change replaces a column by another
- * of the same type and moves the rest, so only the definition at a row's own position decodes it
- * correctly. Every value follows from the entry's index and the column's id, which {@link
- * #checkRow} verifies.
- *
- * <p>As a program: {@code GeneratedLog CLUSTER_DIRECTORY ENTRY_COUNT TABLE_COUNT CHANGE_COUNT}
- * fills every shard of a cluster that has never started.
+ * The content of a six-hour log, as a function of shard and index: table creations, then single-row
+ * writes with schema changes and failovers spread evenly between them. Each change replaces a
+ * column by another of the same type and moves the rest, so only the definition at a row's own
+ * position decodes it correctly. Rows have the size and entropy of the load generator's.
+ * Thread-safe.
  */
-public record GeneratedLog(long entryCount, int tableCount, int changeCount) {
+final class GeneratedLog {
   static final int TERM_COUNT = 6;
   static final Duration SPAN = Duration.ofHours(6);
+  static final int ROWS_PER_TABLE = 20;
 
-  private static final int MAX_ROWS_PER_TABLE = 20;
+  /** The second column holds the index of the row's latest write. */
+  static final int REVISION_ORDINAL = 1;
+
+  static final byte[] TEXT_PREFIX = "note-".getBytes(US_ASCII);
+
+  private static final long FIRST_CREATE_INDEX = 2;
   private static final int SHAPE_COUNT = 300;
   private static final int KEY_ID = 1;
+  private static final int REVISION_ID = 2;
+
+  /** The only other column that an update changes. */
+  private static final int BALANCE_ID = 7;
+
   private static final List<ColumnType> TYPES =
       List.of(
           ColumnType.BIGINT,
           ColumnType.BIGINT,
           ColumnType.BIGINT,
+          ColumnType.BIGINT,
+          ColumnType.BIGINT,
+          ColumnType.BIGINT,
+          ColumnType.BIGINT,
           ColumnType.INT,
           ColumnType.INT,
           ColumnType.INT,
           ColumnType.decimal(12, 2),
           ColumnType.decimal(12, 2),
-          ColumnType.varchar(64),
           ColumnType.varchar(64),
           ColumnType.varchar(64),
           ColumnType.of(TypeKind.DATETIME));
 
-  public static void main(String[] arguments) {
-    new GeneratedLog(
-            Long.parseLong(arguments[1]),
-            Integer.parseInt(arguments[2]),
-            Integer.parseInt(arguments[3]))
-        .write(ClusterDirectory.open(Path.of(arguments[0])), Instant.now().minus(SPAN));
+  /** {@code table} as it is from the entry at {@code index}, after {@code number} changes. */
+  record Version(int table, String name, int number, long index, TableDefinition definition) {}
+
+  final long entryCount;
+  final int tableCount;
+  private final long[] changeIndexes;
+  private final List<List<Version>> versionsByTable = new ArrayList<>();
+
+  GeneratedLog(long entryCount, int tableCount, int changeCount) {
+    long firstWriteIndex = FIRST_CREATE_INDEX + tableCount;
+    long interval = (entryCount - firstWriteIndex) / (changeCount + 1);
+    if (firstWriteIndex > entryCount / TERM_COUNT || interval < 2) {
+      throw new IllegalArgumentException(
+          "%d entries are too few for %d tables and %d changes"
+              .formatted(entryCount, tableCount, changeCount));
+    }
+    this.entryCount = entryCount;
+    this.tableCount = tableCount;
+    changeIndexes =
+        LongStream.rangeClosed(1, changeCount)
+            .map(change -> firstWriteIndex + change * interval)
+            .map(index -> isNoOp(index) ? index + 1 : index)
+            .toArray();
+    List<TableDefinition> shapes =
+        IntStream.range(0, SHAPE_COUNT).mapToObj(GeneratedLog::createShape).toList();
+    for (int table = 0; table < tableCount; table++) {
+      Version first =
+          new Version(
+              table, "ledger" + table, 0, FIRST_CREATE_INDEX + table, shapes.get(table % SHAPE_COUNT));
+      versionsByTable.add(new ArrayList<>(List.of(first)));
+    }
+    for (int change = 0; change < changeCount; change++) {
+      List<Version> versions = versionsByTable.get(change % tableCount);
+      versions.add(alter(versions.getLast(), changeIndexes[change]));
+    }
+  }
+
+  /** Parses {@code ENTRY_COUNT,TABLE_COUNT,CHANGE_COUNT}. */
+  static GeneratedLog parse(String sizes) {
+    int[] counts = Arrays.stream(sizes.split(",", -1)).mapToInt(Integer::parseInt).toArray();
+    return new GeneratedLog(counts[0], counts[1], counts[2]);
+  }
+
+  LogPosition getPosition(int shard, long index) {
+    return new LogPosition(shard, getTerm(index), index);
   }
 
   long getTerm(long index) {
@@ -87,168 +123,93 @@ public record GeneratedLog(long entryCount, int tableCount, int changeCount) {
     return getTerm(index) != getTerm(index - 1);
   }
 
-  static void checkRow(ChangeEvent.RowChanged event) {
-    Map<String, Object> values = event.after().toMap();
-    for (Column column : event.definition().columns()) {
-      if (column.id() != KEY_ID
-          && !computeValue(column, event.position().index()).equals(values.get(column.name()))) {
-        throw new AssertionError("wrong " + column.name() + " in " + event);
-      }
+  /**
+   * Returns the version that the entry at {@code index} creates, if that is its own index, or else
+   * writes to. Low table numbers are far busier.
+   */
+  Version getVersion(int shard, long index) {
+    if (index < FIRST_CREATE_INDEX + tableCount) {
+      return versionsByTable.get((int) (index - FIRST_CREATE_INDEX)).getFirst();
     }
+    int change = Arrays.binarySearch(changeIndexes, index);
+    if (change >= 0) {
+      return versionsByTable.get(change % tableCount).get(change / tableCount + 1);
+    }
+    double uniform = (mix(index * 1021 + shard) >>> 10) / (double) (1L << 53);
+    int table = Math.min(tableCount, (int) Math.pow(tableCount + 1, uniform)) - 1;
+    return versionsByTable.get(table).get(Math.ceilDiv(-change - 1 - table, tableCount));
   }
 
-  void write(ClusterDirectory cluster, Instant start) {
-    IntStream.range(0, cluster.config().shardCount())
-        .parallel()
-        .forEach(shard -> writeShard(cluster, shard, start));
+  Version getPreviousVersion(Version version) {
+    return versionsByTable.get(version.table()).get(version.number() - 1);
   }
 
-  private void writeShard(ClusterDirectory cluster, int shard, Instant start) {
-    List<LocalDisk> disks =
-        NodeName.serversOf(shard).stream()
-            .map(server -> new LocalDisk(cluster.getDataDirectory(server)))
-            .toList();
-    ReplicationSettings settings =
-        ReplicationSettings.withTimeouts(Duration.ofSeconds(1), Duration.ZERO);
-    List<SegmentLog> logs =
-        disks.stream().map(disk -> new SegmentLog(disk, settings, Runnable::run, _ -> {})).toList();
-    Tables tables = new Tables(shard, cluster.config().shardCount());
-    long changeInterval = (entryCount - tableCount - TERM_COUNT) / changeCount;
-    long writeCount = 0;
-    for (long index = 1; index <= entryCount; index++) {
-      byte[] payload = new byte[0];
-      if (!isNoOp(index)) {
-        payload =
-            LogRecord.CODEC.toBytes(
-                tables.definitions.size() < tableCount
-                    ? tables.create(index)
-                    : ++writeCount % changeInterval == 0
-                        ? tables.alter(index)
-                        : tables.writeRow(index));
-      }
-      LogEntry entry =
-          new LogEntry(getTerm(index), index, getTime(start, index).toEpochMilli(), payload);
-      logs.forEach(log -> log.append(entry));
-      if (index % 1000 == 0 || index == entryCount) {
-        logs.forEach(SegmentLog::write);
-      }
-    }
-    for (int member = 0; member < disks.size(); member++) {
-      MemberFile file =
-          new MemberFile(
-              disks.get(member),
-              ReplicaHost.computeLogId(cluster.config(), shard),
-              member,
-              Generations.INITIAL);
-      file.saveTerm(TERM_COUNT);
-      file.deleteCreationFlag();
-      logs.get(member).close();
-      disks.get(member).close();
-    }
+  /** Returns which of its table's rows the entry at {@code index} writes. */
+  static int getRowSlot(long index) {
+    return (int) (mix(index) % ROWS_PER_TABLE);
   }
 
-  private static Object computeValue(Column column, long index) {
-    long number = index * 100 + column.id();
-    return switch (column.type().family()) {
-      case DECIMAL -> BigDecimal.valueOf(number, 2);
-      case STRING -> "kiwano-market-" + number;
-      case DATETIME -> Values.fromEpochMicros((1_700_000_000L + number) * Values.MICROS_PER_SECOND);
-      default -> Long.valueOf(number);
+  /** Returns whether {@code column} was added after the row's write at {@code revision}. */
+  boolean isNull(Version version, Column column, long revision) {
+    int number = column.id() - TYPES.size();
+    return number > 0 && versionsByTable.get(version.table()).get(number).index() > revision;
+  }
+
+  /** Returns an integer, an unscaled decimal, epoch microseconds, or the number in a text. */
+  static long computeValue(Version version, Column column, long key, long revision) {
+    if (column.id() <= REVISION_ID) {
+      return column.id() == KEY_ID ? key : revision;
+    }
+    long hash = mix((key << 32) + ((long) version.table() << 12) + column.id());
+    return switch (column.type().kind()) {
+      case BIGINT -> hash % 1_000_000_000_000L + (column.id() == BALANCE_ID ? revision : 0);
+      case DATETIME -> (1_700_000_000L + hash % 100_000_000) * Values.MICROS_PER_SECOND;
+      case VARCHAR -> hash % 1_000_000_000;
+      default -> hash % 1_000_000;
     };
   }
 
-  /** One shard's tables while its log is generated. */
-  private static final class Tables {
-    private final Random random = new Random(1);
-    private final List<TableDefinition> definitions = new ArrayList<>();
-    private final Map<Integer, Long> versionIndexes = new HashMap<>();
-    private final Map<Integer, Long> lastWriteIndexes = new HashMap<>();
-    private final long[] keys;
-    private int alterCount;
-
-    Tables(int shard, int shardCount) {
-      keys = ShardKeys.findKeys(shardCount, shard, MAX_ROWS_PER_TABLE);
-    }
-
-    LogRecord create(long index) {
-      int table = definitions.size();
-      List<Column> columns =
-          new ArrayList<>(List.of(Column.of(KEY_ID, "id", ColumnType.BIGINT, false)));
-      for (int id = KEY_ID + 1; id <= TYPES.size(); id++) {
-        columns.add(
-            Column.of(id, "column_" + id + "_" + table % SHAPE_COUNT, TYPES.get(id - 1), true));
+  /** Returns the row {@code key} as its write at {@code revision} left it. */
+  byte[] encodeRow(Version version, long key, long revision) {
+    ByteWriter row = new ByteWriter();
+    for (Column column : version.definition().columns()) {
+      long value = computeValue(version, column, key, revision);
+      if (isNull(version, column, revision)) {
+        RowCodec.writeNull(row);
+      } else if (column.type().kind() == TypeKind.VARCHAR) {
+        ByteWriter text = new ByteWriter(32);
+        text.writeRaw(TEXT_PREFIX);
+        TextWriter.writeLong(value, text);
+        RowCodec.writeBytes(text.finish(), row);
+      } else {
+        RowCodec.writeLong(value, row);
       }
-      definitions.add(TableDefinition.of(columns, List.of(IndexDefinition.primaryKey(KEY_ID))));
-      versionIndexes.put(table, index);
-      String ddl = "CREATE TABLE t" + table + " " + definitions.get(table);
-      return createChange(
-          index,
-          ddl,
-          new TableChange.Create("t" + table, TableChange.ABSENT, definitions.get(table)));
     }
+    return row.finish();
+  }
 
-    LogRecord alter(long index) {
-      int table = alterCount++ % definitions.size();
-      TableDefinition before = definitions.get(table);
-      List<Column> columns = new ArrayList<>(before.columns());
-      Column dropped = columns.remove(1);
-      int id = before.maxColumnId() + 1;
-      columns.add(Column.of(id, "added_" + id, dropped.type(), true));
-      definitions.set(table, TableDefinition.of(columns, before.indexes()));
-      String ddl =
-          "ALTER TABLE t"
-              + table
-              + " DROP "
-              + dropped.name()
-              + ", ADD added_"
-              + id
-              + " "
-              + dropped.type();
-      return createChange(
-          index,
-          ddl,
-          new TableChange.Alter(
-              "t" + table,
-              versionIndexes.put(table, index),
-              "t" + table,
-              definitions.get(table),
-              List.of()));
+  private static TableDefinition createShape(int shape) {
+    List<Column> columns = new ArrayList<>();
+    columns.add(Column.of(KEY_ID, "id", ColumnType.BIGINT, false));
+    columns.add(Column.of(REVISION_ID, "revision", ColumnType.BIGINT, false));
+    for (int id = REVISION_ID + 1; id <= TYPES.size(); id++) {
+      columns.add(Column.of(id, "c" + id + "_" + shape, TYPES.get(id - 1), true));
     }
+    return TableDefinition.of(columns, List.of(IndexDefinition.primaryKey(KEY_ID)));
+  }
 
-    /** Inserts a row, or updates it if it exists. Low table numbers are far busier. */
-    LogRecord writeRow(long index) {
-      int table = (int) Math.pow(definitions.size() + 1, random.nextDouble()) - 1;
-      int slot = random.nextInt(keys.length);
-      Long previousIndex = lastWriteIndexes.put(table * keys.length + slot, index);
-      RowImages images =
-          new RowImages(
-              previousIndex == null ? null : encodeRow(table, slot, previousIndex),
-              encodeRow(table, slot, index));
-      return new LogRecord.Transaction(
-          1,
-          index,
-          index,
-          1,
-          0,
-          List.of(RowBatch.of("t" + table, versionIndexes.get(table), List.of(images))));
-    }
+  private static Version alter(Version before, long index) {
+    List<Column> columns = new ArrayList<>(before.definition().columns());
+    int id = before.definition().maxColumnId() + 1;
+    columns.add(Column.of(id, "added_" + id, columns.remove(REVISION_ORDINAL + 1).type(), true));
+    return new Version(
+        before.table(), before.name(), before.number() + 1, index, before.definition().withColumns(columns));
+  }
 
-    /** A column that was added after the write at {@code index} is NULL. */
-    private byte[] encodeRow(int table, int slot, long index) {
-      TableDefinition definition = definitions.get(table);
-      boolean lacksLastColumn = index < versionIndexes.get(table);
-      Object[] values =
-          definition.columns().stream().map(column -> computeValue(column, index)).toArray();
-      values[0] = keys[slot];
-      if (lacksLastColumn) {
-        values[values.length - 1] = null;
-      }
-      return RowCodec.encode(definition.columnTypes(), values);
-    }
-
-    private static LogRecord createChange(long index, String ddl, TableChange change) {
-      return new LogRecord.SchemaChanged(
-          new SchemaChange("r" + index + ".0", ddl, "r" + index, List.of(change)));
-    }
+  /** The SplitMix64 finalizer, without the sign bit. */
+  private static long mix(long value) {
+    long hash = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
+    hash = (hash ^ hash >>> 27) * 0x94D049BB133111EBL;
+    return (hash ^ hash >>> 31) >>> 1;
   }
 }

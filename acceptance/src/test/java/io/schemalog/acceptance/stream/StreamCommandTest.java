@@ -104,7 +104,7 @@ class StreamCommandTest {
     execute(
         "CREATE TABLE copied (id INT PRIMARY KEY, body MEDIUMTEXT)",
         "CREATE TABLE copied_empty (id INT PRIMARY KEY)");
-    // More than the reader's buffer, so that the snapshot is incomplete while the pipe is full.
+    // The snapshot is incomplete while the pipe is full.
     insertRows("copied", 0, 100, ", '" + "x".repeat(300_000) + "'");
     String[] options = {"--from=snapshot", "--checkpoint=" + directory.resolve("copied.json")};
     Process process = new ProcessBuilder(createCommand("copied*", options)).start();

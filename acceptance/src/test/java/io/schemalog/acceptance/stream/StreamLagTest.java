@@ -3,6 +3,7 @@ package io.schemalog.acceptance.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.replication.Role;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
@@ -43,8 +44,43 @@ class StreamLagTest {
 
   @Test
   void growsWhileTheConsumerDoesNotPoll() {
-    writeFor(60, "sale");
-    assertThat(getLagMillis()).isBetween(54_000L, 61_000L);
+    writeFor(10, "sale");
+    for (long second = 11; second <= 60; second++) {
+      writeFor(1, "sale");
+      assertThat(getLagMillis()).isBetween(second * 1000 - 100, second * 1000 + 100);
+    }
+  }
+
+  @Test
+  void movingToAnotherServerIsNotProgress() {
+    writeFor(20, "sale");
+    ScriptedServer first = cluster.findServingServer();
+    long polledIndex = first.service.listObservedReaders().getFirst().index();
+    first.role = Role.RECOVERING;
+    cluster.loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.findServingServer()).isNotSameAs(first);
+    assertThat(cluster.findServingServer().service.listObservedReaders().getFirst().index())
+        .isEqualTo(polledIndex);
+    assertThat(getLagMillis()).isGreaterThan(19_000);
+  }
+
+  @Test
+  void readerKnowsHowManyEntriesRemain() throws Exception {
+    for (int count = 0; count < 3000; count++) {
+      shard.insertRows("sale");
+    }
+    cluster.applyAll();
+    ChangeStreamReader late =
+        cluster.open(new ReaderOptions("late").from(StartPoint.EARLIEST).bufferBytes(1));
+    int polledCount = cluster.poll(late, 30).size();
+
+    assertThat(polledCount).isBetween(1, 3000);
+    assertThat(late.getProgress().polledEntryCount()).isEqualTo(polledCount);
+    assertThat(late.getProgress().remainingEntryCount()).isEqualTo(3002 - polledCount);
+    assertThat(late.getProgress().remainingTime()).isPositive();
+    cluster.poll(late, 5000);
+    assertThat(late.getProgress().remainingEntryCount()).isZero();
   }
 
   @Test

@@ -54,6 +54,11 @@ final class BackgroundReads {
     }
   }
 
+  /** Returns whether reads are well below their share of the time. */
+  boolean hasSpareTime() {
+    return loop.nanoTime() - nextStartNanos > BURST_NANOS / 2;
+  }
+
   /** Runs {@code cleanup} in the background, after the read that is in progress. */
   void runCleanup(Runnable cleanup) {
     background.execute(cleanup);

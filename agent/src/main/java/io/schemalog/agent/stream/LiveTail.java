@@ -36,8 +36,6 @@ final class LiveTail {
   /** Readers with equal keys receive the same bytes. */
   private record SliceKey(long afterIndex, TableFilter filter) {}
 
-  private record EncodedSlice(Slice slice, byte @Nullable [] compressed) {}
-
   /**
    * The encoded record of an entry; empty if it has none. Decoded at most once, for all filters.
    */
@@ -164,7 +162,7 @@ final class LiveTail {
     nextFlushNanos =
         loop.nanoTime()
             + (readerCount == 0 ? batchDelayNanos : batchDelayNanos / readerCount * groupSize);
-    Map<SliceKey, EncodedSlice> slices = new HashMap<>();
+    Map<SliceKey, Slice> slices = new HashMap<>();
     for (int count = 0; count < groupSize; count++) {
       Subscription reader = readers.remove();
       if (reader.staysLive() && sendPending(reader, slices)) {
@@ -175,16 +173,15 @@ final class LiveTail {
   }
 
   /** Returns whether {@code reader} is now at {@link #lastPosition}. */
-  private boolean sendPending(Subscription reader, Map<SliceKey, EncodedSlice> slices) {
+  private boolean sendPending(Subscription reader, Map<SliceKey, Slice> slices) {
     if (reader.index() >= lastPosition.index()) {
       return true;
     }
-    EncodedSlice encoded =
-        slices.computeIfAbsent(new SliceKey(reader.index(), reader.filter()), this::encode);
-    return reader.trySendSlice(encoded.slice(), encoded.compressed());
+    return reader.trySendSlice(
+        slices.computeIfAbsent(new SliceKey(reader.index(), reader.filter()), this::encode));
   }
 
-  private EncodedSlice encode(SliceKey key) {
+  private Slice encode(SliceKey key) {
     ByteWriter writer =
         new ByteWriter(key.filter().selectsAll() ? Math.toIntExact(pendingBytes) : 0);
     long skippedCount = key.afterIndex() - getFlushedIndex();
@@ -193,10 +190,9 @@ final class LiveTail {
         entry.encodeSelected(key.filter(), writer);
       }
     }
-    byte[] records = writer.toByteArray();
-    return new EncodedSlice(
-        new Slice(new LogMark(lastPosition, lastChecksum), lastTimestampMillis, records),
-        BatchCompression.compress(records));
+    Slice slice =
+        new Slice(new LogMark(lastPosition, lastChecksum), lastTimestampMillis, writer.toByteArray());
+    return writer.size() > BatchCompression.MAX_LIVE_RECORD_BYTES ? slice : slice.compress();
   }
 
   private void removeSentEntries() {

@@ -33,6 +33,11 @@ final class ReaderChannel {
     return closed;
   }
 
+  /** Returns whether the reader accepts {@code LogEnd}, and compressed slices of any size. */
+  boolean supportsCatchUpMessages() {
+    return connection.getPeerRevision() >= 1;
+  }
+
   boolean canSendBatch() {
     return !closed && getCredit() > 0 && connection.isWritable();
   }

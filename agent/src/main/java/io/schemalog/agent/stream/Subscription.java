@@ -11,6 +11,7 @@ import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
 import io.schemalog.protocol.stream.StreamMessage.Foreign;
+import io.schemalog.protocol.stream.StreamMessage.LogEnd;
 import io.schemalog.protocol.stream.StreamMessage.Origin;
 import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
@@ -115,17 +116,12 @@ final class Subscription {
   }
 
   private void acceptOrRefuse(Subscribed response, Consumer<ReaderRecord> acceptanceListener) {
-    long expectedChecksum = request.mark().checksum();
-    long storedChecksum = response.mark().checksum();
-    if (expectedChecksum == LogMark.NO_CHECKSUM
-        || storedChecksum == LogMark.NO_CHECKSUM
-        || expectedChecksum == storedChecksum) {
+    if (response.mark().contradicts(request.mark().checksum())) {
+      channel.finish(new Foreign(LogMark.MISMATCH_REASON));
+    } else {
       channel.send(response);
       accepted = true;
       acceptanceListener.accept(createRecord());
-    } else {
-      channel.finish(
-          new Foreign("the log has another entry there, as after a restore from a copy"));
     }
   }
 
@@ -150,7 +146,7 @@ final class Subscription {
     maxSliceBytes = Math.min(MAX_SLICE_BYTES, 2 * maxSliceBytes);
     SnapshotScan rows = snapshot;
     if (rows != null) {
-      read(() -> rows.readSlice(sliceBytes), this::sendSnapshotSlice);
+      readSlice(() -> rows.readSlice(sliceBytes), this::sendSnapshotSlice);
     } else if (context.tail().tryJoin(this)) {
       live = true;
       logScan = null;
@@ -162,9 +158,7 @@ final class Subscription {
       LogScan scan = logScan;
       SchemaHistory history = source.getHistory();
       long throughIndex = source.getAppliedPosition().index();
-      read(
-          () -> scan.readSlice(history, throughIndex, sliceBytes),
-          slice -> trySendSlice(slice, null));
+      readSlice(() -> scan.readSlice(history, throughIndex, sliceBytes), this::sendLogSlice);
     }
   }
 
@@ -175,9 +169,9 @@ final class Subscription {
   }
 
   /** Without memory for {@code slice}, the reader rereads it from the log at the next tick. */
-  boolean trySendSlice(Slice slice, byte @Nullable [] compressed) {
+  boolean trySendSlice(Slice slice) {
     Batch batch = new Batch(position.index(), slice.mark(), slice.records());
-    if (!channel.trySendBatch(batch, compressed)) {
+    if (!channel.trySendBatch(batch, slice.compressed())) {
       waitsForMemory = true;
       live = false;
       logScan = null;
@@ -277,13 +271,26 @@ final class Subscription {
     return pruned;
   }
 
+  private void sendLogSlice(Slice slice) {
+    if (channel.supportsCatchUpMessages()) {
+      channel.send(new LogEnd(source.getAppliedPosition().index()));
+    }
+    trySendSlice(slice);
+  }
+
   private void sendSnapshotSlice(Slice slice) {
-    if (!trySendSlice(slice, null)) {
+    if (!trySendSlice(slice)) {
       channel.decline("no memory for " + slice.records().length + " bytes of snapshot rows");
     } else if (requireNonNull(snapshot).isComplete()) {
       closeSnapshot();
       channel.send(new SnapshotEnd());
     }
+  }
+
+  /** Compression takes longer than reading, so it is left out while it would slow a reader down. */
+  private void readSlice(Supplier<Slice> task, Consumer<Slice> sender) {
+    boolean compresses = channel.supportsCatchUpMessages() && context.reads().hasSpareTime();
+    read(compresses ? () -> task.get().compress() : task, sender);
   }
 
   private <T> void read(Supplier<T> task, Consumer<T> sender) {

@@ -38,6 +38,7 @@ public sealed interface StreamMessage {
           .add(14, CompressedBatch.class, CompressedBatch::encode, CompressedBatch::decode)
           .add(15, ReadClock.class, (_, _) -> {}, _ -> new ReadClock())
           .add(16, Clock.class, Clock::encode, Clock::decode)
+          .add(17, LogEnd.class, LogEnd::encode, LogEnd::decode)
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -267,6 +268,17 @@ public sealed interface StreamMessage {
     private static CompressedBatch decode(ByteReader reader) {
       return new CompressedBatch(
           reader.readVarLong(), LogMark.decode(reader), reader.readVarInt(), reader.readBytes());
+    }
+  }
+
+  /** Accompanies the batches of a reader that is behind, from revision 1 of the protocol. */
+  record LogEnd(long index) implements Response {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(index);
+    }
+
+    private static LogEnd decode(ByteReader reader) {
+      return new LogEnd(reader.readVarLong());
     }
   }
 

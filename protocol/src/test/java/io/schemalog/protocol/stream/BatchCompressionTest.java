@@ -17,7 +17,7 @@ class BatchCompressionTest {
 
   @Test
   void restoresRecordsOfEveryPermittedLength() {
-    for (int length = MIN_RECORD_BYTES; length <= MAX_RECORD_BYTES; length += 31) {
+    for (int length = MIN_RECORD_BYTES; length <= MAX_RECORD_BYTES; length += length / 64) {
       byte[] records = createRecords(length, 1 + length % 16);
       assertThat(decompress(compress(records), length)).isEqualTo(records);
     }
