@@ -5,6 +5,7 @@ import io.schemalog.codec.ByteWriter;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The first 128 bits of a SHA-256 digest. Identifies a table definition or a whole catalog. */
 public record Fingerprint(long high, long low) {
@@ -31,6 +32,17 @@ public record Fingerprint(long high, long low) {
 
   public static Fingerprint decode(ByteReader reader) {
     return new Fingerprint(reader.readLong(), reader.readLong());
+  }
+
+  // The generated methods use method handles, which lookups on hot paths do not always inline.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Fingerprint that && high == that.high && low == that.low;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(high) + Long.hashCode(low);
   }
 
   @Override

@@ -40,7 +40,9 @@ public final class CatchUpConsumer {
         CompletableFuture.supplyAsync(() -> GeneratedLog.parse(arguments[2]));
     Path checkpointFile = Path.of(arguments[3], "checkpoint.json");
     ReaderOptions options =
-        new ReaderOptions("catch-up").from(StartPoint.EARLIEST).untilNow(true)
+        new ReaderOptions("catch-up")
+            .from(StartPoint.EARLIEST)
+            .untilNow(true)
             .resume(Checkpoint.readIfExists(checkpointFile));
     try (ChangeStreamReader reader =
         arguments[0].equals("library") ? ChangeStreamReader.open(cluster, options) : null) {
@@ -89,7 +91,8 @@ public final class CatchUpConsumer {
       int wholeLength = findEndOfLastLine(chunk, length);
       remainder = Arrays.copyOfRange(chunk, wholeLength, length);
       pending.add(CompletableFuture.supplyAsync(() -> lineChecker.checkLines(chunk, wholeLength)));
-      while (!pending.isEmpty() && (isAtEnd || pending.size() > 4 * THREAD_COUNT || pending.element().isDone())) {
+      while (!pending.isEmpty()
+          && (isAtEnd || pending.size() > 4 * THREAD_COUNT || pending.element().isDone())) {
         List<LogPosition> positions = pending.remove().join();
         positions.forEach(checker::checkOrder);
         lineCount += positions.size();

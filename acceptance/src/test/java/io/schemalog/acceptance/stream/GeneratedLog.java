@@ -91,7 +91,11 @@ final class GeneratedLog {
     for (int table = 0; table < tableCount; table++) {
       Version first =
           new Version(
-              table, "ledger" + table, 0, FIRST_CREATE_INDEX + table, shapes.get(table % SHAPE_COUNT));
+              table,
+              "ledger" + table,
+              0,
+              FIRST_CREATE_INDEX + table,
+              shapes.get(table % SHAPE_COUNT));
       versionsByTable.add(new ArrayList<>(List.of(first)));
     }
     for (int change = 0; change < changeCount; change++) {
@@ -203,7 +207,11 @@ final class GeneratedLog {
     int id = before.definition().maxColumnId() + 1;
     columns.add(Column.of(id, "added_" + id, columns.remove(REVISION_ORDINAL + 1).type(), true));
     return new Version(
-        before.table(), before.name(), before.number() + 1, index, before.definition().withColumns(columns));
+        before.table(),
+        before.name(),
+        before.number() + 1,
+        index,
+        before.definition().withColumns(columns));
   }
 
   /** The SplitMix64 finalizer, without the sign bit. */

@@ -58,7 +58,8 @@ final class GeneratedLogChecker {
 
   /** Must precede the checkpoint that covers the same events. */
   void writeState(Path file) throws IOException {
-    String text = shards.stream().map(shard -> shard.checkedIndex + "\n").collect(Collectors.joining());
+    String text =
+        shards.stream().map(shard -> shard.checkedIndex + "\n").collect(Collectors.joining());
     AtomicFile.write(file, text.getBytes(UTF_8));
   }
 
@@ -80,7 +81,8 @@ final class GeneratedLogChecker {
                   && row.table().equals(version.name())
                   && isExpectedRow(row.after(), version, position, position.index())
                   && (row.before() == null
-                      || isExpectedRow(row.before(), version, position, row.before().getLong("revision")));
+                      || isExpectedRow(
+                          row.before(), version, position, row.before().getLong("revision")));
           case ChangeEvent.SchemaChanged change ->
               version.index() == position.index()
                   && change.tables().getFirst().name().equals(version.name())
@@ -123,7 +125,8 @@ final class GeneratedLogChecker {
 
   /** Describes the run of a process that was started at {@code startMillis}. */
   String formatSummary(long startMillis) {
-    long firstMillis = shards.stream().mapToLong(shard -> shard.firstEventMillis).max().orElseThrow();
+    long firstMillis =
+        shards.stream().mapToLong(shard -> shard.firstEventMillis).max().orElseThrow();
     return "checked %,d events in this run; the first of every shard after %.2f s"
         .formatted(
             shards.stream().mapToLong(shard -> shard.eventCount).sum(),
@@ -131,6 +134,7 @@ final class GeneratedLogChecker {
   }
 
   private boolean isExpectedRow(Row row, Version version, LogPosition position, long revision) {
-    return new Row(version.definition(), log.encodeRow(version, getKey(position), revision)).equals(row);
+    return new Row(version.definition(), log.encodeRow(version, getKey(position), revision))
+        .equals(row);
   }
 }

@@ -2,6 +2,8 @@ package io.schemalog.acceptance.stream;
 
 import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.stream.GeneratedLog.Version;
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
@@ -16,8 +18,6 @@ import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
-import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.replica.ReplicaHost;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,16 +70,21 @@ public final class GeneratedLogWriter {
     LocalDisk disk = new LocalDisk(cluster.getDataDirectory(server));
     SegmentLog segments = new SegmentLog(disk, settings, Runnable::run, _ -> {});
     for (long index = 1; index <= log.entryCount; index++) {
-      byte[] payload = log.isNoOp(index) ? new byte[0] : LogRecord.CODEC.toBytes(createRecord(index));
+      byte[] payload =
+          log.isNoOp(index) ? new byte[0] : LogRecord.CODEC.toBytes(createRecord(index));
       segments.append(
-          new LogEntry(log.getTerm(index), index, log.getTime(start, index).toEpochMilli(), payload));
+          new LogEntry(
+              log.getTerm(index), index, log.getTime(start, index).toEpochMilli(), payload));
       if (index % 10_000 == 0 || index == log.entryCount) {
         segments.write();
       }
     }
     MemberFile file =
         new MemberFile(
-            disk, ReplicaHost.computeLogId(cluster.config(), shard), server.member(), Generations.INITIAL);
+            disk,
+            ReplicaHost.computeLogId(cluster.config(), shard),
+            server.member(),
+            Generations.INITIAL);
     file.saveTerm(GeneratedLog.TERM_COUNT);
     file.deleteCreationFlag();
     segments.close();
@@ -100,7 +105,12 @@ public final class GeneratedLogWriter {
             revision == 0 ? null : log.encodeRow(version, keys[slot], revision),
             log.encodeRow(version, keys[slot], index));
     return new LogRecord.Transaction(
-        1, index, index, 1, 0, List.of(RowBatch.of(version.name(), version.index(), List.of(images))));
+        1,
+        index,
+        index,
+        1,
+        0,
+        List.of(RowBatch.of(version.name(), version.index(), List.of(images))));
   }
 
   private LogRecord createChange(Version version) {
@@ -111,7 +121,9 @@ public final class GeneratedLogWriter {
       Version previous = log.getPreviousVersion(version);
       Column dropped = previous.definition().columns().get(GeneratedLog.REVISION_ORDINAL + 1);
       Column added = version.definition().columns().getLast();
-      ddl = "ALTER TABLE %s DROP %s, ADD %s %s".formatted(name, dropped.name(), added.name(), added.type());
+      ddl =
+          "ALTER TABLE %s DROP %s, ADD %s %s"
+              .formatted(name, dropped.name(), added.name(), added.type());
       change = new TableChange.Alter(name, previous.index(), name, version.definition(), List.of());
     }
     // The prefix differs from that of the cluster's own rollouts, which may follow.

@@ -58,7 +58,8 @@ final class JsonLineChecker {
       if (version.index() == position.index()
           ? !isExpectedChange(text.substring(start, end), version)
           : !isExpectedRow(lines, text, start, end, position, version, expected)) {
-        throw new AssertionError("expected an event of " + version + ", found " + text.substring(start, end));
+        throw new AssertionError(
+            "expected an event of " + version + ", found " + text.substring(start, end));
       }
     }
     return positions;
@@ -68,7 +69,9 @@ final class JsonLineChecker {
     try {
       JsonNode change = MAPPER.readTree(line).at("/tableChanges/0");
       return change.path("name").asText().equals(version.name())
-          && change.at("/table/columns").findValuesAsText("name")
+          && change
+              .at("/table/columns")
+              .findValuesAsText("name")
               .equals(version.definition().columns().stream().map(Column::name).toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -76,8 +79,15 @@ final class JsonLineChecker {
   }
 
   private boolean isExpectedRow(
-      byte[] lines, String text, int start, int end, LogPosition position, Version version, ByteWriter expected) {
-    Fragments fragments = fragmentsByIndex.computeIfAbsent(version.index(), _ -> createFragments(version));
+      byte[] lines,
+      String text,
+      int start,
+      int end,
+      LogPosition position,
+      Version version,
+      ByteWriter expected) {
+    Fragments fragments =
+        fragmentsByIndex.computeIfAbsent(version.index(), _ -> createFragments(version));
     long key = checker.getKey(position);
     boolean isInsert = text.startsWith("{\"before\":null", start);
     expected.clear();
@@ -102,7 +112,8 @@ final class JsonLineChecker {
     return Arrays.equals(expected.array(), 0, expected.size(), lines, start, end - TRAILER_LENGTH);
   }
 
-  private void appendImage(Version version, Fragments fragments, long key, long revision, ByteWriter output) {
+  private void appendImage(
+      Version version, Fragments fragments, long key, long revision, ByteWriter output) {
     List<Column> columns = version.definition().columns();
     for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
       Column column = columns.get(ordinal);
@@ -143,8 +154,12 @@ final class JsonLineChecker {
     members[0][0] = '{';
     return new Fragments(
         members,
-        ("\",\"last\":true},\"source\":{\"db\":\"orders\",\"table\":\"" + version.name() + "\",\"shard\":").getBytes(UTF_8),
-        ("\",\"row\":0,\"fingerprint\":\"" + version.definition().fingerprint() + "\",\"ts_ms\":").getBytes(UTF_8));
+        ("\",\"last\":true},\"source\":{\"db\":\"orders\",\"table\":\""
+                + version.name()
+                + "\",\"shard\":")
+            .getBytes(UTF_8),
+        ("\",\"row\":0,\"fingerprint\":\"" + version.definition().fingerprint() + "\",\"ts_ms\":")
+            .getBytes(UTF_8));
   }
 
   private static void append(String text, ByteWriter output) {

@@ -37,8 +37,8 @@ class LongLogTest {
   private static final int SHARD_COUNT = 2;
   private static final GeneratedLog LOG =
       new GeneratedLog(Long.getLong("schemalog.longLogEntries", 100_000), 5000, 5000);
-  private static final Instant START = Instant.now().minus(GeneratedLog.SPAN);
   private static final long LAST = LOG.entryCount;
+  private static Instant logStart;
   private static TestCluster cluster;
 
   @BeforeAll
@@ -46,7 +46,8 @@ class LongLogTest {
     ClusterDirectory directory =
         ClusterInitializer.create(
             path.resolve("cluster"), FreePorts.createLayout(SHARD_COUNT, 1, Settings.DEFAULTS));
-    GeneratedLogWriter.write(LOG, directory, START, _ -> true);
+    logStart = Instant.now().minus(GeneratedLog.SPAN);
+    GeneratedLogWriter.write(LOG, directory, logStart, _ -> true);
     cluster = TestCluster.start(directory, System.getProperty("java.class.path"));
   }
 
@@ -60,7 +61,7 @@ class LongLogTest {
     for (long index : new long[] {0, LAST / 2, LAST / 2 + 1, LAST - 1000, LAST - 1, LAST}) {
       checkRest(index, readRest(new StartPoint.After(LOG.getPosition(0, index))));
     }
-    checkRest(LAST * 3 / 4, readRest(new StartPoint.Time(LOG.getTime(START, LAST * 3 / 4 + 1))));
+    checkRest(LAST * 3 / 4, readRest(new StartPoint.Time(LOG.getTime(logStart, LAST * 3 / 4 + 1))));
   }
 
   @Test
@@ -70,16 +71,20 @@ class LongLogTest {
     AtomicInteger batchCount = new AtomicInteger();
     List<ChangeEvent> signals = new ArrayList<>();
     try (ChangeStreamReader reader = StreamReads.open(cluster, options)) {
-      assertThatThrownBy(() -> {
-            while (!reader.isFinished()) {
-              reader.pollInParallel(Duration.ofSeconds(1), 4, batch -> {
-                if (batchCount.incrementAndGet() == 20) {
-                  throw new ArithmeticException();
+      assertThatThrownBy(
+              () -> {
+                while (!reader.isFinished()) {
+                  reader.pollInParallel(
+                      Duration.ofSeconds(1),
+                      4,
+                      batch -> {
+                        if (batchCount.incrementAndGet() == 20) {
+                          throw new ArithmeticException();
+                        }
+                        batch.events().forEach(checker::checkEvent);
+                      });
                 }
-                batch.events().forEach(checker::checkEvent);
-              });
-            }
-          })
+              })
           .hasCauseInstanceOf(ArithmeticException.class);
       assertThat(reader.getProgress().remainingEntryCount()).isGreaterThan(LAST / 2);
       options.resume(reader.getCheckpoint());
@@ -107,7 +112,8 @@ class LongLogTest {
     GeneratedLog.Version version = LOG.getVersion(0, row.position().index());
     TableDefinition previous = LOG.getPreviousVersion(version).definition();
     Row mislabelled =
-        new Row(previous, LOG.encodeRow(version, row.after().getLong("id"), row.position().index()));
+        new Row(
+            previous, LOG.encodeRow(version, row.after().getLong("id"), row.position().index()));
     List<Consumer<List<ChangeEvent>>> faults =
         List.of(
             List::removeFirst,
@@ -123,7 +129,9 @@ class LongLogTest {
     }
 
     String lines =
-        cluster.runCommand("stream", "--until=now", "--from=" + LOG.getPosition(0, index)).requireSuccess();
+        cluster
+            .runCommand("stream", "--until=now", "--from=" + LOG.getPosition(0, index))
+            .requireSuccess();
     checkLines(lines);
     for (String faulty :
         List.of(
@@ -154,12 +162,21 @@ class LongLogTest {
 
   private static void checkLines(String lines) {
     byte[] bytes = lines.getBytes(StandardCharsets.UTF_8);
-    assertThat(new JsonLineChecker(new GeneratedLogChecker(LOG, SHARD_COUNT)).checkLines(bytes, bytes.length))
+    assertThat(
+            new JsonLineChecker(new GeneratedLogChecker(LOG, SHARD_COUNT))
+                .checkLines(bytes, bytes.length))
         .isNotEmpty();
   }
 
   private static RowChanged withAfterImage(RowChanged row, Row after) {
     return new RowChanged(
-        row.position(), 0, true, row.timestampMillis(), row.table(), row.operation(), row.before(), after);
+        row.position(),
+        0,
+        true,
+        row.timestampMillis(),
+        row.table(),
+        row.operation(),
+        row.before(),
+        after);
   }
 }

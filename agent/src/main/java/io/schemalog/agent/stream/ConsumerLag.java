@@ -7,7 +7,8 @@ import io.schemalog.protocol.stream.StreamRecord;
  * The age of the oldest record that a reader was sent and its consumer has not polled, by this
  * server's clock. The reader's reports decide while they arrive. Once one is overdue, whatever was
  * sent since the last counts as unpolled. While they name the same record, its age grows between
- * them, so that the time at which a consumer stalled can be derived from any reading. Owned by the event loop.
+ * them, so that the time at which a consumer stalled can be derived from any reading. Owned by the
+ * event loop.
  */
 final class ConsumerLag {
   private static final long OVERDUE_TICKS =
@@ -21,7 +22,8 @@ final class ConsumerLag {
 
   void onReport(long oldestUnpolledMillis, long nowMillis) {
     isStalled =
-        oldestUnpolledMillis != Credit.NONE_UNPOLLED && oldestUnpolledMillis == reportedOldestMillis;
+        oldestUnpolledMillis != Credit.NONE_UNPOLLED
+            && oldestUnpolledMillis == reportedOldestMillis;
     reportedOldestMillis = oldestUnpolledMillis;
     oldestUnconfirmedMillis = oldestUnpolledMillis;
     reportedLagMillis = computeUnconfirmedAgeMillis(nowMillis);

@@ -191,7 +191,8 @@ final class LiveTail {
       }
     }
     Slice slice =
-        new Slice(new LogMark(lastPosition, lastChecksum), lastTimestampMillis, writer.toByteArray());
+        new Slice(
+            new LogMark(lastPosition, lastChecksum), lastTimestampMillis, writer.toByteArray());
     return writer.size() > BatchCompression.MAX_LIVE_RECORD_BYTES ? slice : slice.compress();
   }
 

@@ -32,6 +32,7 @@ public final class CommandSink implements EventSink {
         new ProcessBuilder("sh", "-c", command)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
+    PipeCapacity.enlargeLater(process.toHandle(), 0);
     writer = new JsonEventWriter(process.getOutputStream());
     tracker = new AcknowledgementTracker(start);
     countReader = Thread.ofPlatform().daemon().name("count-reader").start(this::readCounts);

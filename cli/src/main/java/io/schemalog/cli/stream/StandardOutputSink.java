@@ -40,6 +40,8 @@ public final class StandardOutputSink implements EventSink {
     this.checkpointFile = checkpointFile;
     if (checkpointFile != null && isRegularFile && Files.isReadable(PATH)) {
       prepareFile();
+    } else if (checkpointFile == null && isPipe()) {
+      PipeCapacity.enlargeLater(ProcessHandle.current(), 1);
     }
   }
 

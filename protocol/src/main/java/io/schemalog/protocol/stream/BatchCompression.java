@@ -13,8 +13,8 @@ public final class BatchCompression {
   static final int MIN_RECORD_BYTES = 1 << 10;
 
   /**
-   * Bounds the event loop's time for one batch to about half a millisecond. It is also the most that
-   * a reader of protocol revision 0 accepts.
+   * Bounds the event loop's time for one batch to about half a millisecond. It is also the most
+   * that a reader of protocol revision 0 accepts.
    */
   public static final int MAX_LIVE_RECORD_BYTES = 32 << 10;
 

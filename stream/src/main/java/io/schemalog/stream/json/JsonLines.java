@@ -5,13 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TextWriter;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeEvent.RowChanged;
+import io.schemalog.stream.Row;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Appends the JSON lines of one batch of events to a buffer. Not thread-safe. */
 final class JsonLines {
@@ -20,8 +21,6 @@ final class JsonLines {
   private static final byte[] BEFORE = toBytes("{\"before\":");
   private static final byte[] AFTER = toBytes(",\"after\":");
   private static final byte[] OPERATION = toBytes(",\"op\":\"");
-  private static final byte[] WRITE_TIME = toBytes("\",\"ts_ms\":");
-  private static final byte[] KEY = toBytes(",\"key\":");
   private static final byte[] NO_TRANSACTION = toBytes(",\"transaction\":null");
   private static final byte[] TRANSACTION = toBytes(",\"transaction\":{\"id\":");
   private static final byte[] LAST = toBytes(",\"last\":true}");
@@ -31,17 +30,19 @@ final class JsonLines {
   private static final byte[] SHARD = toBytes(",\"shard\":");
   private static final byte[] POSITION = toBytes(",\"position\":");
   private static final byte[] ROW = toBytes(",\"row\":");
-  private static final byte[] LOG_TIME = toBytes(",\"ts_ms\":");
   private static final byte[] END = toBytes("}}\n");
 
   private final ByteWriter output;
   private final Map<TableDefinition, RowTemplate> templates;
-  private final RowCursor cursor = new RowCursor();
-  private final byte[] writeTime = toBytes(Long.toString(System.currentTimeMillis()));
+  private final ImageWriter images;
+  private final ByteWriter positionText = new ByteWriter();
+  private final byte[] writeTime =
+      toBytes("\",\"ts_ms\":" + System.currentTimeMillis() + ",\"key\":");
 
   /** {@code templates} is a thread-safe cache. */
   JsonLines(ByteWriter output, Map<TableDefinition, RowTemplate> templates) {
     this.output = output;
+    this.images = new ImageWriter(output);
     this.templates = templates;
   }
 
@@ -83,10 +84,7 @@ final class JsonLines {
       }
       template = templates.computeIfAbsent(event.definition(), RowTemplate::new);
     }
-    output.writeRaw(BEFORE);
-    template.writeImage(event.before(), cursor, output);
-    output.writeRaw(AFTER);
-    template.writeImage(event.after(), cursor, output);
+    writeImages(event.before(), event.after(), template);
     output.writeRaw(OPERATION);
     output.writeByte(
         switch (event.operation()) {
@@ -95,18 +93,34 @@ final class JsonLines {
           case DELETE -> 'd';
           case SNAPSHOT -> 'r';
         });
-    output.writeRaw(WRITE_TIME);
     output.writeRaw(writeTime);
-    output.writeRaw(KEY);
-    template.writeKey(event.latestImage(), cursor, output);
+    images.writeKey(event.latestImage(), template);
+    formatPosition(event.position());
     if (event.operation() == ChangeEvent.Operation.SNAPSHOT) {
       output.writeRaw(NO_TRANSACTION);
     } else {
       output.writeRaw(TRANSACTION);
-      writePosition(event.position());
+      output.writeRaw(positionText.array(), 0, positionText.size());
       output.writeRaw(event.lastInTransaction() ? LAST : NOT_LAST);
     }
     writeSource(event, template);
+  }
+
+  private void writeImages(@Nullable Row before, @Nullable Row after, RowTemplate template) {
+    output.writeRaw(BEFORE);
+    if (before == null) {
+      output.writeRaw(JsonText.NULL);
+    } else {
+      images.writeImage(before, template);
+    }
+    output.writeRaw(AFTER);
+    if (after == null) {
+      output.writeRaw(JsonText.NULL);
+    } else if (before == null) {
+      images.writeImage(after, template);
+    } else {
+      images.writeUpdatedImage(after, template);
+    }
   }
 
   private void writeSource(RowChanged event, RowTemplate template) {
@@ -115,22 +129,22 @@ final class JsonLines {
     output.writeRaw(SHARD);
     TextWriter.writeLong(event.position().shard(), output);
     output.writeRaw(POSITION);
-    writePosition(event.position());
+    output.writeRaw(positionText.array(), 0, positionText.size());
     output.writeRaw(ROW);
     TextWriter.writeLong(event.rowNumber(), output);
-    template.writeFingerprintMember(output);
-    output.writeRaw(LOG_TIME);
+    output.writeRaw(template.fingerprintMember);
     TextWriter.writeLong(event.timestampMillis(), output);
     output.writeRaw(END);
   }
 
-  private void writePosition(LogPosition position) {
-    output.writeByte('"');
-    TextWriter.writeLong(position.shard(), output);
-    output.writeByte(':');
-    TextWriter.writeLong(position.term(), output);
-    output.writeByte(':');
-    TextWriter.writeLong(position.index(), output);
-    output.writeByte('"');
+  private void formatPosition(LogPosition position) {
+    positionText.clear();
+    positionText.writeByte('"');
+    TextWriter.writeLong(position.shard(), positionText);
+    positionText.writeByte(':');
+    TextWriter.writeLong(position.term(), positionText);
+    positionText.writeByte(':');
+    TextWriter.writeLong(position.index(), positionText);
+    positionText.writeByte('"');
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TextWriter;
@@ -40,7 +41,7 @@ final class JsonText {
   static String formatValue(@Nullable Object value, ColumnType type) {
     byte[] row = RowCodec.encode(List.of(type), new Object[] {value});
     ByteWriter output = new ByteWriter();
-    writeField(new RowCursor().reset(row).next(), type, output);
+    writeField(new RowCursor().reset(row).next(), type.family(), type, output);
     return new String(output.array(), 0, output.size(), UTF_8);
   }
 
@@ -50,12 +51,13 @@ final class JsonText {
   }
 
   /** Writes the cursor's field, in the form that docs/streams.md gives for {@code type}. */
-  static void writeField(RowCursor field, ColumnType type, ByteWriter output) {
+  static void writeField(
+      RowCursor field, TypeKind.Family family, ColumnType type, ByteWriter output) {
     if (field.isNull()) {
       output.writeRaw(NULL);
       return;
     }
-    switch (type.family()) {
+    switch (family) {
       case INTEGER, BIT, YEAR -> writeExactNumber(field, 0, output);
       case FLOAT -> output.writeRaw(toBytes(Float.toString(field.getFloat())));
       case DOUBLE -> output.writeRaw(toBytes(Double.toString(field.getDouble())));

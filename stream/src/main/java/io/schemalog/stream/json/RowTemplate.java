@@ -4,57 +4,49 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteWriter;
-import io.schemalog.stream.Row;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /** The parts of a row event that depend only on the table definition, encoded once. */
 final class RowTemplate {
-  private final byte[][] memberNames;
+  final int[] keyOrdinals;
+
+  /** The member {@code fingerprint}, and the name of the one after it. */
+  final byte[] fingerprintMember;
+
+  /** Each column's comma, name and colon, in one array so that a row touches few cache lines. */
+  private final byte[] memberNames;
+
+  private final int[] memberOffsets;
+  private final TypeKind.Family[] families;
   private final ColumnType[] types;
-  private final int[] allOrdinals;
-  private final int[] keyOrdinals;
-  private final byte[] fingerprintMember;
 
   RowTemplate(TableDefinition definition) {
-    memberNames =
-        definition.columns().stream()
-            .map(column -> (JsonText.quote(column.name()) + ":").getBytes(UTF_8))
-            .toArray(byte[][]::new);
     types = definition.columnTypes().toArray(ColumnType[]::new);
-    allOrdinals = IntStream.range(0, types.length).toArray();
+    families = Arrays.stream(types).map(ColumnType::family).toArray(TypeKind.Family[]::new);
+    memberOffsets = new int[types.length + 1];
+    ByteWriter names = new ByteWriter();
+    for (int ordinal = 0; ordinal < types.length; ordinal++) {
+      names.writeRaw(
+          ("," + JsonText.quote(definition.columns().get(ordinal).name()) + ":").getBytes(UTF_8));
+      memberOffsets[ordinal + 1] = names.size();
+    }
+    memberNames = names.toByteArray();
     keyOrdinals = definition.primaryKeyOrdinals().stream().mapToInt(Integer::intValue).toArray();
-    fingerprintMember = JsonText.toBytes(",\"fingerprint\":\"" + definition.fingerprint() + "\"");
+    fingerprintMember =
+        JsonText.toBytes(",\"fingerprint\":\"" + definition.fingerprint() + "\",\"ts_ms\":");
   }
 
-  void writeImage(@Nullable Row row, RowCursor cursor, ByteWriter output) {
-    if (row == null) {
-      output.writeRaw(JsonText.NULL);
-    } else {
-      writeObject(row.open(cursor), allOrdinals, output);
-    }
+  int getColumnCount() {
+    return types.length;
   }
 
-  void writeKey(Row row, RowCursor cursor, ByteWriter output) {
-    writeObject(row.open(cursor), keyOrdinals, output);
-  }
-
-  void writeFingerprintMember(ByteWriter output) {
-    output.writeRaw(fingerprintMember);
-  }
-
-  private void writeObject(RowCursor cursor, int[] ordinals, ByteWriter output) {
-    output.writeByte('{');
-    for (int index = 0; index < ordinals.length; index++) {
-      if (index > 0) {
-        output.writeByte(',');
-      }
-      int ordinal = ordinals[index];
-      output.writeRaw(memberNames[ordinal]);
-      JsonText.writeField(cursor.seek(ordinal), types[ordinal], output);
-    }
-    output.writeByte('}');
+  /** Writes a comma, and the cursor's field as the member for the column at {@code ordinal}. */
+  void writeMember(int ordinal, RowCursor field, ByteWriter output) {
+    int offset = memberOffsets[ordinal];
+    output.writeRaw(memberNames, offset, memberOffsets[ordinal + 1] - offset);
+    JsonText.writeField(field, families[ordinal], types[ordinal], output);
   }
 }

@@ -17,6 +17,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,39 @@ class JsonEventWriterTest {
             "table":"façture","shard":17,"position":"17:3:902","row":2,"fingerprint":"%s","ts_ms":1000}}
             """
                 .formatted(INVOICE.fingerprint()));
+  }
+
+  @Property
+  void anAfterImageIsTheSameWithAndWithoutABeforeImage(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    TableDefinition wide =
+        TableDefinition.of(
+            IntStream.rangeClosed(1, 1 + random.nextInt(8))
+                .mapToObj(id -> Column.of(id, "c" + id, ColumnType.varchar(200), true))
+                .toList(),
+            List.of());
+    Row before = createRow(wide, random);
+    Row after = createRow(wide, random);
+
+    assertThat(formatAfterImage(before, after)).isEqualTo(formatAfterImage(null, after));
+  }
+
+  private static Row createRow(TableDefinition definition, Random random) {
+    Object[] choices = {null, "", "a", "a", "a", "ab", "\2a", "x".repeat(130)};
+    Object[] values =
+        definition.columns().stream().map(_ -> choices[random.nextInt(choices.length)]).toArray();
+    return new Row(definition, RowCodec.encode(definition.columnTypes(), values));
+  }
+
+  private static String formatAfterImage(Row before, Row after) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    new JsonEventWriter(output)
+        .write(
+            List.of(
+                new ChangeEvent.RowChanged(
+                    POSITION, 0, true, 0, "t", ChangeEvent.Operation.UPDATE, before, after)));
+    String line = output.toString(UTF_8);
+    return line.substring(line.indexOf("\"after\""), line.indexOf("\"op\""));
   }
 
   @Property
