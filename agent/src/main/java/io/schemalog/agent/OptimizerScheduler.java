@@ -1,97 +1,63 @@
 package io.schemalog.agent;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.protocol.rpc.Futures;
-import java.io.IOException;
-import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Lets the server processes of a machine take turns at the optimizing compiler, which needs more
- * CPU than a new server's queries. A turn is a lock on one byte of a shared file. A process needs
- * one only while it has load and its compilers are busy. Owned by its own thread.
+ * Gives the optimizing compiler only the cores that queries leave idle, since in a new server it
+ * needs more CPU than they do. A machine's servers need no coordination: each starts optimizing at
+ * a random time, sooner on an idler machine, and all stop when it is busy. See
+ * journal/cold-start.md.
  */
 final class OptimizerScheduler {
-  private static final Logger LOG = LoggerFactory.getLogger(OptimizerScheduler.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final int CORES_PER_TURN = 4;
 
   /** CPU time in an interval, below which a process has no load. */
-  private static final long IDLE_NANOS = INTERVAL.toNanos() / 50;
+  private static final long IDLE_PROCESS_NANOS = INTERVAL.toNanos() / 50;
 
-  /** Compile time in an interval, below which a process needs no turn. */
-  private static final long QUIET_COMPILE_MILLIS = INTERVAL.toMillis() / 10;
+  /** The first intervals of a load do not yet show how busy it makes the machine. */
+  private static final int MIN_LOADED_INTERVAL_COUNT = 3;
 
-  private final OptimizerGate gate;
-  private final FileChannel lockFile;
-  private @Nullable FileLock turn;
+  private static final double MIN_IDLE_SHARE = 0.2;
+
+  /** A machine that stays busy needs optimized code most, so it still gets some. */
+  private static final double MIN_OPEN_PROBABILITY = 0.02;
+
+  private int loadedIntervalCount;
   private boolean isOpen;
 
-  private OptimizerScheduler(OptimizerGate gate, FileChannel lockFile) {
-    this.gate = gate;
-    this.lockFile = lockFile;
-  }
-
-  static void start(Path runDirectory) {
+  static void start() {
     OptimizerGate gate = new OptimizerGate();
     gate.setOpen(false);
     Thread.ofPlatform()
         .name("optimizer")
         .daemon()
         .start(() -> {
-          try (FileChannel file =
-              FileChannel.open(
-                  Files.createDirectories(runDirectory).resolve("optimizer.lock"), CREATE, WRITE)) {
-            new OptimizerScheduler(gate, file).run();
-          } catch (IOException e) {
-            LOG.warn("compiling without taking turns, since locking in {} failed", runDirectory, e);
-            gate.setOpen(true);
+          OptimizerScheduler scheduler = new OptimizerScheduler();
+          OperatingSystemMXBean system =
+              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+          IdleCores cores = new IdleCores();
+          while (true) {
+            long startNanos = system.getProcessCpuTime();
+            Futures.sleep(INTERVAL);
+            boolean hasLoad = system.getProcessCpuTime() - startNanos > IDLE_PROCESS_NANOS;
+            gate.setOpen(
+                scheduler.update(
+                    hasLoad, cores.measureIdleShare(), ThreadLocalRandom.current().nextDouble()));
           }
         });
   }
 
-  private void run() throws IOException {
-    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
-    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    while (true) {
-      long startCpuNanos = system.getProcessCpuTime();
-      long startCompileMillis = compilers.getTotalCompilationTime();
-      Futures.sleep(INTERVAL);
-      update(
-          system.getProcessCpuTime() - startCpuNanos > IDLE_NANOS,
-          compilers.getTotalCompilationTime() - startCompileMillis > QUIET_COMPILE_MILLIS);
-    }
-  }
-
-  private void update(boolean hasLoad, boolean isCompiling) throws IOException {
-    boolean needsTurn = hasLoad && (isCompiling || !isOpen);
-    if (needsTurn && turn == null) {
-      turn = tryAcquireTurn();
-    } else if (!needsTurn && turn != null) {
-      turn.release();
-      turn = null;
-    }
-    isOpen = needsTurn ? turn != null : hasLoad;
-    gate.setOpen(isOpen);
-  }
-
-  private @Nullable FileLock tryAcquireTurn() throws IOException {
-    int turnCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_TURN);
-    FileLock lock = null;
-    for (int index = 0; lock == null && index < turnCount; index++) {
-      lock = lockFile.tryLock(index, 1, false);
-    }
-    return lock;
+  /** Returns whether to optimize in the next interval. {@code random} is uniform in [0, 1). */
+  boolean update(boolean hasLoad, double idleShare, double random) {
+    loadedIntervalCount = hasLoad ? loadedIntervalCount + 1 : 0;
+    isOpen =
+        loadedIntervalCount >= MIN_LOADED_INTERVAL_COUNT
+            && ((isOpen && idleShare >= MIN_IDLE_SHARE)
+                || random < Math.max(MIN_OPEN_PROBABILITY, idleShare * idleShare / 2));
+    return isOpen;
   }
 }
