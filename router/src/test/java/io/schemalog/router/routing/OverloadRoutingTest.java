@@ -56,12 +56,15 @@ final class OverloadRoutingTest {
   @Test
   void readsOfAllShardsBesideASlowOneGetNoOtherStatementRefused() {
     for (int round = 0; round < 4_000; round++) {
-      fixture.execute(Target.DEFAULT, "SELECT a FROM item");
-      otherPrimary.respondWithNoRows(otherPrimary.takeExecute());
+      for (int count = 0; count < 2; count++) {
+        assertThat(fixture.execute(Target.DEFAULT, "SELECT a FROM item")).isNotDone();
+        otherPrimary.respondWithNoRows(otherPrimary.takeExecute());
+      }
       var write = fixture.execute(OTHER_SHARD, UPDATE);
+      assertThat(write).isNotDone();
       answerWrite(otherPrimary);
       assertThat(write).isCompletedWithValue(new Outcome.Written(1, 0));
-      // Once a minute has passed, shard 0 answers after 2 s.
+      // Once a minute has passed, shard 0 answers after 1 s.
       while (primary.requests.size() > (round < 3_200 ? 0 : 100)) {
         primary.respondWithNoRows(primary.takeExecute());
       }
