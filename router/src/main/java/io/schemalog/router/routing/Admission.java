@@ -12,7 +12,10 @@ import java.util.Queue;
  */
 final class Admission {
   /** More would share more packets, and lengthen the time for which started calls hold locks. */
-  static final int MAX_CALLS_PER_ITERATION = Integer.getInteger("calls", 256);
+  static final int MAX_CALLS_PER_ITERATION = Integer.getInteger("calls", 1024);
+
+  /** An iteration that starts this many calls takes about as long as a round trip. */
+  private static final int LONG_ITERATION_CALL_COUNT = 64;
 
   /** A refusal costs about as much as an answer, so only a statement this late is refused. */
   static final Duration MAX_WAIT = Duration.ofMillis(750);
@@ -22,6 +25,7 @@ final class Admission {
   private final Runnable endIterationTask = this::endIteration;
   private final Runnable startWaitingTask = this::startWaitingStatements;
   private int callCount;
+  private int previousCallCount;
 
   Admission(EventLoop loop) {
     this.loop = loop;
@@ -42,11 +46,17 @@ final class Admission {
     }
   }
 
-  boolean hasBacklog() {
+  /** Returns whether the loop itself may be the reason why a call is late. */
+  boolean isLagging() {
+    return Math.max(callCount, previousCallCount) >= LONG_ITERATION_CALL_COUNT;
+  }
+
+  private boolean hasBacklog() {
     return !waiting.isEmpty();
   }
 
   private void endIteration() {
+    previousCallCount = callCount;
     callCount = 0;
     if (hasBacklog()) {
       // Runs after the next poll of the sockets.

@@ -16,7 +16,7 @@ final class HedgeScheduler {
   private static final double TOKENS_PER_LOOKUP = 0.1;
 
   /** The delay converges to where this fraction of main attempts answer after it. */
-  private static final double LATE_FRACTION = 0.03;
+  private static final double LATE_FRACTION = 0.04;
 
   private static final long MIN_LOSS_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
   private static final int DELAYS_PER_LOSS_TIMEOUT = 4;
@@ -55,11 +55,6 @@ final class HedgeScheduler {
     }
   }
 
-  /** Refunds a hedge that answered first, so that only useless ones exhaust the budget. */
-  void recordWin() {
-    tokenCount++;
-  }
-
   boolean isLost(long ageNanos) {
     return ageNanos >= Math.max(MIN_LOSS_TIMEOUT_NANOS, DELAYS_PER_LOSS_TIMEOUT * delay.getNanos());
   }
@@ -68,7 +63,7 @@ final class HedgeScheduler {
     scheduled = false;
     long nowNanos = loop.nanoTime();
     while (isOldestLookupLate(nowNanos)) {
-      if (lookups.remove().onLate(tokenCount >= 1 && !admission.hasBacklog())) {
+      if (lookups.remove().onLate(tokenCount >= 1 && !admission.isLagging())) {
         tokenCount--;
       }
     }

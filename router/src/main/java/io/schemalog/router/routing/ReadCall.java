@@ -349,7 +349,7 @@ final class ReadCall extends PlannedCall {
         if (bypassed != null) {
           shard.getReplicas().markSlow(bypassed);
         }
-        shard.getHedges().recordWin();
+
         finishWithRows(received);
       }
     }

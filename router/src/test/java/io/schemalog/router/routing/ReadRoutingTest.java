@@ -93,16 +93,18 @@ class ReadRoutingTest {
   }
 
   @Test
-  void uselessHedgesExhaustTheBudgetAndWinningOnesDoNot() {
-    for (int count = 0; count < 3 * HedgeScheduler.MAX_TOKEN_COUNT; count++) {
-      fixture.loop.runFor(ReplicaSelector.SLOW_DURATION);
-      var outcome = fixture.execute(REPLICA, POINT_SELECT);
-      fixture.loop.runFor(QueryRouter.TICK);
-      secondReplica.respondWithNoRows(secondReplica.takeExecute());
-      assertColumns(outcome, "a");
+  void aLoopThatLagsSendsNoHedge() {
+    for (int count = 0; count < 200; count++) {
+      fixture.submit(REPLICA, null, POINT_SELECT);
     }
-    fixture.loop.runFor(ReplicaSelector.SLOW_DURATION);
+    fixture.loop.runFor(QueryRouter.TICK);
 
+    assertThat(firstReplica.requests).hasSize(200);
+    assertThat(secondReplica.requests).isEmpty();
+  }
+
+  @Test
+  void hedgesAreLimitedByTheBudget() {
     for (int count = 0; count < 3 * HedgeScheduler.MAX_TOKEN_COUNT; count++) {
       fixture.execute(REPLICA, POINT_SELECT);
     }

@@ -28,7 +28,13 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
   private static final Logger LOG = LoggerFactory.getLogger(EpollDatagramSocket.class);
 
   /** Bounds the delay of the loop's other sockets; epoll reports the rest again. */
-  private static final int MAX_DATAGRAMS_PER_POLL = 64;
+  private static final int MAX_REQUESTS_PER_POLL = 64;
+
+  /**
+   * A socket at an ephemeral port receives responses. If a poll left some, a busy loop would start
+   * requests faster than it finishes them, and they would queue or be dropped in the socket.
+   */
+  private static final int MAX_RESPONSES_PER_POLL = 4096;
 
   private final NettyEventLoop loop;
   private final Socket socket = LinuxSocket.newSocketDgram();
@@ -39,11 +45,14 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
   private final ByteBuffer input = ByteBuffer.allocate(MAX_BYTES);
   private volatile Receiver receiver = (_, _) -> {};
   private volatile @Nullable IoRegistration registration;
+  private final int maxDatagramsPerPoll;
   private boolean reportsSenders;
 
   /** Binds {@code address}. Blocks; not for the loop. */
   EpollDatagramSocket(NettyEventLoop loop, InetSocketAddress address) {
     this.loop = loop;
+    this.maxDatagramsPerPoll =
+        address.getPort() == 0 ? MAX_RESPONSES_PER_POLL : MAX_REQUESTS_PER_POLL;
     try {
       socket.setReceiveBufferSize(RECEIVE_BUFFER_BYTES);
       socket.bind(address);
@@ -98,7 +107,7 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
   public void handle(IoRegistration source, IoEvent event) {
     try {
       int count = 0;
-      while (count < MAX_DATAGRAMS_PER_POLL && socket.isOpen() && receiveDatagram()) {
+      while (count < maxDatagramsPerPoll && socket.isOpen() && receiveDatagram()) {
         count++;
       }
     } catch (IOException e) {
