@@ -93,7 +93,7 @@ final class HistoryByTimeTest {
         "ALTER TABLE item RENAME COLUMN a TO renamed, DROP b, ADD stray INT");
     assertThat(run("schema", "diff")).contains("shards 2", "`stray`");
     assertThat(cluster.runCommand("schema", "diff", "--exit-code").exitStatus()).isEqualTo(1);
-    String repair = run("schema", "diff", "--repair");
+    String repair = run("schema", "diff", "--repair", "--allow-breaking");
     assertThat(repair)
         .contains("-- discards the data of column `item`.`stray`")
         .doesNotContain("orders:0");
@@ -111,7 +111,7 @@ final class HistoryByTimeTest {
     assertThat(difference.exitStatus()).isEqualTo(1);
     assertThat(difference.output())
         .contains("- column `note`", "missing\n  shards 0-2: absent", "not in the intended schema");
-    executeScript(run("schema", "diff", "--file", file, "--repair"));
+    executeScript(run("schema", "diff", "--file", file, "--repair", "--allow-breaking"));
     assertThat(run("schema", "diff", "--file", file, "--exit-code")).contains("intended tables");
     assertThat(
             cluster

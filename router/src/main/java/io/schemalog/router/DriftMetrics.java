@@ -3,7 +3,7 @@ package io.schemalog.router;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.monitoring.MetricRegistry;
-import io.schemalog.protocol.admin.ClusterSurvey;
+import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.ShardView;
@@ -77,13 +77,8 @@ final class DriftMetrics {
   private static Set<String> findDifferingTables(List<Catalog> catalogs) {
     Set<String> tables = new HashSet<>();
     catalogs.forEach(catalog -> tables.addAll(catalogs.getFirst().findDifferences(catalog)));
-    Map<Set<Optional<TableDefinition>>, Boolean> knownResults = new HashMap<>();
-    tables.removeIf(table -> {
-      Set<Optional<TableDefinition>> definitions = new LinkedHashSet<>();
-      catalogs.forEach(catalog -> definitions.add(Optional.ofNullable(catalog.find(table))));
-      return knownResults.computeIfAbsent(
-          definitions, _ -> ClusterSurvey.groupEquivalent(definitions).size() == 1);
-    });
-    return tables;
+    Map<String, Integer> variantCounts = TableDrift.countVariants(tables, catalogs, Catalog::find);
+    variantCounts.values().removeIf(count -> count == 1);
+    return variantCounts.keySet();
   }
 }

@@ -39,9 +39,6 @@ public record ClusterSurvey(
     NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard) {
   private static final int MAX_CONCURRENT_REQUESTS = 16;
 
-  /** The shards that have one definition of a table; {@code definition} is null if they lack it. */
-  public record Variant(@Nullable TableDefinition definition, List<Integer> shards) {}
-
   /** Fetches the tables once for each distinct catalog hash, not once for each shard. */
   public static ClusterSurvey collect(ControlClient control, ClusterConfig config) {
     Map<NodeName, ControlResponse.Status> statuses =
@@ -103,74 +100,5 @@ public record ClusterSurvey(
     return control.call(server, new ControlRequest.GetStatus())
             instanceof ControlResponse.Status now
         && now.schemaPosition().equals(requireNonNull(statuses.get(server)).schemaPosition());
-  }
-
-  /** Returns the names of the tables that are not equivalent on all shards that answered. */
-  public List<String> listDifferingTables() {
-    Set<Map<String, TableDefinition>> catalogs = Collections.newSetFromMap(new IdentityHashMap<>());
-    catalogs.addAll(tablesByShard.values());
-    return catalogs.stream()
-        .flatMap(tables -> tables.keySet().stream())
-        .distinct()
-        .filter(table ->
-            groupEquivalent(
-                        catalogs.stream()
-                            .map(tables -> Optional.ofNullable(tables.get(table)))
-                            .distinct()
-                            .toList())
-                    .size()
-                > 1)
-        .sorted()
-        .toList();
-  }
-
-  /** Applies {@link #groupShards} to the definitions of {@code table}. */
-  public List<Variant> listVariants(String table) {
-    NavigableMap<Integer, Optional<TableDefinition>> definitions = new TreeMap<>();
-    tablesByShard.forEach(
-        (shard, tables) -> definitions.put(shard, Optional.ofNullable(tables.get(table))));
-    return groupShards(definitions);
-  }
-
-  /**
-   * Groups the shards whose {@code definitions} are all equivalent, in the order of their first
-   * shards. A variant has the definition of its first shard.
-   */
-  public static List<Variant> groupShards(
-      NavigableMap<Integer, Optional<TableDefinition>> definitions) {
-    Map<Optional<TableDefinition>, List<Integer>> shardsByDefinition = new LinkedHashMap<>();
-    definitions.forEach((shard, definition) ->
-        shardsByDefinition.computeIfAbsent(definition, _ -> new ArrayList<>()).add(shard));
-    return groupEquivalent(shardsByDefinition.keySet()).stream()
-        .map(group ->
-            new Variant(
-                group.getFirst().orElse(null),
-                group.stream()
-                    .flatMap(member -> requireNonNull(shardsByDefinition.get(member)).stream())
-                    .sorted()
-                    .toList()))
-        .toList();
-  }
-
-  /** Equivalence is not transitive, so a definition joins a group only if it fits every member. */
-  public static List<List<Optional<TableDefinition>>> groupEquivalent(
-      Collection<Optional<TableDefinition>> definitions) {
-    List<List<Optional<TableDefinition>>> groups = new ArrayList<>();
-    for (Optional<TableDefinition> definition : definitions) {
-      groups.stream()
-          .filter(group -> group.stream().allMatch(member -> areEquivalent(member, definition)))
-          .findFirst()
-          .ifPresentOrElse(
-              group -> group.add(definition),
-              () -> groups.add(new ArrayList<>(List.of(definition))));
-    }
-    return groups;
-  }
-
-  private static boolean areEquivalent(
-      Optional<TableDefinition> first, Optional<TableDefinition> second) {
-    return first.isPresent()
-        && second.isPresent()
-        && TableEquivalence.areEquivalent(first.get(), second.get());
   }
 }

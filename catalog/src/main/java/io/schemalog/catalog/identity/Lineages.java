@@ -88,7 +88,7 @@ public final class Lineages {
   }
 
   /** Returns the former and current names of {@code column}, in lower case. */
-  static List<String> listNames(Column column) {
+  public static List<String> listNames(Column column) {
     List<String> names = new ArrayList<>();
     column.lineage().formerNames().forEach(name -> names.add(name.text()));
     names.add(getCurrentName(column).text());

@@ -23,6 +23,7 @@ import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.router.rollout.RolloutReport;
 import io.schemalog.router.rollout.RolloutReporter;
+import io.schemalog.sql.drift.TableDrift;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -137,7 +138,7 @@ public final class StatusCommand implements Runnable {
             .put("log_bytes", status.logBytes());
       }
     }
-    survey.listDifferingTables().forEach(root.putArray("differing_tables")::add);
+    TableDrift.listDifferingTables(survey.tablesByShard().values()).forEach(root.putArray("differing_tables")::add);
     return root;
   }
 
@@ -186,7 +187,7 @@ public final class StatusCommand implements Runnable {
   }
 
   private static void printDifferences(ClusterSurvey survey) {
-    List<String> tables = survey.listDifferingTables();
+    List<String> tables = TableDrift.listDifferingTables(survey.tablesByShard().values());
     if (!tables.isEmpty()) {
       System.out.println(
           "\n"

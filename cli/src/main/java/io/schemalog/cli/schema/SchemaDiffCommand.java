@@ -1,5 +1,12 @@
 package io.schemalog.cli.schema;
 
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.drift.IntendedSchema;
+import io.schemalog.sql.drift.TableDrift;
+import io.schemalog.sql.drift.RepairScript;
+import io.schemalog.sql.drift.RepairPlanner;
+import io.schemalog.router.rollout.UnfinishedRollouts;
+import java.util.HashMap;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
@@ -15,7 +22,6 @@ import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.sql.ddl.SchemaReplay;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
-import io.schemalog.sql.ddl.render.TableRepair;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,28 +61,26 @@ final class SchemaDiffCommand implements Callable<Integer> {
       description = "Prints each shard's DDL that removes the differences, and runs nothing.")
   private boolean printsRepair;
 
-  /** One table that differs; {@code intended} is null if it should not exist. */
-  private record Difference(
-      String table, @Nullable TableDefinition intended, List<ClusterSurvey.Variant> variants) {}
+  @Option(
+      names = "--allow-breaking",
+      description = "Lets the repair drop tables and columns, and narrow columns.")
+  private boolean allowsBreaking;
 
   @Override
   public Integer call() {
-    SchemaReplay replay = new SchemaReplay();
-    files.forEach(file -> SchemaReplayCommand.replayFile(replay, file));
-    if (!files.isEmpty() && replay.getTables().isEmpty()) {
-      throw new CommandException(
-          ExitStatus.FAILURE, "--file " + files.getLast() + " defines no table");
-    }
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ClusterConfig config = loop.getDirectory().config();
-      ClusterSurvey survey = ClusterSurvey.collect(new ControlClient(loop), config);
-      List<Difference> differences =
-          files.isEmpty() ? compareShards(survey) : compareWithIntended(survey, replay.getTables());
-      if (printsRepair) {
-        printRepair(differences);
-      } else {
-        differences.forEach(this::printDifference);
-      }
+      DdlRules rules = DdlRules.forCluster(config.shardCount());
+      IntendedSchema intended = files.isEmpty() ? null : replayFiles(rules);
+      ControlClient control = new ControlClient(loop);
+      // A rollout that ends during the survey has changed only some of the shards in it.
+      Map<String, String> rolloutIds =
+          printsRepair ? UnfinishedRollouts.readRolloutIdsByTable(control) : Map.of();
+      ClusterSurvey survey = ClusterSurvey.collect(control, config);
+      boolean differs =
+          printsRepair
+              ? printRepair(control, survey, intended, rules, rolloutIds)
+              : printDifferences(survey, intended);
       List<Integer> silentShards =
           IntStream.range(0, config.shardCount())
               .filter(shard -> !survey.tablesByShard().containsKey(shard))
@@ -87,137 +91,86 @@ final class SchemaDiffCommand implements Callable<Integer> {
             ExitStatus.FAILURE,
             "shards " + ShardRanges.format(silentShards) + " do not answer and were not compared");
       }
-      if (differences.isEmpty()) {
-        System.out.println(
-            (printsRepair ? "-- " : "")
-                + "All "
-                + config.shardCount()
-                + " shards have the "
-                + (files.isEmpty() ? "same" : "intended")
-                + " tables.");
+      if (!differs) {
+        System.out.printf(
+            "%sAll %d shards have the %s tables.%n",
+            printsRepair ? "-- " : "", config.shardCount(), intended == null ? "same" : "intended");
       }
-      return failsOnDifference && !differences.isEmpty() ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
+      return failsOnDifference && differs ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
     }
   }
 
-  /** Takes as intended the definition that most shards have. */
-  private static List<Difference> compareShards(ClusterSurvey survey) {
-    List<Difference> differences = new ArrayList<>();
-    for (String table : survey.listDifferingTables()) {
-      List<ClusterSurvey.Variant> variants = survey.listVariants(table);
-      differences.add(
-          new Difference(
-              table,
-              variants.stream()
-                  .filter(variant -> variant.definition() != null)
-                  .max(Comparator.comparingInt(variant -> variant.shards().size()))
-                  .orElseThrow()
-                  .definition(),
-              variants));
+  private IntendedSchema replayFiles(DdlRules rules) {
+    IntendedSchema intended = new IntendedSchema();
+    SchemaReplay replay = new SchemaReplay(rules, intended::applyChanges);
+    files.forEach(file -> SchemaReplayCommand.replayFile(replay, file));
+    if (intended.getTableNames().isEmpty()) {
+      throw new CommandException(
+          ExitStatus.FAILURE, "--file " + files.getLast() + " defines no table");
     }
-    return differences;
+    return intended;
   }
 
-  private static List<Difference> compareWithIntended(
-      ClusterSurvey survey, Map<String, TableVersion> intendedTables) {
-    Set<String> tables = new TreeSet<>(intendedTables.keySet());
-    survey.tablesByShard().values().forEach(shardTables -> tables.addAll(shardTables.keySet()));
-    List<Difference> differences = new ArrayList<>();
-    for (String table : tables) {
-      TableVersion version = intendedTables.get(table);
-      TableDefinition intended = version == null ? null : version.definition();
-      List<ClusterSurvey.Variant> variants = survey.listVariants(table);
-      if (variants.size() > 1
-          || variants.stream()
-              .anyMatch(variant ->
-                  TableRepair.compute(table, variant.definition(), intended).statement() != null)) {
-        differences.add(new Difference(table, intended, variants));
-      }
-    }
-    return differences;
-  }
-
-  private void printDifference(Difference difference) {
-    System.out.println(difference.table());
-    for (ClusterSurvey.Variant variant : difference.variants()) {
-      TableDefinition definition = variant.definition();
-      System.out.println(
-          "  shards "
-              + ShardRanges.format(variant.shards())
-              + ": "
-              + (definition == null ? "absent" : definition.fingerprint()));
-      if (definition != null) {
-        describeVariant(difference, definition).forEach(line -> System.out.println("    " + line));
-      }
-    }
-  }
-
-  private List<String> describeVariant(Difference difference, TableDefinition definition) {
-    TableDefinition intended = difference.intended();
+  /** Returns whether there is a difference. */
+  private static boolean printDifferences(ClusterSurvey survey, @Nullable IntendedSchema intended) {
+    Set<String> tables = new TreeSet<>();
     if (intended == null) {
-      return List.of("+ table, which is not in the intended schema");
+      tables.addAll(TableDrift.listDifferingTables(survey.tablesByShard().values()));
+    } else {
+      tables.addAll(intended.getTableNames());
+      survey.tablesByShard().values().forEach(shardTables -> tables.addAll(shardTables.keySet()));
     }
-    if (files.isEmpty()) {
-      return DefinitionDiff.describeByName(intended, definition);
-    }
-    List<String> lines = new ArrayList<>(TableRepair.describeDifferences(definition, intended));
-    lines.addAll(listConflicts(difference, definition));
-    return lines;
-  }
-
-  /** Describes the names that mean other columns in {@code definition} than on the first shard. */
-  private static List<String> listConflicts(Difference difference, TableDefinition definition) {
-    return difference.variants().stream()
-        .map(ClusterSurvey.Variant::definition)
-        .filter(Objects::nonNull)
-        .limit(1)
-        .flatMap(first -> ColumnCorrespondence.between(definition, first).getConflicts().stream())
-        .map(conflict -> "! " + conflict.describe())
-        .toList();
-  }
-
-  /** Prints a script for the mysql client. */
-  private static void printRepair(List<Difference> differences) {
-    Map<Integer, List<String>> scripts = new TreeMap<>();
-    for (Difference difference : differences) {
-      for (ClusterSurvey.Variant variant : difference.variants()) {
+    boolean differs = false;
+    for (String table : tables) {
+      TableDrift drift = TableDrift.compareShards(table, survey.tablesByShard(), Map::get);
+      StringBuilder text = new StringBuilder(table + "\n");
+      boolean tableDiffers = drift.variants().size() > 1;
+      for (TableDrift.Variant variant : drift.variants()) {
         TableDefinition definition = variant.definition();
-        TableRepair repair =
-            TableRepair.compute(difference.table(), definition, difference.intended());
-        List<String> lines = new ArrayList<>();
-        if (definition != null) {
-          listConflicts(difference, definition)
-              .forEach(conflict ->
-                  lines.add(
-                      formatComment(
-                          "not repaired in table " + difference.table() + ": " + conflict)));
-        }
-        repair.losses().forEach(loss -> lines.add(formatComment(loss)));
-        if (repair.statement() != null) {
-          lines.add(repair.statement() + ";");
-        }
-        if (!lines.isEmpty()) {
-          variant
-              .shards()
-              .forEach(
-                  shard -> scripts.computeIfAbsent(shard, _ -> new ArrayList<>()).addAll(lines));
-        }
+        List<String> lines =
+            intended == null
+                ? drift.describeDifferences(variant)
+                : intended.describeDifferences(drift, variant);
+        tableDiffers |= definition == null || !lines.isEmpty();
+        text.append(
+            "  shards %s: %s\n"
+                .formatted(
+                    ShardRanges.format(variant.shards()),
+                    definition == null ? "absent" : definition.fingerprint()));
+        lines.forEach(line -> text.append("    ").append(line).append('\n'));
       }
+      System.out.print(tableDiffers ? text : "");
+      differs |= tableDiffers;
     }
-    scripts.forEach((shard, lines) ->
-        System.out.println(
-            "-- shard "
-                + shard
-                + "\nUSE `"
-                + ClusterDirectory.DATABASE
-                + ":"
-                + shard
-                + "`;\n"
-                + String.join("\n", lines)));
+    return differs;
   }
 
-  /** A line break in a name would end the comment. */
-  private static String formatComment(String text) {
-    return "-- " + text.replaceAll("\\R", " ");
+  /** Returns whether there is a difference, repairable or not. */
+  private boolean printRepair(
+      ControlClient control,
+      ClusterSurvey survey,
+      @Nullable IntendedSchema intended,
+      DdlRules rules,
+      Map<String, String> earlierRolloutIds) {
+    ShardHistories histories = ShardHistories.read(control, survey);
+    Map<String, String> exclusions = new HashMap<>();
+    histories
+        .changedTables()
+        .forEach(table -> exclusions.put(table, "it changed just now; repeat this command"));
+    for (Map<String, String> rolloutIds :
+        List.of(earlierRolloutIds, UnfinishedRollouts.readRolloutIdsByTable(control))) {
+      rolloutIds.forEach((table, id) ->
+          exclusions.put(
+              table, "rollout " + id + " is unfinished; resume, revert or cancel it first"));
+    }
+    RepairScript script =
+        new RepairPlanner(histories.shards(), intended, rules, allowsBreaking)
+            .planRepair(exclusions);
+    System.out.print(script.format());
+    if (script.hasOmissions()) {
+      System.err.println(
+          "Some differences remain after this script; its 'not repaired' comments say why.");
+    }
+    return !script.isEmpty();
   }
 }

@@ -3,7 +3,8 @@ package io.schemalog.router.web;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.protocol.admin.ClusterSurvey;
+import io.schemalog.sql.drift.TableDrift;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -34,21 +35,17 @@ record SchemaComparison(
    * {@code catalogs} must iterate in the order of their first shards, as {@code status} compares.
    */
   static SchemaComparison compareCatalogs(Set<Catalog> catalogs) {
-    NavigableMap<String, Integer> versionCounts = new TreeMap<>();
+    Set<String> names = new HashSet<>();
+    Set<TableDefinition> definitions = new HashSet<>();
+    catalogs.forEach(catalog ->
+        catalog.forEach((name, definition) -> {
+          names.add(name);
+          definitions.add(definition);
+        }));
     SortedSet<String> aliasRollouts = new TreeSet<>();
-    // Many tables share their definitions, and the test of equivalence is slow.
-    Map<Set<Optional<TableDefinition>>, Integer> knownCounts = new HashMap<>();
-    for (String table : listNames(catalogs)) {
-      Set<Optional<TableDefinition>> definitions = new LinkedHashSet<>();
-      catalogs.forEach(catalog -> definitions.add(Optional.ofNullable(catalog.find(table))));
-      versionCounts.put(
-          table,
-          knownCounts.computeIfAbsent(
-              definitions, _ -> ClusterSurvey.groupEquivalent(definitions).size()));
-      definitions.forEach(
-          definition -> definition.ifPresent(found -> addAliasRollouts(found, aliasRollouts)));
-    }
-    return new SchemaComparison(catalogs, versionCounts, aliasRollouts);
+    definitions.forEach(definition -> addAliasRollouts(definition, aliasRollouts));
+    return new SchemaComparison(
+        catalogs, TableDrift.countVariants(names, catalogs, Catalog::find), aliasRollouts);
   }
 
   List<String> listDifferingTables() {
@@ -70,12 +67,6 @@ record SchemaComparison(
     });
     differing.addAll(uniform);
     return differing;
-  }
-
-  private static Set<String> listNames(Set<Catalog> catalogs) {
-    Set<String> names = new LinkedHashSet<>();
-    catalogs.forEach(catalog -> catalog.forEach((name, _) -> names.add(name)));
-    return names;
   }
 
   private static void addAliasRollouts(TableDefinition definition, Set<String> rolloutIds) {

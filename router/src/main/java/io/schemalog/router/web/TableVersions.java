@@ -1,5 +1,6 @@
 package io.schemalog.router.web;
 
+import io.schemalog.sql.drift.TableDrift;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -58,7 +59,8 @@ final class TableVersions {
   /** Blocks for at most {@link Sampler#MAX_WAIT}, to label a new version. */
   Table describeTable(String table, List<ShardMonitor.Shard> shards, int selectedShard) {
     NavigableMap<Integer, Optional<TableDefinition>> definitions = findDefinitions(table, shards);
-    List<ClusterSurvey.Variant> variants = ClusterSurvey.groupShards(definitions);
+    TableDrift drift = compareShards(table, definitions);
+    List<TableDrift.Variant> variants = drift.variants();
     VersionLabels labels = labelsByTable.get(table, _ -> new VersionLabels());
     if (!listUnlabelled(variants, definitions, labels).isEmpty()) {
       var _ =
@@ -68,14 +70,8 @@ final class TableVersions {
                   _ -> new Sampler<>(() -> assignLabels(table), RETRY_INTERVAL, System::nanoTime))
               .getSample();
     }
-    TableDefinition base =
-        variants.reversed().stream()
-            .map(ClusterSurvey.Variant::definition)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
     List<Version> versions = new ArrayList<>();
-    for (ClusterSurvey.Variant variant : variants) {
+    for (TableDrift.Variant variant : variants) {
       TableDefinition definition = variant.definition();
       versions.add(
           new Version(
@@ -83,9 +79,7 @@ final class TableVersions {
               labels.findLabel(listFingerprints(variant.shards(), definitions)),
               variant.shards().size(),
               ShardRanges.format(variant.shards()),
-              base == null || definition == null
-                  ? List.of()
-                  : DefinitionDiff.describeByName(base, definition)));
+              drift.describeDifferences(variant)));
     }
     return new Table(
         table,
@@ -104,7 +98,7 @@ final class TableVersions {
     NavigableMap<Integer, Optional<TableDefinition>> definitions = findDefinitions(table, shards);
     VersionLabels labels = labelsByTable.get(table, _ -> new VersionLabels());
     List<Integer> sources =
-        listUnlabelled(ClusterSurvey.groupShards(definitions), definitions, labels)
+        listUnlabelled(compareShards(table, definitions).variants(), definitions, labels)
             .reversed()
             .stream()
             .map(variant -> variant.shards().getLast())
@@ -123,8 +117,8 @@ final class TableVersions {
     return labels;
   }
 
-  private static List<ClusterSurvey.Variant> listUnlabelled(
-      List<ClusterSurvey.Variant> variants,
+  private static List<TableDrift.Variant> listUnlabelled(
+      List<TableDrift.Variant> variants,
       NavigableMap<Integer, Optional<TableDefinition>> definitions,
       VersionLabels labels) {
     return variants.stream()
@@ -143,6 +137,11 @@ final class TableVersions {
       }
     }
     return definitions;
+  }
+
+  private static TableDrift compareShards(
+      String table, NavigableMap<Integer, Optional<TableDefinition>> definitions) {
+    return TableDrift.compareShards(table, definitions, (definition, _) -> definition.orElse(null));
   }
 
   private static List<Fingerprint> listFingerprints(

@@ -10,15 +10,15 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Turns simultaneous renames into the steps of one {@code RENAME TABLE}. */
-final class RenameSequence {
+public final class RenameSequence {
   private static final String TEMPORARY_NAME = "_schemalog_revert";
 
-  record Step(String from, String to) {}
+  public record Step(String from, String to) {}
 
   private RenameSequence() {}
 
   /** Orders the steps so that each target is free, and breaks cycles with a temporary name. */
-  static List<Step> listSteps(Map<String, String> targetsByName) {
+  public static List<Step> listSteps(Map<String, String> targetsByName) {
     Map<String, String> namesByTarget = new LinkedHashMap<>();
     targetsByName.forEach((name, target) -> namesByTarget.put(target, name));
     List<Step> steps = new ArrayList<>();
@@ -36,7 +36,7 @@ final class RenameSequence {
     return steps;
   }
 
-  static String formatStatement(List<Step> steps) {
+  public static String formatStatement(List<Step> steps) {
     return steps.stream()
         .map(step -> quoteIdentifier(step.from()) + " TO " + quoteIdentifier(step.to()))
         .collect(Collectors.joining(", ", "RENAME TABLE ", ""));

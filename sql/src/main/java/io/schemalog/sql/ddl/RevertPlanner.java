@@ -3,8 +3,6 @@ package io.schemalog.sql.ddl;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.Column;
-import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
@@ -185,14 +183,14 @@ final class RevertPlanner {
         String name = requireNonNull(undo.targetName());
         namespace.replaceTable(name, target, 0);
         statements.add(CreateTableText.format(name, target));
-        statements.addAll(listDropDefaults(name, target));
+        statements.addAll(AlterClauses.listDropDefaults(name, target));
       } else {
         namespace.alterTable(source.name(), target, 0);
         List<String> clauses = AlterClauses.listClauses(source.definition(), target);
         if (!clauses.isEmpty()) {
           statements.add(
               "ALTER TABLE " + quoteIdentifier(source.name()) + " " + String.join(", ", clauses));
-          statements.addAll(listDropDefaults(source.name(), target));
+          statements.addAll(AlterClauses.listDropDefaults(source.name(), target));
         }
         if (!source.name().equals(undo.targetName())) {
           targetsByName.put(source.name(), requireNonNull(undo.targetName()));
@@ -206,16 +204,5 @@ final class RevertPlanner {
     }
     List<TableChange> changes = namespace.computeChanges(now);
     return new Revert.Change(group.changeId(), statements, changes);
-  }
-
-  /** No column definition can say that a nullable column has no default. */
-  private static List<String> listDropDefaults(String table, TableDefinition definition) {
-    return definition.columns().stream()
-        .filter(column -> column.nullable() && column.defaultValue().equals(ColumnDefault.NONE))
-        .map(Column::name)
-        .map(column ->
-            "ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT"
-                .formatted(quoteIdentifier(table), quoteIdentifier(column)))
-        .toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.schemalog.sql.ddl;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
@@ -10,12 +11,16 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the table DDL of migration scripts offline, in order. Confined to one thread. */
 public final class SchemaReplay {
   private final ReplayedDatabases databases = new ReplayedDatabases();
   private final IndirectDdl indirectDdl = new IndirectDdl();
   private final boolean skipsCalls;
+  private final Consumer<List<TableChange>> listener;
+  private final @Nullable DdlRules preferredRules;
   private InMemorySchema schema = new InMemorySchema(Map.of());
 
   public SchemaReplay() {
@@ -25,6 +30,18 @@ public final class SchemaReplay {
   /** With {@code skipsCalls}, the caller vouches that no CALL or EXECUTE changes a table. */
   public SchemaReplay(boolean skipsCalls) {
     this.skipsCalls = skipsCalls;
+    this.listener = _ -> {};
+    this.preferredRules = null;
+  }
+
+  /**
+   * A replay whose tables are compared with a cluster's. A statement that {@code clusterRules}
+   * accept gives the definition that it gives there. {@code listener} gets each one's effects.
+   */
+  public SchemaReplay(DdlRules clusterRules, Consumer<List<TableChange>> listener) {
+    this.skipsCalls = false;
+    this.listener = listener;
+    this.preferredRules = clusterRules;
   }
 
   /**
@@ -63,6 +80,10 @@ public final class SchemaReplay {
       }
       case "DROP DATABASE" -> {
         if (databases.applyDrop(statement.sql())) {
+          listener.accept(
+              schema.getTables().entrySet().stream()
+                  .<TableChange>map(table -> new TableChange.Drop(table.getKey(), table.getValue().index()))
+                  .toList());
           schema = new InMemorySchema(Map.of());
         }
       }
@@ -89,7 +110,24 @@ public final class SchemaReplay {
       visible.remove(names.getFirst());
       visible.putAll(temporaryTables.getTables());
     }
-    target.applyChanges(
-        new DdlResolver(statement, databases.getRules()).resolve(visible, Instant.EPOCH));
+    List<TableChange> changes = resolveStatement(statement, visible);
+    target.applyChanges(changes);
+    if (!isTemporary) {
+      listener.accept(changes);
+    }
+  }
+
+  private List<TableChange> resolveStatement(
+      DdlStatement statement, Map<String, TableVersion> tables) {
+    DdlRules rules = databases.getRules();
+    if (preferredRules != null
+        && preferredRules.databaseCollation().equals(rules.databaseCollation())) {
+      try {
+        return new DdlResolver(statement, preferredRules).resolve(tables, Instant.EPOCH);
+      } catch (SqlException _) {
+        // The offline rules accept more, or report the error.
+      }
+    }
+    return new DdlResolver(statement, rules).resolve(tables, Instant.EPOCH);
   }
 }

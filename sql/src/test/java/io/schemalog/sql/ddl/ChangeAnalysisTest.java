@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
-import io.schemalog.sql.ddl.render.TableRepair;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,19 +94,5 @@ class ChangeAnalysisTest {
     assertThat(DefinitionDiff.describeByName(before, after))
         .contains("- column `a` int DEFAULT NULL", "+ column `c` bigint DEFAULT NULL FIRST");
     assertThat(DefinitionDiff.describeByName(after, after)).isEmpty();
-  }
-
-  @Test
-  void repairNamesDroppedAndNarrowedColumns() {
-    schema.execute(
-        "CREATE TABLE actual (id INT PRIMARY KEY, price DECIMAL(10,4), due DATETIME, stray INT)");
-    schema.execute("CREATE TABLE intended (id BIGINT PRIMARY KEY, price DECIMAL(10,2), due DATE)");
-    TableRepair repair =
-        TableRepair.compute("t", schema.getDefinition("actual"), schema.getDefinition("intended"));
-    assertThat(repair.losses())
-        .containsExactly(
-            "narrows column `t`.`price` from decimal(10,4) to decimal(10,2), which can round or convert its values",
-            "narrows column `t`.`due` from datetime to date, which can round or convert its values",
-            "discards the data of column `t`.`stray`");
   }
 }

@@ -3,6 +3,7 @@ package io.schemalog.sql.ddl.render;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ public final class AlterClauses {
     for (int ordinal = 0; ordinal < to.columns().size(); ordinal++) {
       Column column = to.columns().get(ordinal);
       Column source = mapping.findSource(ordinal);
-      String text = SqlText.formatColumn(column, to.collation());
+      String text = SqlText.formatColumn(withExactDefault(column), to.collation());
       String position = mapping.isMoved(ordinal) ? " " + mapping.formatPosition(ordinal) : "";
       if (source == null) {
         clauses.add("ADD COLUMN " + text + position);
@@ -50,6 +51,30 @@ public final class AlterClauses {
       clauses.add("COMMENT=" + SqlText.quoteString(to.comment()));
     }
     return clauses;
+  }
+
+  /** No column definition can say that a nullable column has no default. */
+  public static List<String> listDropDefaults(String table, TableDefinition definition) {
+    return definition.columns().stream()
+        .filter(column -> column.nullable() && column.defaultValue().equals(ColumnDefault.NONE))
+        .map(Column::name)
+        .map(column ->
+            "ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT"
+                .formatted(SqlText.quoteIdentifier(table), SqlText.quoteIdentifier(column)))
+        .toList();
+  }
+
+  /** Returns {@code definition} with FLOAT defaults that print all their digits, not six. */
+  public static TableDefinition withExactDefaults(TableDefinition definition) {
+    return definition.withColumns(
+        definition.columns().stream().map(AlterClauses::withExactDefault).toList());
+  }
+
+  static Column withExactDefault(Column column) {
+    return column.defaultValue() instanceof ColumnDefault.Literal(Float value, boolean isParenthesized)
+        ? column.withDefault(
+            new ColumnDefault.Literal(Double.valueOf(value.toString()), isParenthesized))
+        : column;
   }
 
   /** An added column would take over the indexes of the column that had its name. */

@@ -63,8 +63,8 @@ public final class DefinitionDiff {
     addIfDifferent("column name", SqlText.quoteIdentifier(source.name()), name, lines);
     addIfDifferent(
         "column " + name,
-        SqlText.formatColumnAttributes(source, table.collation()),
-        SqlText.formatColumnAttributes(column, table.collation()),
+        SqlText.formatColumnAttributes(AlterClauses.withExactDefault(source), table.collation()),
+        SqlText.formatColumnAttributes(AlterClauses.withExactDefault(column), table.collation()),
         lines);
     addIfDifferent("alias of column " + name, formatAlias(source), formatAlias(column), lines);
     if (mapping.isMoved(ordinal)) {

@@ -1,0 +1,80 @@
+package io.schemalog.cli.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.admin.ClusterSurvey;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.HistoryPages;
+import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.sql.drift.RepairPlanner;
+import io.schemalog.sql.drift.TableOrigins;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The surveyed tables of each shard, with their origins.
+ *
+ * @param changedTables those that changed on some shard between the survey and its history
+ */
+record ShardHistories(
+    NavigableMap<Integer, RepairPlanner.Shard> shards, Set<String> changedTables) {
+  private static final int MAX_CONCURRENT_READS = 8;
+
+  /** Reads all tables' changes, since a swap of two similar tables shows in no definition. */
+  static ShardHistories read(ControlClient control, ClusterSurvey survey) {
+    ShardHistories histories =
+        new ShardHistories(new ConcurrentSkipListMap<>(), ConcurrentHashMap.newKeySet());
+    Map<TableOrigins, TableOrigins> distinctOrigins = new ConcurrentHashMap<>();
+    Futures.forEachConcurrently(survey.tablesByShard().keySet(), MAX_CONCURRENT_READS, shard -> {
+      Map<String, TableDefinition> tables = requireNonNull(survey.tablesByShard().get(shard));
+      TableOrigins origins = histories.readOrigins(control, shard, tables);
+      histories.shards.put(
+          shard,
+          new RepairPlanner.Shard(tables, distinctOrigins.computeIfAbsent(origins, _ -> origins)));
+    });
+    return histories;
+  }
+
+  private TableOrigins readOrigins(
+      ControlClient control, int shard, Map<String, TableDefinition> tables) {
+    TableOrigins.Builder builder = new TableOrigins.Builder();
+    Map<String, HistoryItem> lastItems = new HashMap<>();
+    List<HistoryItem> change = new ArrayList<>();
+    var _ =
+        HistoryPages.forEachItem(control, shard, null, null, item -> {
+          if (!change.isEmpty() && !change.getFirst().position().equals(item.position())) {
+            moveChange(change, builder);
+          }
+          change.add(item);
+          lastItems.put(item.table(), item);
+        });
+    if (!change.isEmpty()) {
+      moveChange(change, builder);
+    }
+    lastItems.forEach((table, item) -> {
+      TableDefinition surveyed = tables.get(table);
+      if (!Objects.equals(item.fingerprint(), surveyed == null ? null : surveyed.fingerprint())) {
+        changedTables.add(table);
+      }
+    });
+    return builder.build();
+  }
+
+  private static void moveChange(List<HistoryItem> change, TableOrigins.Builder builder) {
+    Set<String> changed = new HashSet<>();
+    Set<String> removed = new HashSet<>();
+    change.forEach(item -> (item.fingerprint() == null ? removed : changed).add(item.table()));
+    builder.addChange(change.getFirst().ddl(), change.getFirst().rolloutId(), changed, removed);
+    change.clear();
+  }
+}

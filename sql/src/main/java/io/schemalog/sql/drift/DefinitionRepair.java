@@ -1,0 +1,140 @@
+package io.schemalog.sql.drift;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.TableEquivalence;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.render.DefinitionDiff;
+import io.schemalog.sql.drift.RepairPlanner.Shard;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Gives one table its intended definition on all shards. Confined to one thread. */
+final class DefinitionRepair {
+  /**
+   * What the repair of one shard depends on, and most shards share.
+   *
+   * @param current the shards' definitions at that point of the script, on which the lineage of a
+   *     renamed column depends
+   */
+  private record Source(
+      @Nullable TableDefinition definition, boolean isSameTable, Set<TableDefinition> current) {}
+
+  private final String table;
+  private final NavigableMap<Integer, Shard> shards;
+  private final @Nullable IntendedSchema schema;
+  private final DdlRules rules;
+  private final RepairScript script;
+  private final Map<TableDefinition, Integer> shardCounts = new HashMap<>();
+  private final List<TableDefinition> definitions;
+
+  /** Equivalent definitions, which can still differ in their ids and lineages. */
+  private final Set<TableDefinition> majorityDefinitions = new LinkedHashSet<>();
+
+  private final Set<TableDefinition> results = new HashSet<>();
+  private final Map<Source, TableRepair> repairs = new HashMap<>();
+
+  DefinitionRepair(
+      String table,
+      NavigableMap<Integer, Shard> shards,
+      @Nullable IntendedSchema schema,
+      DdlRules rules,
+      RepairScript script) {
+    this.table = table;
+    this.shards = shards;
+    this.schema = schema;
+    this.rules = rules;
+    this.script = script;
+    shards.values().forEach(shard -> countShards(shard.tables().get(table), 1));
+    this.definitions = List.copyOf(shardCounts.keySet());
+  }
+
+  /** Throws an {@link UnrepairableException} if the intended definition is in doubt. */
+  void repairShards() {
+    if (schema != null) {
+      shards.forEach((number, shard) -> repairShard(number, shard, schema.findDefinition(table), false));
+      return;
+    }
+    TableDrift drift = TableDrift.compareShards(table, shards, (shard, _) -> shard.tables().get(table));
+    if (drift.variants().size() <= 1) {
+      return;
+    }
+    List<Shard> majority = requireNonNull(drift.findMajority()).shards().stream().map(shards::get).toList();
+    majority.forEach(shard -> majorityDefinitions.add(shard.tables().get(table)));
+    results.addAll(majorityDefinitions);
+    // The majority may agree in names only, which another shard's definition can reveal.
+    majorityDefinitions.forEach(definition -> matchColumns(definition, false));
+    TableOrigins.Origin origin = majority.getFirst().origins().getOrigin(table);
+    shards.forEach((number, shard) ->
+        repairShard(
+            number,
+            shard,
+            majorityDefinitions.iterator().next(),
+            shard.origins().getOrigin(table).hasCommonPast(origin)));
+  }
+
+  private void repairShard(int number, Shard shard, @Nullable TableDefinition intended, boolean isSameTable) {
+    TableDefinition actual = shard.tables().get(table);
+    try {
+      if (intended == null) {
+        script.dropTables(number, actual == null ? List.of() : List.of(table));
+        return;
+      }
+      TableRepair repair =
+          repairs.computeIfAbsent(
+              new Source(actual, isSameTable, Set.copyOf(shardCounts.keySet())),
+              source -> computeRepair(source, intended));
+      script.addStatements(number, repair.losses(), repair.statements());
+      countShards(actual, -1);
+      countShards(repair.result(), 1);
+    } catch (UnrepairableException e) {
+      script.addOmission(number, List.of(table), e.getReason());
+    }
+  }
+
+  private TableRepair computeRepair(Source source, TableDefinition intended) {
+    TableDefinition actual = source.definition();
+    Map<String, String> columnNames = actual == null ? Map.of() : matchColumns(actual, source.isSameTable());
+    TableRepair repair =
+        TableRepair.compute(table, actual, intended, columnNames, List.copyOf(source.current()), rules);
+    var _ = script.checkLosses(repair.losses());
+    for (TableDefinition other : results) {
+      // Equal structures can still differ in their aliases, or in what their names mean.
+      if (!TableEquivalence.areEquivalent(repair.result(), other)) {
+        throw new UnrepairableException(
+            "it would still differ from other shards: "
+                + String.join("; ", DefinitionDiff.describeByName(other, repair.result())));
+      }
+    }
+    results.add(repair.result());
+    return repair;
+  }
+
+  private Map<String, String> matchColumns(TableDefinition actual, boolean isSameTable) {
+    if (schema != null) {
+      return schema.matchColumns(table, actual);
+    }
+    List<Map<String, String>> matches =
+        majorityDefinitions.stream()
+            .map(other -> TableRepair.matchColumns(actual, other, isSameTable, definitions))
+            .distinct()
+            .toList();
+    if (matches.size() > 1) {
+      throw new UnrepairableException("the other shards disagree on the origins of its columns");
+    }
+    return matches.getFirst();
+  }
+
+  private void countShards(@Nullable TableDefinition definition, int increment) {
+    if (definition != null) {
+      shardCounts.merge(definition, increment, (count, _) -> count + increment == 0 ? null : count + increment);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.schemalog.sql.drift;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.ColumnConflict;
+import io.schemalog.catalog.identity.ColumnCorrespondence;
+import io.schemalog.catalog.identity.Lineages;
+import io.schemalog.sql.ddl.render.DefinitionDiff;
+import io.schemalog.sql.drift.ScriptMatcher.Item;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that replayed scripts define, with their earlier states. Confined to one thread. */
+public final class IntendedSchema {
+  /** One state of a table. A new table's {@code previous} is the last that had its name, if any. */
+  private record State(
+      long id, List<String> names, TableDefinition definition, @Nullable State previous) {}
+
+  private final Map<String, State> tables = new TreeMap<>();
+  private final Map<String, State> removedTables = new HashMap<>();
+
+  /** For each statement, the new state of each name that it changed, or null if it removed it. */
+  private final List<Map<String, @Nullable State>> statements = new ArrayList<>();
+
+  /** Adds the effects of the next statement. */
+  public void applyChanges(List<TableChange> changes) {
+    Map<String, @Nullable State> states = new HashMap<>();
+    for (TableChange change : changes) {
+      states.put(change.name(), computeState(change));
+    }
+    applyStates(states, tables);
+    statements.add(states);
+  }
+
+  public Set<String> getTableNames() {
+    return tables.keySet();
+  }
+
+  public @Nullable TableDefinition findDefinition(String table) {
+    State state = tables.get(table);
+    return state == null ? null : state.definition();
+  }
+
+  /** Describes what {@code variant} has in addition to the intended table (+), and lacks (-). */
+  public List<String> describeDifferences(TableDrift drift, TableDrift.Variant variant) {
+    TableDefinition actual = variant.definition();
+    TableDefinition intended = findDefinition(drift.table());
+    if (actual == null || intended == null) {
+      return actual == null ? List.of() : List.of("+ table, which is not in the intended schema");
+    }
+    List<String> lines = new ArrayList<>();
+    try {
+      TableDefinition target =
+          TableRepair.alignIds(actual, intended, matchColumns(drift.table(), actual));
+      lines.addAll(DefinitionDiff.describeById(target, actual));
+    } catch (UnrepairableException e) {
+      lines.addAll(DefinitionDiff.describeByName(intended, actual));
+      lines.add("! " + e.getReason());
+    }
+    TableDefinition majority = requireNonNull(requireNonNull(drift.findMajority()).definition());
+    for (ColumnConflict conflict : ColumnCorrespondence.between(actual, majority).getConflicts()) {
+      lines.add("! " + conflict.describe());
+    }
+    return lines;
+  }
+
+  /** Returns the names of each table that the scripts rename, including those dropped since. */
+  Stream<List<String>> listRenames() {
+    return statements.stream()
+        .flatMap(states -> states.values().stream())
+        .flatMap(Stream::ofNullable)
+        .map(State::names);
+  }
+
+  /**
+   * Returns the intended name of each of a shard's {@code actual} tables that the scripts keep.
+   *
+   * @param names the names of {@code actual}, and all that renames connect with them
+   */
+  Map<String, String> matchTables(
+      Set<String> names, Map<String, TableDefinition> actual, TableOrigins origins) {
+    List<List<Item>> history = new ArrayList<>(List.of(List.of()));
+    Map<String, State> current = new TreeMap<>();
+    for (Map<String, @Nullable State> states : statements) {
+      if (states.keySet().stream().anyMatch(names::contains)) {
+        applyStates(states, current);
+        current.keySet().retainAll(names);
+        history.add(
+            current.values().stream()
+                .map(state -> createTableItem(state.id(), state.names(), state.definition()))
+                .toList());
+      }
+    }
+    return ScriptMatcher.matchItems(
+        actual.entrySet().stream()
+            .map(table ->
+                createTableItem(-1, origins.getOrigin(table.getKey()).names(), table.getValue()))
+            .toList(),
+        history);
+  }
+
+  /** Returns the intended name of each column of {@code actual} that stays, all in lower case. */
+  Map<String, String> matchColumns(String table, TableDefinition actual) {
+    List<List<Item>> history = new ArrayList<>();
+    for (State state = tables.get(table); state != null; state = state.previous()) {
+      history.add(listColumnItems(state.definition(), state.id()));
+    }
+    return ScriptMatcher.matchItems(listColumnItems(actual, -1), history.reversed());
+  }
+
+  private @Nullable State computeState(TableChange change) {
+    return switch (change) {
+      case TableChange.Drop drop -> {
+        removedTables.put(drop.name(), tables.get(drop.name()));
+        yield null;
+      }
+      case TableChange.Create create when create.expectedIndex() != TableChange.ABSENT ->
+          tables.get(create.name());
+      case TableChange.Create create ->
+          new State(statements.size(), List.of(create.name()), create.definition(), removedTables.get(create.name()));
+      case TableChange.Alter alter -> {
+        State source = requireNonNull(tables.get(alter.sourceName()));
+        List<String> names = new ArrayList<>(source.names());
+        if (alter.isRename()) {
+          names.add(alter.name());
+        }
+        yield new State(source.id(), names, alter.definition(), source);
+      }
+    };
+  }
+
+  private static void applyStates(Map<String, @Nullable State> states, Map<String, State> target) {
+    states.forEach((name, state) -> target.compute(name, (_, _) -> state));
+  }
+
+  private static Item createTableItem(long id, List<String> names, TableDefinition definition) {
+    return new Item(
+        id, names, List.of(definition.columns().stream().map(Column::name).toList(), definition.columnTypes()));
+  }
+
+  private static List<Item> listColumnItems(TableDefinition definition, long tableId) {
+    List<Item> items = new ArrayList<>();
+    for (Column column : definition.columns()) {
+      String predecessor = items.isEmpty() ? "" : items.getLast().getName();
+      items.add(
+          new Item(
+              (tableId << Integer.SIZE) + column.id(),
+              Lineages.listNames(column),
+              List.of(column.type(), predecessor)));
+    }
+    return items;
+  }
+}

@@ -1,0 +1,191 @@
+package io.schemalog.sql.drift;
+
+import java.util.regex.Pattern;
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.script.MigrationScript;
+import io.schemalog.sql.script.ScriptStatement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each of one shard's tables comes from, according to the shard's history. Table ids differ
+ * between shards, so tables are identified across shards by the statements that they went through.
+ *
+ * @param dropped the tables that were dropped after a rename
+ */
+public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
+  /** One statement's effect on {@code table}; {@code occurrence} tells equal statements apart. */
+  record Event(@Nullable String rolloutId, int ddlHash, String table, int occurrence) {}
+
+  /**
+   * The past of one table.
+   *
+   * @param names its known names, oldest first
+   * @param creation null if the history no longer has it
+   * @param rolloutEvents the statements of rollouts that changed it, oldest first
+   */
+  record Origin(List<String> names, @Nullable Event creation, List<Event> rolloutEvents) {
+    static Origin ofUnknown(String name) {
+      return new Origin(List.of(name), null, List.of());
+    }
+
+    boolean hasCommonPast(Origin other) {
+      return (creation != null && creation.equals(other.creation)) || startsWithin(other) || other.startsWithin(this);
+    }
+
+    /** Also covers a table whose creation was evicted, or that was created on its shard alone. */
+    boolean startsWithin(Origin other) {
+      return !rolloutEvents.isEmpty() && other.rolloutEvents.contains(rolloutEvents.getFirst());
+    }
+  }
+
+  Origin getOrigin(String table) {
+    return origins.getOrDefault(table, Origin.ofUnknown(table));
+  }
+
+  /**
+   * Returns, for each of this shard's {@code tables} that is one of {@code otherTables}, its name on
+   * the other shard.
+   *
+   * @throws UnrepairableException if two tables with different names may or may not be the same
+   */
+  Map<String, String> matchTables(Set<String> tables, TableOrigins other, Set<String> otherTables) {
+    Set<String> unmatched = new TreeSet<>(tables);
+    Set<String> otherUnmatched = new TreeSet<>(otherTables);
+    Map<String, String> matches = new TreeMap<>();
+    // Only rollouts justify a rename: equal DDL on single shards can be a coincidence.
+    for (BiPredicate<Origin, Origin> isSame :
+        List.<BiPredicate<Origin, Origin>>of(
+            (first, second) -> first.startsWithin(second) && second.startsWithin(first),
+            (first, second) -> first.startsWithin(second) || second.startsWithin(first))) {
+      for (String table : List.copyOf(unmatched)) {
+        otherUnmatched.stream()
+            .filter(candidate -> isSame.test(getOrigin(table), other.getOrigin(candidate)))
+            .findFirst()
+            .ifPresent(match -> {
+              matches.put(table, match);
+              unmatched.remove(table);
+              otherUnmatched.remove(match);
+            });
+      }
+    }
+    for (String table : unmatched) {
+      for (String candidate : otherUnmatched) {
+        if (candidate.equals(table)) {
+          matches.put(table, table);
+        } else if (!Collections.disjoint(getOrigin(table).names(), other.getOrigin(candidate).names())
+            && !rulesOut(table, other.getOrigin(candidate))
+            && !other.rulesOut(candidate, getOrigin(table))) {
+          throw new UnrepairableException(
+              "the history does not show whether table `%s` is named `%s` on other shards"
+                  .formatted(table, candidate));
+        }
+      }
+    }
+    return matches;
+  }
+
+  /**
+   * Returns whether {@code table} is not {@code other}, because this shard has dropped that one
+   * under a name that {@code table} has never had, so that it is no replacement either.
+   */
+  private boolean rulesOut(String table, Origin other) {
+    return !getOrigin(table).names().contains(other.names().getLast())
+        && dropped.stream()
+            .anyMatch(origin -> origin.names().equals(other.names()) && origin.hasCommonPast(other));
+  }
+
+  /** Collects a shard's saved changes, oldest first. Confined to one thread. */
+  public static final class Builder {
+    /** Any other statement on a table that the history does not know has an evicted predecessor. */
+    private static final Pattern CREATION = Pattern.compile("(?i)\\s*CREATE\\s+TABLE\\b");
+
+    private final Map<String, Origin> origins = new HashMap<>();
+    private final List<Origin> dropped = new ArrayList<>();
+    private final Map<Event, Integer> occurrenceCounts = new HashMap<>();
+
+    /** Adds a change after which {@code changedTables} exist and {@code removedTables} do not. */
+    public void addChange(
+        String ddl, @Nullable String rolloutId, Set<String> changedTables, Set<String> removedTables) {
+      Map<String, String> sources =
+          changedTables.size() + removedTables.size() > 1 ? findRenameSources(ddl) : Map.of();
+      Map<String, Origin> updated = new HashMap<>();
+      for (String table : changedTables) {
+        String source = sources.getOrDefault(table, table);
+        Origin origin = origins.get(source);
+        boolean isCreation = origin == null && CREATION.matcher(ddl).lookingAt();
+        if (origin == null) {
+          origin = Origin.ofUnknown(source);
+        }
+        int occurrence =
+            occurrenceCounts.merge(new Event(rolloutId, ddl.hashCode(), table, 0), 1, Integer::sum);
+        Event event = new Event(rolloutId, ddl.hashCode(), table, occurrence);
+        updated.put(
+            table,
+            new Origin(
+                source.equals(table) ? origin.names() : append(origin.names(), table),
+                isCreation ? event : origin.creation(),
+                rolloutId == null ? origin.rolloutEvents() : append(origin.rolloutEvents(), event)));
+      }
+      for (String table : removedTables) {
+        Origin origin = origins.remove(table);
+        if (origin != null && origin.names().size() > 1 && !sources.containsValue(table)) {
+          dropped.add(origin);
+        }
+      }
+      origins.putAll(updated);
+    }
+
+    public TableOrigins build() {
+      return new TableOrigins(Map.copyOf(origins), List.copyOf(dropped));
+    }
+
+    /** Returns the name that each table had before {@code ddl}, by its name afterwards. */
+    private static Map<String, String> findRenameSources(String ddl) {
+      List<DdlStatement.RenameTables.Step> steps = new ArrayList<>();
+      for (DdlStatement statement : parseStatements(ddl)) {
+        if (statement instanceof DdlStatement.RenameTables rename) {
+          steps.addAll(rename.steps());
+        } else if (statement instanceof DdlStatement.AlterTable alter) {
+          steps.add(new DdlStatement.RenameTables.Step(alter.table(), alter.newName()));
+        }
+      }
+      Map<String, String> sources = new HashMap<>();
+      for (DdlStatement.RenameTables.Step step : steps) {
+        String source = sources.remove(step.from().name());
+        sources.put(step.to().name(), source == null ? step.from().name() : source);
+      }
+      return sources;
+    }
+
+    private static List<DdlStatement> parseStatements(String ddl) {
+      try {
+        // The change of a revert has several statements.
+        return MigrationScript.parse(ddl).getTableDdl().stream()
+            .map(ScriptStatement::sql)
+            .map(DdlParser::parseStatement)
+            .toList();
+      } catch (SqlException _) {
+        return List.of();
+      }
+    }
+
+    private static <T> List<T> append(List<T> list, T element) {
+      return Stream.concat(list.stream(), Stream.of(element)).toList();
+    }
+  }
+}

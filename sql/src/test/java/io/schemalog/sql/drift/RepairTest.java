@@ -1,0 +1,135 @@
+package io.schemalog.sql.drift;
+
+import static io.schemalog.sql.drift.ModelCluster.ALL_SHARDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The scripts for particular differences. {@link RepairModelTest} covers random ones. */
+class RepairTest {
+  private static final String CREATE = "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)";
+  private static final String SWAP = "ALTER TABLE t RENAME COLUMN a TO b, RENAME COLUMN b TO a";
+
+  private final ModelCluster cluster = new ModelCluster();
+
+  @Test
+  void swapOfEqualTablesIsUndone() {
+    cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE u LIKE t");
+    cluster.rollOut(List.of(0), "RENAME TABLE t TO x, u TO t, x TO u");
+    assertThat(planRepair(null, false)).contains("`orders:0`", "RENAME TABLE", "`t` TO `u`").doesNotContain("orders:1");
+  }
+
+  @Test
+  void renameThatTheHistoryHasLostIsNotRepaired() {
+    cluster.rollOut(ALL_SHARDS, CREATE);
+    cluster.rollOut(List.of(0), "RENAME TABLE t TO u");
+    cluster.shards.forEach(ModelShard::evictHistory);
+    assertThat(planRepair(null, true)).contains("no longer shows whether").doesNotContain("CREATE");
+  }
+
+  @Test
+  void columnThatWasAddedAgainIsNotRenamedBack() {
+    cluster.rollOut(ALL_SHARDS, CREATE);
+    cluster.runDirectly(
+        List.of(0), "ALTER TABLE t DROP a", "ALTER TABLE t ADD a INT", "ALTER TABLE t RENAME COLUMN a TO c");
+    assertThat(planRepair(null, true)).contains("not repaired").doesNotContain("ALTER");
+  }
+
+  @Test
+  void droppingAndNarrowingNeedTheFlag() {
+    cluster.rollOut(
+        ALL_SHARDS,
+        "CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(10,4), due DATETIME, stray INT)",
+        "CREATE TABLE extra (id INT PRIMARY KEY)");
+    String file = "CREATE TABLE t (id BIGINT PRIMARY KEY, price DECIMAL(10,2), due DATE)";
+    assertThat(planRepair(file, false)).contains("needs --allow-breaking").doesNotContain("ALTER", "DROP");
+    assertThat(planRepair(file, true))
+        .contains(
+            "-- narrows column `t`.`price` from decimal(10,4) to decimal(10,2)",
+            "-- narrows column `t`.`due` from datetime to date",
+            "-- discards the data of column `t`.`stray`",
+            "-- discards the data of table `extra`\nDROP TABLE `extra`;");
+  }
+
+  @Test
+  void shardsLoadedFromDumpDoNotRepeatEarlierRenames() {
+    cluster.rollOut(
+        ALL_SHARDS,
+        "CREATE TABLE t_old (id INT PRIMARY KEY, b INT, a INT)",
+        "CREATE TABLE t (id INT PRIMARY KEY, b INT, a INT, c INT)");
+    String file =
+        String.join(
+            ";",
+            CREATE,
+            SWAP,
+            "CREATE TABLE t_new LIKE t",
+            "ALTER TABLE t_new ADD c INT",
+            "RENAME TABLE t TO t_old, t_new TO t");
+    assertThat(planRepair(file, true)).isEmpty();
+    assertThat(planRepair(file + "; ALTER TABLE t ADD d INT", true))
+        .contains("ALTER TABLE `t` ADD COLUMN `d` int DEFAULT NULL AFTER `c`;")
+        .doesNotContain("RENAME", "CHANGE", "DROP", "not repaired");
+  }
+
+  @Test
+  void dumpDoesNotUndoEarlierRenames() {
+    cluster.rollOut(ALL_SHARDS, CREATE, SWAP, "RENAME TABLE t TO u", CREATE);
+    String dump = "CREATE TABLE u (id INT PRIMARY KEY, b INT, a INT, c INT);" + CREATE;
+    assertThat(planRepair(dump, true))
+        .contains("ALTER TABLE `u` ADD COLUMN `c`")
+        .doesNotContain("RENAME", "CHANGE", "DROP", "not repaired");
+  }
+
+  @Test
+  void renameThatMayOrMayNotHaveRunIsNotRepaired() {
+    cluster.rollOut(ALL_SHARDS, CREATE);
+    String file = CREATE + "; ALTER TABLE t CHANGE a b INT, CHANGE b a INT AFTER id; ALTER TABLE t ADD c INT";
+    assertThat(planRepair(file, true)).contains("which of the file's renames").doesNotContain("ALTER");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "c JSON DEFAULT ('{}')",
+        "c TEXT DEFAULT ('it''s \\\\ here')",
+        "c INT DEFAULT (5)",
+        "c FLOAT DEFAULT 12345.67",
+        "c FLOAT DEFAULT 1.2345678e30",
+        "c FLOAT(9,3) DEFAULT 12345.671",
+        "c DOUBLE DEFAULT 0.1234567890123456",
+        "c VARBINARY(4) DEFAULT 0xFF00",
+        "c BIT(9) DEFAULT b'101'",
+        "c DATETIME(3) DEFAULT CURRENT_TIMESTAMP(3) ON UPDATE CURRENT_TIMESTAMP(3)",
+        "c ENUM('x','y''z') CHARACTER SET latin1 DEFAULT 'y''z' COMMENT 'a;\\nb'",
+        "c INT, ALTER b DROP DEFAULT"
+      })
+  void addedColumnHasExactlyTheIntendedDefinition(String clauses) {
+    String file = CREATE + "; ALTER TABLE t ADD " + clauses;
+    cluster.rollOut(List.of(0, 1), CREATE);
+    cluster.rollOut(List.of(0), "ALTER TABLE t ADD " + clauses);
+
+    assertThat(planRepair(file, false)).doesNotContain("orders:0", "not repaired");
+    cluster.runScript(cluster.planRepair(file, false, Map.of(), UnaryOperator.identity()));
+
+    assertThat(cluster.shards.stream().map(ModelShard::getDefinitions).distinct()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c INT AS (a*2) STORED", "c INT DEFAULT (a+1)", "UNIQUE KEY (a)"})
+  void definitionThatTheClusterRefusesIsNotRepaired(String clauses) {
+    cluster.rollOut(List.of(0), CREATE);
+    assertThat(planRepair(CREATE + "; ALTER TABLE t ADD " + clauses, true))
+        .contains("not repaired")
+        .doesNotContain("ALTER", "CREATE");
+  }
+
+  private String planRepair(@Nullable String file, boolean allowsBreaking) {
+    return cluster.planRepair(file, allowsBreaking, Map.of(), UnaryOperator.identity()).format();
+  }
+}
