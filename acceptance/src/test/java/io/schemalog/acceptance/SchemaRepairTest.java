@@ -20,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** {@code schema diff --repair} on a filled table, with the values that the script leaves. */
 final class SchemaRepairTest {
-  private static final String CREATE = "CREATE TABLE item (id INT PRIMARY KEY, price INT, price_new INT)";
+  private static final String CREATE =
+      "CREATE TABLE item (id INT PRIMARY KEY, price INT, price_new INT)";
   private static final String DROP_PRICE = "ALTER TABLE item DROP price";
   private static final String RENAME_PRICE = "ALTER TABLE item RENAME COLUMN price_new TO price";
 
@@ -65,7 +66,9 @@ final class SchemaRepairTest {
   void tablesOfUnfinishedRolloutAreLeftAlone() throws SQLException {
     String id = startCanary("ALTER TABLE item ADD note TEXT");
 
-    assertThat(repair("--allow-breaking")).contains("rollout " + id + " is unfinished").doesNotContain("ALTER");
+    assertThat(repair("--allow-breaking"))
+        .contains("rollout " + id + " is unfinished")
+        .doesNotContain("ALTER");
 
     run("rollout", "resume", id, "--wait");
     assertThat(cluster.queryRows("orders", "SELECT note FROM item")).hasSize(12);
@@ -77,18 +80,24 @@ final class SchemaRepairTest {
     cluster.execute("orders:1", DROP_PRICE, RENAME_PRICE);
 
     assertThat(repair()).contains("needs --allow-breaking");
-    assertThat(cluster.queryRows("orders:2", "SELECT price, price_new FROM item")).containsOnly("1|100");
+    assertThat(cluster.queryRows("orders:2", "SELECT price, price_new FROM item"))
+        .containsOnly("1|100");
     assertThatThrownBy(() -> cluster.queryRows("orders", "SELECT price FROM item"))
         .hasFieldOrPropertyWithValue("errorCode", 9001);
 
-    assertThat(repair("--allow-breaking")).contains("-- discards the data of column `item`.`price`\n");
-    assertThat(cluster.queryRows("orders", "SELECT price FROM item")).hasSize(12).containsOnly("100");
+    assertThat(repair("--allow-breaking"))
+        .contains("-- discards the data of column `item`.`price`\n");
+    assertThat(cluster.queryRows("orders", "SELECT price FROM item"))
+        .hasSize(12)
+        .containsOnly("100");
   }
 
   @Test
   void cutOverOfFileMovesTheValues() throws Exception {
     repair("--allow-breaking", "--file", writeFile(CREATE, DROP_PRICE, RENAME_PRICE));
-    assertThat(cluster.queryRows("orders", "SELECT price FROM item")).hasSize(12).containsOnly("100");
+    assertThat(cluster.queryRows("orders", "SELECT price FROM item"))
+        .hasSize(12)
+        .containsOnly("100");
   }
 
   @Test
@@ -101,7 +110,9 @@ final class SchemaRepairTest {
 
     repair("--file", file);
 
-    assertThat(cluster.queryRows("orders", "SELECT price, price_new FROM items")).hasSize(12).containsOnly("100|1");
+    assertThat(cluster.queryRows("orders", "SELECT price, price_new FROM items"))
+        .hasSize(12)
+        .containsOnly("100|1");
     run("schema", "diff", "--exit-code", "--file", file);
   }
 
@@ -116,16 +127,19 @@ final class SchemaRepairTest {
     assertThat(repair("--file", writeFile(CREATE, json, weight))).contains("12345.67");
     run("schema", "diff", "--exit-code");
 
-    String file = writeFile(CREATE, json, weight, "ALTER TABLE item ADD gross INT AS (price*2) STORED");
+    String file =
+        writeFile(CREATE, json, weight, "ALTER TABLE item ADD gross INT AS (price*2) STORED");
     assertThat(repair("--file", file)).contains("not repaired").doesNotContain("ALTER");
   }
 
   private static String startCanary(String sql) {
-    return run("rollout", "start", "--sql", sql, "--allow-breaking", "--pause-after", "1", "--wait").strip();
+    return run("rollout", "start", "--sql", sql, "--allow-breaking", "--pause-after", "1", "--wait")
+        .strip();
   }
 
   private String writeFile(String... statements) throws IOException {
-    return Files.writeString(directory.resolve("schema.sql"), String.join(";\n", statements)).toString();
+    return Files.writeString(directory.resolve("schema.sql"), String.join(";\n", statements))
+        .toString();
   }
 
   /** Prints a script, runs it and returns it. */
@@ -135,7 +149,9 @@ final class SchemaRepairTest {
     String script = run(arguments.toArray(String[]::new));
     cluster.execute(
         "orders",
-        MigrationScript.parse(script).statements().stream().map(ScriptStatement::sql).toArray(String[]::new));
+        MigrationScript.parse(script).statements().stream()
+            .map(ScriptStatement::sql)
+            .toArray(String[]::new));
     return script;
   }
 

@@ -1,19 +1,16 @@
 package io.schemalog.router;
 
 import io.schemalog.catalog.Catalog;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.monitoring.MetricRegistry;
-import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.ShardView;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 

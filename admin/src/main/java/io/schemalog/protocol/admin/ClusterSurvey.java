@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
@@ -14,19 +13,12 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the servers report at one moment: their states, and the tables of each shard.

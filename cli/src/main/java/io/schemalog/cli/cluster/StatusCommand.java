@@ -138,7 +138,8 @@ public final class StatusCommand implements Runnable {
             .put("log_bytes", status.logBytes());
       }
     }
-    TableDrift.listDifferingTables(survey.tablesByShard().values()).forEach(root.putArray("differing_tables")::add);
+    TableDrift.listDifferingTables(survey.tablesByShard().values())
+        .forEach(root.putArray("differing_tables")::add);
     return root;
   }
 

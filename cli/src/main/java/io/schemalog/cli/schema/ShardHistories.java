@@ -35,13 +35,17 @@ record ShardHistories(
     ShardHistories histories =
         new ShardHistories(new ConcurrentSkipListMap<>(), ConcurrentHashMap.newKeySet());
     Map<TableOrigins, TableOrigins> distinctOrigins = new ConcurrentHashMap<>();
-    Futures.forEachConcurrently(survey.tablesByShard().keySet(), MAX_CONCURRENT_READS, shard -> {
-      Map<String, TableDefinition> tables = requireNonNull(survey.tablesByShard().get(shard));
-      TableOrigins origins = histories.readOrigins(control, shard, tables);
-      histories.shards.put(
-          shard,
-          new RepairPlanner.Shard(tables, distinctOrigins.computeIfAbsent(origins, _ -> origins)));
-    });
+    Futures.forEachConcurrently(
+        survey.tablesByShard().keySet(),
+        MAX_CONCURRENT_READS,
+        shard -> {
+          Map<String, TableDefinition> tables = requireNonNull(survey.tablesByShard().get(shard));
+          TableOrigins origins = histories.readOrigins(control, shard, tables);
+          histories.shards.put(
+              shard,
+              new RepairPlanner.Shard(
+                  tables, distinctOrigins.computeIfAbsent(origins, _ -> origins)));
+        });
     return histories;
   }
 
@@ -51,13 +55,18 @@ record ShardHistories(
     Map<String, HistoryItem> lastItems = new HashMap<>();
     List<HistoryItem> change = new ArrayList<>();
     var _ =
-        HistoryPages.forEachItem(control, shard, null, null, item -> {
-          if (!change.isEmpty() && !change.getFirst().position().equals(item.position())) {
-            moveChange(change, builder);
-          }
-          change.add(item);
-          lastItems.put(item.table(), item);
-        });
+        HistoryPages.forEachItem(
+            control,
+            shard,
+            null,
+            null,
+            item -> {
+              if (!change.isEmpty() && !change.getFirst().position().equals(item.position())) {
+                moveChange(change, builder);
+              }
+              change.add(item);
+              lastItems.put(item.table(), item);
+            });
     if (!change.isEmpty()) {
       moveChange(change, builder);
     }

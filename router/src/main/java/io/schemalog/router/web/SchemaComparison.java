@@ -4,18 +4,14 @@ import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.drift.TableDrift;
-import java.util.HashSet;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**

@@ -1,22 +1,19 @@
 package io.schemalog.router.web;
 
-import io.schemalog.sql.drift.TableDrift;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.ddl.render.CreateTableText;
-import io.schemalog.sql.ddl.render.DefinitionDiff;
+import io.schemalog.sql.drift.TableDrift;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

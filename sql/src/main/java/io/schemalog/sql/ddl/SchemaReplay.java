@@ -82,7 +82,8 @@ public final class SchemaReplay {
         if (databases.applyDrop(statement.sql())) {
           listener.accept(
               schema.getTables().entrySet().stream()
-                  .<TableChange>map(table -> new TableChange.Drop(table.getKey(), table.getValue().index()))
+                  .<TableChange>map(
+                      table -> new TableChange.Drop(table.getKey(), table.getValue().index()))
                   .toList());
           schema = new InMemorySchema(Map.of());
         }

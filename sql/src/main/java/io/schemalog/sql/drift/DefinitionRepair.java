@@ -59,14 +59,17 @@ final class DefinitionRepair {
   /** Throws an {@link UnrepairableException} if the intended definition is in doubt. */
   void repairShards() {
     if (schema != null) {
-      shards.forEach((number, shard) -> repairShard(number, shard, schema.findDefinition(table), false));
+      shards.forEach(
+          (number, shard) -> repairShard(number, shard, schema.findDefinition(table), false));
       return;
     }
-    TableDrift drift = TableDrift.compareShards(table, shards, (shard, _) -> shard.tables().get(table));
+    TableDrift drift =
+        TableDrift.compareShards(table, shards, (shard, _) -> shard.tables().get(table));
     if (drift.variants().size() <= 1) {
       return;
     }
-    List<Shard> majority = requireNonNull(drift.findMajority()).shards().stream().map(shards::get).toList();
+    List<Shard> majority =
+        requireNonNull(drift.findMajority()).shards().stream().map(shards::get).toList();
     majority.forEach(shard -> majorityDefinitions.add(shard.tables().get(table)));
     results.addAll(majorityDefinitions);
     // The majority may agree in names only, which another shard's definition can reveal.
@@ -80,7 +83,8 @@ final class DefinitionRepair {
             shard.origins().getOrigin(table).hasCommonPast(origin)));
   }
 
-  private void repairShard(int number, Shard shard, @Nullable TableDefinition intended, boolean isSameTable) {
+  private void repairShard(
+      int number, Shard shard, @Nullable TableDefinition intended, boolean isSameTable) {
     TableDefinition actual = shard.tables().get(table);
     try {
       if (intended == null) {
@@ -101,9 +105,11 @@ final class DefinitionRepair {
 
   private TableRepair computeRepair(Source source, TableDefinition intended) {
     TableDefinition actual = source.definition();
-    Map<String, String> columnNames = actual == null ? Map.of() : matchColumns(actual, source.isSameTable());
+    Map<String, String> columnNames =
+        actual == null ? Map.of() : matchColumns(actual, source.isSameTable());
     TableRepair repair =
-        TableRepair.compute(table, actual, intended, columnNames, List.copyOf(source.current()), rules);
+        TableRepair.compute(
+            table, actual, intended, columnNames, List.copyOf(source.current()), rules);
     var _ = script.checkLosses(repair.losses());
     for (TableDefinition other : results) {
       // Equal structures can still differ in their aliases, or in what their names mean.
@@ -134,7 +140,8 @@ final class DefinitionRepair {
 
   private void countShards(@Nullable TableDefinition definition, int increment) {
     if (definition != null) {
-      shardCounts.merge(definition, increment, (count, _) -> count + increment == 0 ? null : count + increment);
+      shardCounts.merge(
+          definition, increment, (count, _) -> count + increment == 0 ? null : count + increment);
     }
   }
 }

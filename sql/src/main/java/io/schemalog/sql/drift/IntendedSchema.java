@@ -126,7 +126,11 @@ public final class IntendedSchema {
       case TableChange.Create create when create.expectedIndex() != TableChange.ABSENT ->
           tables.get(create.name());
       case TableChange.Create create ->
-          new State(statements.size(), List.of(create.name()), create.definition(), removedTables.get(create.name()));
+          new State(
+              statements.size(),
+              List.of(create.name()),
+              create.definition(),
+              removedTables.get(create.name()));
       case TableChange.Alter alter -> {
         State source = requireNonNull(tables.get(alter.sourceName()));
         List<String> names = new ArrayList<>(source.names());
@@ -144,7 +148,10 @@ public final class IntendedSchema {
 
   private static Item createTableItem(long id, List<String> names, TableDefinition definition) {
     return new Item(
-        id, names, List.of(definition.columns().stream().map(Column::name).toList(), definition.columnTypes()));
+        id,
+        names,
+        List.of(
+            definition.columns().stream().map(Column::name).toList(), definition.columnTypes()));
   }
 
   private static List<Item> listColumnItems(TableDefinition definition, long tableId) {

@@ -1,20 +1,12 @@
 package io.schemalog.sql.drift;
 
-import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.RenameSequence;
-import io.schemalog.sql.ddl.render.DefinitionDiff;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,7 +16,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,14 +94,15 @@ public final class RepairPlanner {
       renamed.putAll(group);
     } else {
       try {
-        TableNames.computeIntendedNames(names, group, schema).forEach((number, intendedNames) -> {
-          Shard shard = requireNonNull(group.get(number));
-          try {
-            renamed.put(number, renameTables(number, shard, intendedNames));
-          } catch (UnrepairableException e) {
-            script.addOmission(number, shard.tables().keySet(), e.getReason());
-          }
-        });
+        TableNames.computeIntendedNames(names, group, schema)
+            .forEach((number, intendedNames) -> {
+              Shard shard = requireNonNull(group.get(number));
+              try {
+                renamed.put(number, renameTables(number, shard, intendedNames));
+              } catch (UnrepairableException e) {
+                script.addOmission(number, shard.tables().keySet(), e.getReason());
+              }
+            });
       } catch (UnrepairableException e) {
         script.addOmission(group.firstKey(), names, e.getReason());
       }
@@ -127,7 +119,8 @@ public final class RepairPlanner {
   /** Drops the tables that have no intended name, and returns the others under theirs. */
   private Shard renameTables(int number, Shard shard, Map<String, String> intendedNames) {
     script.dropTables(
-        number, shard.tables().keySet().stream().filter(name -> !intendedNames.containsKey(name)).toList());
+        number,
+        shard.tables().keySet().stream().filter(name -> !intendedNames.containsKey(name)).toList());
     Map<String, TableDefinition> tables = new HashMap<>();
     Map<String, TableOrigins.Origin> origins = new HashMap<>();
     intendedNames.forEach((name, target) -> {
@@ -138,9 +131,10 @@ public final class RepairPlanner {
     renames.entrySet().removeIf(rename -> rename.getKey().equals(rename.getValue()));
     if (!renames.isEmpty()) {
       script.addStatements(
-          number, List.of(), List.of(RenameSequence.formatStatement(RenameSequence.listSteps(renames))));
+          number,
+          List.of(),
+          List.of(RenameSequence.formatStatement(RenameSequence.listSteps(renames))));
     }
     return new Shard(tables, new TableOrigins(origins, List.of()));
   }
-
 }

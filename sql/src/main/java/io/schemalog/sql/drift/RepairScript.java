@@ -1,7 +1,7 @@
 package io.schemalog.sql.drift;
 
-import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.catalog.Catalog;
+import io.schemalog.sql.ddl.render.SqlText;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.schemalog.sql.drift;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;

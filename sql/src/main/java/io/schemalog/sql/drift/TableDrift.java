@@ -1,7 +1,5 @@
 package io.schemalog.sql.drift;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.TableDefinition;
@@ -9,8 +7,10 @@ import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

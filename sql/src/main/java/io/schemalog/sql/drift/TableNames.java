@@ -37,8 +37,8 @@ final class TableNames {
             .computeIfAbsent(
                 List.of(
                     shard.tables(),
- shard.origins().dropped(),
- shard.tables().keySet().stream().map(shard.origins()::getOrigin).toList()),
+                    shard.origins().dropped(),
+                    shard.tables().keySet().stream().map(shard.origins()::getOrigin).toList()),
                 _ -> new Layout(shard, new ArrayList<>()))
             .shards()
             .add(number));
@@ -80,7 +80,9 @@ final class TableNames {
   }
 
   private static List<String> listExtraTables(Shard shard, Shard other) {
-    return shard.tables().keySet().stream().filter(name -> !other.tables().containsKey(name)).toList();
+    return shard.tables().keySet().stream()
+        .filter(name -> !other.tables().containsKey(name))
+        .toList();
   }
 
   /** Returns the first shard of those whose tables and names most shards have. */
@@ -112,18 +114,22 @@ final class TableNames {
       Layout first, Layout second, Map<Integer, Map<String, String>> namesByShard) {
     Map<String, String> firstNames = requireNonNull(namesByShard.get(first.shards().getFirst()));
     Map<String, String> secondNames = requireNonNull(namesByShard.get(second.shards().getFirst()));
-    matchTables(first.first(), second.first()).forEach((name, otherName) -> {
-      if (!Objects.equals(firstNames.get(name), secondNames.get(otherName))) {
-        throw new UnrepairableException(
-            "table `%s` of shard %d is `%s` on shard %d, and its intended name is not known"
-                .formatted(name, first.shards().getFirst(), otherName, second.shards().getFirst()));
-      }
-    });
+    matchTables(first.first(), second.first())
+        .forEach((name, otherName) -> {
+          if (!Objects.equals(firstNames.get(name), secondNames.get(otherName))) {
+            throw new UnrepairableException(
+                "table `%s` of shard %d is `%s` on shard %d, and its intended name is not known"
+                    .formatted(
+                        name, first.shards().getFirst(), otherName, second.shards().getFirst()));
+          }
+        });
   }
 
   private static Map<String, String> matchTables(Shard shard, Shard other) {
     Map<String, String> matches =
-        shard.origins().matchTables(shard.tables().keySet(), other.origins(), other.tables().keySet());
+        shard
+            .origins()
+            .matchTables(shard.tables().keySet(), other.origins(), other.tables().keySet());
     for (List<String> pair : listUnrecordedRenames(shard, other)) {
       if (!matches.containsKey(pair.getFirst()) && !matches.containsValue(pair.getLast())) {
         throw new UnrepairableException(

@@ -1,8 +1,5 @@
 package io.schemalog.sql.drift;
 
-import java.util.regex.Pattern;
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.SqlException;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
@@ -11,13 +8,13 @@ import io.schemalog.sql.script.ScriptStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +41,9 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
     }
 
     boolean hasCommonPast(Origin other) {
-      return (creation != null && creation.equals(other.creation)) || startsWithin(other) || other.startsWithin(this);
+      return (creation != null && creation.equals(other.creation))
+          || startsWithin(other)
+          || other.startsWithin(this);
     }
 
     /** Also covers a table whose creation was evicted, or that was created on its shard alone. */
@@ -58,8 +57,8 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
   }
 
   /**
-   * Returns, for each of this shard's {@code tables} that is one of {@code otherTables}, its name on
-   * the other shard.
+   * Returns, for each of this shard's {@code tables} that is one of {@code otherTables}, its name
+   * on the other shard.
    *
    * @throws UnrepairableException if two tables with different names may or may not be the same
    */
@@ -87,7 +86,8 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
       for (String candidate : otherUnmatched) {
         if (candidate.equals(table)) {
           matches.put(table, table);
-        } else if (!Collections.disjoint(getOrigin(table).names(), other.getOrigin(candidate).names())
+        } else if (!Collections.disjoint(
+                getOrigin(table).names(), other.getOrigin(candidate).names())
             && !rulesOut(table, other.getOrigin(candidate))
             && !other.rulesOut(candidate, getOrigin(table))) {
           throw new UnrepairableException(
@@ -106,7 +106,8 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
   private boolean rulesOut(String table, Origin other) {
     return !getOrigin(table).names().contains(other.names().getLast())
         && dropped.stream()
-            .anyMatch(origin -> origin.names().equals(other.names()) && origin.hasCommonPast(other));
+            .anyMatch(
+                origin -> origin.names().equals(other.names()) && origin.hasCommonPast(other));
   }
 
   /** Collects a shard's saved changes, oldest first. Confined to one thread. */
@@ -120,7 +121,10 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
 
     /** Adds a change after which {@code changedTables} exist and {@code removedTables} do not. */
     public void addChange(
-        String ddl, @Nullable String rolloutId, Set<String> changedTables, Set<String> removedTables) {
+        String ddl,
+        @Nullable String rolloutId,
+        Set<String> changedTables,
+        Set<String> removedTables) {
       Map<String, String> sources =
           changedTables.size() + removedTables.size() > 1 ? findRenameSources(ddl) : Map.of();
       Map<String, Origin> updated = new HashMap<>();
@@ -139,7 +143,9 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
             new Origin(
                 source.equals(table) ? origin.names() : append(origin.names(), table),
                 isCreation ? event : origin.creation(),
-                rolloutId == null ? origin.rolloutEvents() : append(origin.rolloutEvents(), event)));
+                rolloutId == null
+                    ? origin.rolloutEvents()
+                    : append(origin.rolloutEvents(), event)));
       }
       for (String table : removedTables) {
         Origin origin = origins.remove(table);

@@ -69,7 +69,9 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
     if (!TableEquivalence.areEquivalent(removeIdentity(result), removeIdentity(intended))) {
       throw new UnrepairableException(
           "no DDL gives exactly the intended definition: "
-              + String.join("; ", DefinitionDiff.describeByName(removeIdentity(intended), removeIdentity(result))));
+              + String.join(
+                  "; ",
+                  DefinitionDiff.describeByName(removeIdentity(intended), removeIdentity(result))));
     }
     return new TableRepair(
         statements, actual == null ? List.of() : listLosses(table, actual, target), result);
@@ -83,14 +85,20 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
    * @param isSameTable false if the tables may only share their name, so that ids mean nothing
    * @throws UnrepairableException if two columns with different names may or may not be the same
    */
-  static Map<String, String> matchColumns(TableDefinition actual, TableDefinition other, boolean isSameTable, List<TableDefinition> allDefinitions) {
+  static Map<String, String> matchColumns(
+      TableDefinition actual,
+      TableDefinition other,
+      boolean isSameTable,
+      List<TableDefinition> allDefinitions) {
     Map<String, String> names = new HashMap<>();
     List<ColumnConflict> conflicts = ColumnCorrespondence.between(actual, other).getConflicts();
     for (Column column : actual.columns()) {
       Column sameId = other.findColumnById(column.id());
-      if (isSameTable && sameId != null
+      if (isSameTable
+          && sameId != null
           && haveSameFirstName(column, sameId)
-          && (column.sharesNameWith(sameId) || conflicts.contains(new ColumnConflict(column, sameId)))) {
+          && (column.sharesNameWith(sameId)
+              || conflicts.contains(new ColumnConflict(column, sameId)))) {
         names.put(getKey(column), getKey(sameId));
       }
     }
@@ -109,7 +117,8 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
           continue;
         }
         if (!haveSameFirstName(column, match)
-            && (hasConflict(column, actual, allDefinitions) || hasConflict(match, other, allDefinitions))) {
+            && (hasConflict(column, actual, allDefinitions)
+                || hasConflict(match, other, allDefinitions))) {
           throw new UnrepairableException(
               "column '%s' has a different origin on other shards".formatted(column.name()));
         }
@@ -126,7 +135,8 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
   private static boolean hasConflict(
       Column column, TableDefinition definition, List<TableDefinition> others) {
     return others.stream()
-        .anyMatch(other -> ColumnCorrespondence.between(definition, other).findConflict(column) != null);
+        .anyMatch(
+            other -> ColumnCorrespondence.between(definition, other).findConflict(column) != null);
   }
 
   /** Returns {@code intended} with the ids, lineages and aliases of the columns that stay. */
@@ -172,7 +182,8 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
                 ? Map.of()
                 : Map.of(
                     table,
-                    new TableVersion(1, new LogPosition(0, 0, 1), actual.maxColumnId() + 1, actual)));
+                    new TableVersion(
+                        1, new LogPosition(0, 0, 1), actual.maxColumnId() + 1, actual)));
     Map<String, TableVersion> tables = schema.getTables();
     try {
       for (String statement : statements) {

@@ -1,6 +1,5 @@
 package io.schemalog.sql.drift;
 
-import io.schemalog.catalog.Column;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.sql.ddl.SchemaReplay;
 import io.schemalog.sql.script.MigrationScript;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,9 +75,7 @@ final class ModelCluster {
       String step = "step" + trace.size();
       trace.add("%s, rollout %s, shards %s: %s".formatted(step, rolloutId, targets, sql));
       for (int target : targets) {
-        shards
-            .get(target)
-            .execute(sql, rolloutId, alignment, shards, step);
+        shards.get(target).execute(sql, rolloutId, alignment, shards, step);
       }
     }
   }

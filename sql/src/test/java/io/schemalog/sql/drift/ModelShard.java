@@ -1,7 +1,5 @@
 package io.schemalog.sql.drift;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
@@ -22,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,17 +54,21 @@ final class ModelShard {
   /** Shards that agree merge equally named columns, so those have one meaning from then on. */
   void copyMeanings(ModelShard source) {
     Map<Address, String> sourceMeanings = new HashMap<>();
-    source.getAddressesByMeaning().forEach((meaning, address) -> sourceMeanings.put(address, meaning));
+    source
+        .getAddressesByMeaning()
+        .forEach((meaning, address) -> sourceMeanings.put(address, meaning));
     listColumns().forEach((storage, address) -> meanings.put(storage, sourceMeanings.get(address)));
   }
 
-  private   Map<Storage, Address> listColumns() {
+  private Map<Storage, Address> listColumns() {
     Map<Storage, Address> columns = new HashMap<>();
-    getTables().forEach((name, table) -> {
-      for (Column column : table.definition().columns()) {
-        columns.put(new Storage(table.tableId(), column.id()), new Address(name, column.name()));
-      }
-    });
+    getTables()
+        .forEach((name, table) -> {
+          for (Column column : table.definition().columns()) {
+            columns.put(
+                new Storage(table.tableId(), column.id()), new Address(name, column.name()));
+          }
+        });
     return columns;
   }
 
@@ -101,12 +102,13 @@ final class ModelShard {
         history.apply(
             new SchemaChange("change" + index, sql, rolloutId, changes),
             new LogPosition(0, 1, index));
-    getTables().forEach((_, table) -> {
-      for (Column column : table.definition().columns()) {
-        meanings.computeIfAbsent(
-            new Storage(table.tableId(), column.id()), _ -> step + "." + column.name());
-      }
-    });
+    getTables()
+        .forEach((_, table) -> {
+          for (Column column : table.definition().columns()) {
+            meanings.computeIfAbsent(
+                new Storage(table.tableId(), column.id()), _ -> step + "." + column.name());
+          }
+        });
   }
 
   /** Makes {@link #describe} omit all changes so far. */

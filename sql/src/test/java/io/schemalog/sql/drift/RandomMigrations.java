@@ -2,9 +2,9 @@ package io.schemalog.sql.drift;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.InMemorySchema;
-import io.schemalog.catalog.TableVersion;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -66,7 +66,8 @@ final class RandomMigrations {
       return template.formatted(table, used.get(1), free);
     }
     TableDefinition definition = tables.get(table).definition();
-    List<String> columns = shuffle(definition.columns().stream().skip(1).map(Column::name).toList());
+    List<String> columns =
+        shuffle(definition.columns().stream().skip(1).map(Column::name).toList());
     String template =
         switch (random.nextInt(11)) {
           case 0 -> "ADD %3$s INT";

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.drift.ModelShard.Address;
-import io.schemalog.catalog.identity.TableEquivalence;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -47,7 +47,8 @@ class RepairModelTest {
     assertFaultIsCaught(shard -> {
       TableOrigins.Builder origins = new TableOrigins.Builder();
       for (String table : shard.tables().keySet()) {
-        origins.addChange("CREATE TABLE", "r1", Collections.singleton(table), Collections.emptySet());
+        origins.addChange(
+            "CREATE TABLE", "r1", Collections.singleton(table), Collections.emptySet());
       }
       return new RepairPlanner.Shard(shard.tables(), origins.build());
     });
@@ -59,7 +60,9 @@ class RepairModelTest {
       Map<String, TableDefinition> tables = new TreeMap<>(shard.tables());
       tables.replaceAll((_, table) ->
           table.withColumns(
-              table.columns().stream().map(column -> column.withLineage(ColumnLineage.NEW)).toList()));
+              table.columns().stream()
+                  .map(column -> column.withLineage(ColumnLineage.NEW))
+                  .toList()));
       return new RepairPlanner.Shard(tables, shard.origins());
     });
   }
@@ -86,7 +89,8 @@ class RepairModelTest {
       ModelCluster cluster, Random random, UnaryOperator<RepairPlanner.Shard> fault) {
     RandomMigrations migrations = new RandomMigrations(random);
     List<String> file =
-        new ArrayList<>(List.of(RandomMigrations.formatCreation("t"), RandomMigrations.formatCreation("u")));
+        new ArrayList<>(
+            List.of(RandomMigrations.formatCreation("t"), RandomMigrations.formatCreation("u")));
     cluster.rollOut(ALL_SHARDS, file.toArray(String[]::new));
     for (int round = 0; round < 3; round++) {
       List<String> common = migrations.createScript(cluster.shards.getFirst().getTables());
@@ -114,7 +118,8 @@ class RepairModelTest {
         file.addAll(script);
       } else if (random.nextInt(4) == 0) {
         cluster.rollOut(
-            List.of(order.getLast()), migrations.createScript(last.getTables()).toArray(String[]::new));
+            List.of(order.getLast()),
+            migrations.createScript(last.getTables()).toArray(String[]::new));
       }
       String text = usesFile ? String.join(";\n", file) : null;
       repair(cluster, text, false, fault);
@@ -135,7 +140,8 @@ class RepairModelTest {
     }
     assertThat(cluster.planRepair(null, true, excluded, fault).format().lines())
         .filteredOn(line -> !line.startsWith("--"))
-        .noneMatch(line -> excluded.keySet().stream().anyMatch(table -> line.contains("`" + table + "`")));
+        .noneMatch(
+            line -> excluded.keySet().stream().anyMatch(table -> line.contains("`" + table + "`")));
   }
 
   /** Runs one repair, checks it, and returns whether it was complete. */
@@ -152,27 +158,30 @@ class RepairModelTest {
     List<Map<String, Address>> after =
         cluster.shards.stream().map(ModelShard::getAddressesByMeaning).toList();
     for (int shard : ALL_SHARDS) {
-      before.get(shard).forEach((meaning, oldAddress) -> {
-        Address address = after.get(shard).get(meaning);
-        String subject = "%s of shard %d, now %s".formatted(oldAddress, shard, address);
-        assertThat(address != null || allowsBreaking).as("lost value: " + subject).isTrue();
-        List<Integer> others = ALL_SHARDS.stream().filter(other -> other != shard).toList();
-        if (address != null && isRenamed(oldAddress, address)) {
-          movedCount++;
-          assertThat(others)
-              .as("changed meaning: " + subject)
-              .anyMatch(other -> address.equals(after.get(other).get(meaning)));
-        }
-        for (int other : others) {
-          Address otherAddress = after.get(other).get(meaning);
-          if (otherAddress != null
-              && (!script.hasOmissions() || looksEqual(cluster, shard, other, otherAddress, oldAddress))) {
-            assertThat(address)
-                .as((address == null ? "lost value: " : "hidden drift: ") + subject)
-                .isEqualTo(otherAddress);
-          }
-        }
-      });
+      before
+          .get(shard)
+          .forEach((meaning, oldAddress) -> {
+            Address address = after.get(shard).get(meaning);
+            String subject = "%s of shard %d, now %s".formatted(oldAddress, shard, address);
+            assertThat(address != null || allowsBreaking).as("lost value: " + subject).isTrue();
+            List<Integer> others = ALL_SHARDS.stream().filter(other -> other != shard).toList();
+            if (address != null && isRenamed(oldAddress, address)) {
+              movedCount++;
+              assertThat(others)
+                  .as("changed meaning: " + subject)
+                  .anyMatch(other -> address.equals(after.get(other).get(meaning)));
+            }
+            for (int other : others) {
+              Address otherAddress = after.get(other).get(meaning);
+              if (otherAddress != null
+                  && (!script.hasOmissions()
+                      || looksEqual(cluster, shard, other, otherAddress, oldAddress))) {
+                assertThat(address)
+                    .as((address == null ? "lost value: " : "hidden drift: ") + subject)
+                    .isEqualTo(otherAddress);
+              }
+            }
+          });
     }
     if (allowsBreaking) {
       repairCount++;
@@ -181,7 +190,9 @@ class RepairModelTest {
     if (script.hasOmissions()) {
       return false;
     }
-    assertThat(cluster.planRepair(file, true, Map.of(), fault).format().lines()).as("second repair").allMatch(line -> line.matches("(--|USE) .*"));
+    assertThat(cluster.planRepair(file, true, Map.of(), fault).format().lines())
+        .as("second repair")
+        .allMatch(line -> line.matches("(--|USE) .*"));
     assertThat(
             TableDrift.listDifferingTables(
                 cluster.shards.stream().map(ModelShard::getDefinitions).toList()))
@@ -193,7 +204,9 @@ class RepairModelTest {
 
   /** The key stands for its table, whose other columns may exist on one shard only. */
   private static boolean isRenamed(Address before, Address after) {
-    return before.column().equals("id") ? !before.equals(after) : !before.column().equals(after.column());
+    return before.column().equals("id")
+        ? !before.equals(after)
+        : !before.column().equals(after.column());
   }
 
   /** Returns whether both shards have one table of both addresses, and it shows no drift. */

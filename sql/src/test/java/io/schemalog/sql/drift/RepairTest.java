@@ -22,7 +22,9 @@ class RepairTest {
   void swapOfEqualTablesIsUndone() {
     cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE u LIKE t");
     cluster.rollOut(List.of(0), "RENAME TABLE t TO x, u TO t, x TO u");
-    assertThat(planRepair(null, false)).contains("`orders:0`", "RENAME TABLE", "`t` TO `u`").doesNotContain("orders:1");
+    assertThat(planRepair(null, false))
+        .contains("`orders:0`", "RENAME TABLE", "`t` TO `u`")
+        .doesNotContain("orders:1");
   }
 
   @Test
@@ -37,7 +39,10 @@ class RepairTest {
   void columnThatWasAddedAgainIsNotRenamedBack() {
     cluster.rollOut(ALL_SHARDS, CREATE);
     cluster.runDirectly(
-        List.of(0), "ALTER TABLE t DROP a", "ALTER TABLE t ADD a INT", "ALTER TABLE t RENAME COLUMN a TO c");
+        List.of(0),
+        "ALTER TABLE t DROP a",
+        "ALTER TABLE t ADD a INT",
+        "ALTER TABLE t RENAME COLUMN a TO c");
     assertThat(planRepair(null, true)).contains("not repaired").doesNotContain("ALTER");
   }
 
@@ -48,7 +53,9 @@ class RepairTest {
         "CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(10,4), due DATETIME, stray INT)",
         "CREATE TABLE extra (id INT PRIMARY KEY)");
     String file = "CREATE TABLE t (id BIGINT PRIMARY KEY, price DECIMAL(10,2), due DATE)";
-    assertThat(planRepair(file, false)).contains("needs --allow-breaking").doesNotContain("ALTER", "DROP");
+    assertThat(planRepair(file, false))
+        .contains("needs --allow-breaking")
+        .doesNotContain("ALTER", "DROP");
     assertThat(planRepair(file, true))
         .contains(
             "-- narrows column `t`.`price` from decimal(10,4) to decimal(10,2)",
@@ -89,8 +96,11 @@ class RepairTest {
   @Test
   void renameThatMayOrMayNotHaveRunIsNotRepaired() {
     cluster.rollOut(ALL_SHARDS, CREATE);
-    String file = CREATE + "; ALTER TABLE t CHANGE a b INT, CHANGE b a INT AFTER id; ALTER TABLE t ADD c INT";
-    assertThat(planRepair(file, true)).contains("which of the file's renames").doesNotContain("ALTER");
+    String file =
+        CREATE + "; ALTER TABLE t CHANGE a b INT, CHANGE b a INT AFTER id; ALTER TABLE t ADD c INT";
+    assertThat(planRepair(file, true))
+        .contains("which of the file's renames")
+        .doesNotContain("ALTER");
   }
 
   @ParameterizedTest

@@ -71,7 +71,8 @@ public final class AlterClauses {
   }
 
   static Column withExactDefault(Column column) {
-    return column.defaultValue() instanceof ColumnDefault.Literal(Float value, boolean isParenthesized)
+    return column.defaultValue()
+            instanceof ColumnDefault.Literal(Float value, boolean isParenthesized)
         ? column.withDefault(
             new ColumnDefault.Literal(Double.valueOf(value.toString()), isParenthesized))
         : column;
