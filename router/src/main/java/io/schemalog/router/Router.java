@@ -1,5 +1,7 @@
 package io.schemalog.router;
 
+import io.schemalog.protocol.transport.TlsHandler;
+import io.netty.handler.ssl.SslContext;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.monitoring.MetricRegistry;
@@ -201,9 +203,10 @@ final class Router {
   private static MysqlServer createMysqlServer(ClusterDirectory directory, Executor resultWorker) {
     Map<String, String> passwords =
         Map.of(ClusterDirectory.APPLICATION_USER, directory.getSecret(Credential.APPLICATION));
+    SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
     return new MysqlServer(
         passwords::get,
-        directory.usesTls() ? directory.getServerSslContext() : null,
+        ssl == null ? null : () -> new TlsHandler(ssl),
         ServerLimits.DEFAULT,
         resultWorker);
   }

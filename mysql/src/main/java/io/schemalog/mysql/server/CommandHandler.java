@@ -134,7 +134,6 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     closeChannel();
   }
 
-  /** With TLS the channel stays open and writable until the close alert has been flushed. */
   private void closeChannel() {
     closing = true;
     channel.close();

@@ -1,5 +1,7 @@
 package io.schemalog.mysql.server;
 
+import io.netty.channel.ChannelHandler;
+import java.util.function.Supplier;
 import static io.schemalog.mysql.wire.CachingSha2Password.NONCE_LENGTH;
 import static io.schemalog.mysql.wire.CachingSha2Password.PLUGIN_NAME;
 
@@ -9,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.ssl.SslContext;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.MalformedDataException;
@@ -144,7 +145,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
       // Clients read the nonce as NUL-terminated ASCII.
       nonce[index] = (byte) RANDOM.nextInt('%', 127);
     }
-    int capabilities = CAPABILITIES | (server.getSslContext() == null ? 0 : Capability.SSL);
+    int capabilities = CAPABILITIES | (server.getTlsHandlers() == null ? 0 : Capability.SSL);
     writer.beginPacket().writeInt1(PROTOCOL_VERSION).writeNulTerminatedString(MysqlServer.VERSION);
     writer.writeInt4(connectionId).writeBytes(nonce, 0, 8).writeInt1(0);
     writer.writeInt2(capabilities).writeInt1(DEFAULT_COLLATION_ID);
@@ -159,14 +160,14 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
       authenticate(context, responseBeforeSwitch, packet.readRaw(packet.remaining()));
       return;
     }
-    SslContext sslContext = server.getSslContext();
-    if (sslContext != null && !encrypted) {
+    Supplier<ChannelHandler> tlsHandlers = server.getTlsHandlers();
+    if (tlsHandlers != null && !encrypted) {
       if (packet.remaining() != HandshakeResponse.SSL_REQUEST_LENGTH) {
         throw new SqlException(
             SqlError.SECURE_TRANSPORT_REQUIRED, "This server accepts only connections over TLS");
       }
       encrypted = true;
-      context.pipeline().addFirst(sslContext.newHandler(context.alloc()));
+      context.pipeline().addFirst(tlsHandlers.get());
       return;
     }
     HandshakeResponse response = HandshakeResponse.decode(packet);

@@ -1,7 +1,7 @@
 package io.schemalog.mysql.server;
 
+import java.util.function.Supplier;
 import io.netty.channel.ChannelHandler;
-import io.netty.handler.ssl.SslContext;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -15,7 +15,7 @@ public final class MysqlServer {
   public static final String VERSION = "8.4.0-schemalog";
 
   private final Function<String, @Nullable String> passwordByUser;
-  private final @Nullable SslContext sslContext;
+  private final @Nullable Supplier<ChannelHandler> tlsHandlers;
   private final ServerLimits limits;
   private final MemoryBudget bufferBudget;
   private final MemoryBudget preparedBudget;
@@ -29,17 +29,17 @@ public final class MysqlServer {
    * Creates a server.
    *
    * @param passwordByUser returns null for an unknown user
-   * @param sslContext if present, every client must use TLS
+   * @param tlsHandlers if present, every client must use TLS
    * @param encodingExecutor encodes large results, which would stall an event loop
    */
   public MysqlServer(
       Function<String, @Nullable String> passwordByUser,
-      @Nullable SslContext sslContext,
+      @Nullable Supplier<ChannelHandler> tlsHandlers,
       ServerLimits limits,
       Executor encodingExecutor) {
     this.encodingExecutor = encodingExecutor;
     this.passwordByUser = passwordByUser;
-    this.sslContext = sslContext;
+    this.tlsHandlers = tlsHandlers;
     this.limits = limits;
     this.bufferBudget = new MemoryBudget(limits.maxBufferedBytes());
     this.preparedBudget = new MemoryBudget(limits.maxPreparedBytes());
@@ -88,8 +88,8 @@ public final class MysqlServer {
     return passwordByUser.apply(user);
   }
 
-  @Nullable SslContext getSslContext() {
-    return sslContext;
+  @Nullable Supplier<ChannelHandler> getTlsHandlers() {
+    return tlsHandlers;
   }
 
   /** Counts a new connection, and returns whether it is within the limit. */

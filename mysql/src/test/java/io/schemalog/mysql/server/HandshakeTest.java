@@ -1,15 +1,12 @@
 package io.schemalog.mysql.server;
 
+import io.netty.channel.ChannelHandler;
 import static io.schemalog.mysql.server.ScriptedClient.PASSWORD;
 import static io.schemalog.mysql.wire.CachingSha2Password.PLUGIN_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelPipeline;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.mysql.wire.CachingSha2Password;
 import io.schemalog.mysql.wire.Command;
@@ -20,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLException;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -52,27 +48,22 @@ class HandshakeTest {
   }
 
   @Test
-  void aCommandInTheTlsRecordOfTheLoginIsDecryptedOnce() throws SSLException {
-    // A counting handler replaces the TLS handler, so the context needs no key.
-    SslContext sslContext = SslContextBuilder.forClient().build();
-    ScriptedClient tlsClient =
-        new ScriptedClient(
-            new MysqlServer(
-                Map.of("app", PASSWORD)::get, sslContext, ScriptedClient.LIMITS, Runnable::run));
+  void aCommandInTheTlsRecordOfTheLoginIsDecryptedOnce() {
     AtomicInteger decryptionCount = new AtomicInteger();
-    byte[] nonce = tlsClient.readNonce();
-    tlsClient.send(packet -> packet.writeZeros(HandshakeResponse.SSL_REQUEST_LENGTH));
-    ChannelPipeline pipeline = tlsClient.channel.pipeline();
-    pipeline.replace(
-        SslHandler.class,
-        null,
+    ChannelHandler tls =
         new ChannelInboundHandlerAdapter() {
           @Override
           public void channelRead(ChannelHandlerContext context, Object message) {
             decryptionCount.incrementAndGet();
             context.fireChannelRead(message);
           }
-        });
+        };
+    ScriptedClient tlsClient =
+        new ScriptedClient(
+            new MysqlServer(
+                Map.of("app", PASSWORD)::get, () -> tls, ScriptedClient.LIMITS, Runnable::run));
+    byte[] nonce = tlsClient.readNonce();
+    tlsClient.send(packet -> packet.writeZeros(HandshakeResponse.SSL_REQUEST_LENGTH));
     tlsClient.channel.releaseOutbound();
 
     tlsClient.send(packet -> {

@@ -140,8 +140,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
       onClosed(null);
     } else if (state != State.CLOSED) {
       state = State.CLOSING;
-      // Closing the socket below TLS does not wait for a paused peer to take the close alert.
-      channel.pipeline().firstContext().close();
+      channel.close();
     }
   }
 

@@ -125,7 +125,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         node.config.transportAddress(),
         channel -> {
           if (ssl != null) {
-            channel.pipeline().addLast(ssl.newHandler(channel.alloc()));
+            channel.pipeline().addLast(new TlsHandler(ssl));
           }
           channel
               .pipeline()
@@ -187,7 +187,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
               if (directory.usesTls()) {
                 channel
                     .pipeline()
-                    .addLast(directory.getClientSslContext().newHandler(channel.alloc()));
+                    .addLast(new TlsHandler(directory.getClientSslContext()));
               }
               channel
                   .pipeline()
