@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -16,7 +17,6 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.TlsHandler;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -48,14 +48,17 @@ final class TlsHandlerTest {
     thread.close();
   }
 
-  /** Clients write far more than their sockets hold before they read, so the server's writes queue. */
+  /**
+   * Clients write far more than their sockets hold before they read, so the server's writes queue.
+   */
   @ParameterizedTest
   @CsvSource({"OPENSSL, TLSv1.3", "OPENSSL, TLSv1.2", "JDK, TLSv1.3", "JDK, TLSv1.2"})
   void concurrentStreamsArriveWholeAndInOrder(SslProvider provider, String protocol)
       throws IOException {
     startServer(provider);
     IntStream.range(0, 4)
-        .mapToObj(seed -> CompletableFuture.runAsync(() -> checkEcho(protocol, seed), Thread::startVirtualThread))
+        .mapToObj(seed ->
+            CompletableFuture.runAsync(() -> checkEcho(protocol, seed), Thread::startVirtualThread))
         .toList()
         .forEach(CompletableFuture::join);
     assertThat(unwritable).isDone();

@@ -1,9 +1,8 @@
 package io.schemalog.router;
 
-import io.schemalog.protocol.transport.TlsHandler;
-import io.netty.handler.ssl.SslContext;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.ssl.SslContext;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
@@ -19,6 +18,7 @@ import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.protocol.transport.TlsHandler;
 import io.schemalog.protocol.transport.TrafficCounters;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.rollout.RolloutService;

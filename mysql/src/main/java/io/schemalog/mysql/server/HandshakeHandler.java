@@ -1,12 +1,11 @@
 package io.schemalog.mysql.server;
 
-import io.netty.channel.ChannelHandler;
-import java.util.function.Supplier;
 import static io.schemalog.mysql.wire.CachingSha2Password.NONCE_LENGTH;
 import static io.schemalog.mysql.wire.CachingSha2Password.PLUGIN_NAME;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
@@ -26,6 +25,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

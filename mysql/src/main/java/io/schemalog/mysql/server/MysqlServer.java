@@ -1,12 +1,12 @@
 package io.schemalog.mysql.server;
 
-import java.util.function.Supplier;
 import io.netty.channel.ChannelHandler;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts, limits and connection count that a server's event loops share. Thread-safe. */

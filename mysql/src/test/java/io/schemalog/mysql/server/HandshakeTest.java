@@ -1,10 +1,10 @@
 package io.schemalog.mysql.server;
 
-import io.netty.channel.ChannelHandler;
 import static io.schemalog.mysql.server.ScriptedClient.PASSWORD;
 import static io.schemalog.mysql.wire.CachingSha2Password.PLUGIN_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.schemalog.catalog.SqlError;

@@ -39,8 +39,8 @@ public final class DatagramEndpoint implements Connector {
   /** Where the content must end, so that the tag fits. */
   static final int MAX_CONTENT_END = MAX_DATAGRAM_BYTES - DatagramCipher.TAG_BYTES;
 
-  /** Bounds the buffers, and how long a datagram waits for the end of a long iteration. */
-  private static final int MAX_BATCH_SIZE = 64;
+  /** Bounds the buffers. It exceeds a router's servers, so a long iteration fills its datagrams. */
+  private static final int MAX_BATCH_SIZE = 2048;
 
   /**
    * What a connection needs to use datagrams.

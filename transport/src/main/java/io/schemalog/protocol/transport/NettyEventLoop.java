@@ -185,9 +185,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             IoThread.createInitializer(channel -> {
               connection.attach(channel);
               if (directory.usesTls()) {
-                channel
-                    .pipeline()
-                    .addLast(new TlsHandler(directory.getClientSslContext()));
+                channel.pipeline().addLast(new TlsHandler(directory.getClientSslContext()));
               }
               channel
                   .pipeline()
