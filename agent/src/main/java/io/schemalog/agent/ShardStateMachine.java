@@ -112,8 +112,14 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     }
     state.apply(entry.term(), entry.index(), entry.timestampMillis(), record);
     backend.applyEntry(entry, record);
-    streams.onApplied(entry);
-    if (record instanceof LogRecord.SchemaChanged) {
+    if (record instanceof LogRecord.Attached attached && attached.followsGap()) {
+      // Live readers must not pass the gap. When they subscribe again, they are below the floor.
+      streams.onStateReplaced();
+      pruneLog();
+    } else {
+      streams.onApplied(entry);
+    }
+    if (state.schemaIndex() == entry.index()) {
       recordIfPrimary(timestamps, state.schemaIndex());
       log.announceCommit();
       publisher.onSchemaChanged();

@@ -1,5 +1,7 @@
 package io.schemalog.agent.backend;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
@@ -103,6 +105,12 @@ public interface ShardBackend {
    */
   default void drainRequests(Consumer<Runnable> onDrained) {
     onDrained.accept(() -> {});
+  }
+
+  /** Answers a request about an external database. Called only during a term. */
+  default ControlResponse handleSourceRequest(ControlRequest.SourceRequest request) {
+    return new ControlResponse.Failed(
+        new SqlException(SqlError.NOT_SUPPORTED, "The cluster does not follow MySQL"));
   }
 
   /** Returns the heap that rows and indexes occupy. */

@@ -78,7 +78,7 @@ record HistoryQueries(
                   table.name(),
                   table.after(),
                   change.ddl(),
-                  change.rolloutId()));
+                  change.origin()));
           characterCount += change.ddl().length();
         }
       }

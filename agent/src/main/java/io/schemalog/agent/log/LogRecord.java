@@ -1,5 +1,7 @@
 package io.schemalog.agent.log;
 
+import org.jspecify.annotations.Nullable;
+import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.codec.ByteReader;
@@ -14,6 +16,7 @@ import java.util.List;
 /** The payload of one log entry. A tag names one layout for ever; a new layout gets a new tag. */
 public sealed interface LogRecord {
   int TRANSACTION_TAG = 1;
+  int FOLLOWED_TAG = 20;
 
   Codec<LogRecord> CODEC =
       TaggedCodec.builder(LogRecord.class)
@@ -44,6 +47,17 @@ public sealed interface LogRecord {
               RolloutsReleased.class,
               (record, writer) -> writer.writeStrings(record.rolloutIds()),
               reader -> new RolloutsReleased(reader.readStrings()))
+          .add(
+              FOLLOWED_TAG,
+              Followed.class,
+              (record, writer) -> record.source().encode(writer),
+              reader -> new Followed(SourceRecord.decode(reader)))
+          .add(21, Attached.class, Attached::encode, Attached::decode)
+          .add(
+              22,
+              SourceStopped.class,
+              (record, writer) -> writer.writeNullableString(record.reason()),
+              reader -> new SourceStopped(reader.readNullableString()))
           .build();
 
   /** Decodes the payload of any entry. Thread-safe. */
@@ -103,6 +117,33 @@ public sealed interface LogRecord {
 
   /** A schema change. The primary has checked it, so it always makes new table versions. */
   record SchemaChanged(SchemaChange change) implements LogRecord {}
+
+  /** A transaction of MySQL, or a part of one. */
+  record Followed(SourceRecord source) implements LogRecord {}
+
+  /**
+   * The definitions that were read from MySQL, from which the log follows its transactions.
+   *
+   * @param change how they differ from the history, or null if they do not
+   * @param sourceState the backend's state at those definitions
+   * @param followsGap whether the log lacks what led here, so that earlier readers are refused
+   */
+  record Attached(@Nullable SchemaChange change, byte[] sourceState, boolean followsGap)
+      implements LogRecord {
+    private void encode(ByteWriter writer) {
+      writer.writeNullable(change, SchemaChange::encode);
+      writer.writeBytes(sourceState);
+      writer.writeBoolean(followsGap);
+    }
+
+    private static Attached decode(ByteReader reader) {
+      return new Attached(
+          reader.readNullable(SchemaChange::decode), reader.readBytes(), reader.readBoolean());
+    }
+  }
+
+  /** Why the log cannot follow MySQL from here, or null once it can again. */
+  record SourceStopped(@Nullable String reason) implements LogRecord {}
 
   /** From here on, {@code floor} is the earliest position at which a reader can resume. */
   record PruneFloor(LogPosition floor) implements LogRecord {}

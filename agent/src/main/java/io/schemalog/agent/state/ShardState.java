@@ -1,5 +1,6 @@
 package io.schemalog.agent.state;
 
+import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.catalog.LogPosition;
@@ -118,15 +119,29 @@ public final class ShardState {
   public void apply(long term, long index, long timeMillis, LogRecord record) {
     timeline = timeline.boundUnknownTimes(timeMillis);
     switch (record) {
-      case LogRecord.NoOp _ -> {}
+      case LogRecord.NoOp _, LogRecord.SourceStopped _ -> {}
       case LogRecord.Transaction transaction -> {
         requestResults.add(transaction, term);
         lastEventIndex = index;
       }
-      case LogRecord.SchemaChanged(SchemaChange change) -> {
-        applySchemaChange(change, new LogPosition(shard, term, index));
-        timeline = timeline.addChange(index, timeMillis);
-        lastEventIndex = index;
+      case LogRecord.SchemaChanged(SchemaChange change) ->
+          applySchemaChange(change, new LogPosition(shard, term, index), timeMillis);
+      case LogRecord.Followed(SourceRecord source) -> {
+        if (source.change() != null) {
+          applySchemaChange(source.change(), new LogPosition(shard, term, index), timeMillis);
+        } else if (!source.batches().isEmpty()) {
+          lastEventIndex = index;
+        }
+      }
+      case LogRecord.Attached(SchemaChange change, byte[] _, boolean followsGap) -> {
+        LogPosition position = new LogPosition(shard, term, index);
+        if (change != null) {
+          applySchemaChange(change, position, timeMillis);
+        }
+        if (followsGap) {
+          lastEventIndex = index;
+          raisePruneFloor(position);
+        }
       }
       case LogRecord.PruneFloor(LogPosition floor) -> raisePruneFloor(floor);
       case LogRecord.RecordWrite recordWrite ->
@@ -167,7 +182,7 @@ public final class ShardState {
     };
   }
 
-  private void applySchemaChange(SchemaChange change, LogPosition position) {
+  private void applySchemaChange(SchemaChange change, LogPosition position, long timeMillis) {
     addHistoryBytes(HistorySize.estimateGrowth(history, change));
     // Pruning forgets change ids, so it must be complete for all servers to decide alike.
     history = history.pruneThrough(pruneFloor.index()).apply(change, position);
@@ -176,6 +191,8 @@ public final class ShardState {
           "schema change %s at %s does not apply: %s"
               .formatted(change.changeId(), position, history.check(change)));
     }
+    timeline = timeline.addChange(position.index(), timeMillis);
+    lastEventIndex = position.index();
   }
 
   private void setSystemRecords(SystemRecords records) {

@@ -1,5 +1,7 @@
 package io.schemalog.agent.state;
 
+import io.schemalog.protocol.change.Gtid;
+import io.schemalog.protocol.control.ChangeOrigin;
 import io.schemalog.catalog.DefinitionDictionary;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
@@ -15,7 +17,7 @@ public record TimedChange(
     LogPosition position,
     long timeMillis,
     String ddl,
-    @Nullable String rolloutId,
+    ChangeOrigin origin,
     List<Table> tables) {
   /** The effect on one name. {@code before} or {@code after} is null where it had no table. */
   public record Table(String name, @Nullable TableVersion before, @Nullable Fingerprint after) {}
@@ -25,7 +27,7 @@ public record TimedChange(
         change.position(),
         timeMillis,
         change.ddl(),
-        change.rolloutId(),
+        new ChangeOrigin(change.rolloutId(), Gtid.findInChangeId(change.changeId())),
         List.copyOf(
             change.tables().stream()
                 .map(table ->
@@ -44,7 +46,7 @@ public record TimedChange(
     position.encode(writer);
     writer.writeVarLong(timeMillis);
     writer.writeString(ddl);
-    writer.writeNullableString(rolloutId);
+    origin.encode(writer);
     writer.writeList(
         tables,
         (table, _) -> {
@@ -59,7 +61,7 @@ public record TimedChange(
         LogPosition.decode(reader),
         reader.readVarLong(),
         reader.readString(),
-        reader.readNullable(_ -> reader.readString().intern()),
+        ChangeOrigin.decode(reader),
         reader.readList(_ ->
             new Table(
                 reader.readString().intern(),

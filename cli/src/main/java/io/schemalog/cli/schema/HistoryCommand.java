@@ -1,5 +1,6 @@
 package io.schemalog.cli.schema;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
@@ -69,15 +70,16 @@ public final class HistoryCommand implements Runnable {
   private String formatItem(HistoryItem item) {
     String fingerprint = item.fingerprint() == null ? null : item.fingerprint().toString();
     String time = item.timeMillis() == 0 ? null : Times.format(item.timeMillis());
+    String gtid = item.origin().gtid();
     if (json.isEnabled()) {
-      return JsonOutput.createObject()
+      ObjectNode line = JsonOutput.createObject()
           .put("position", item.position().toString())
           .put("time", time)
           .put("table", item.table())
           .put("fingerprint", fingerprint)
           .put("ddl", item.ddl())
-          .put("rollout", item.rolloutId())
-          .toString();
+          .put("rollout", item.rolloutId());
+      return (gtid == null ? line : line.put("gtid", gtid)).toString();
     }
     return "%-14s %-24s %-24s %-8.8s %s"
         .formatted(
@@ -85,6 +87,6 @@ public final class HistoryCommand implements Runnable {
             time == null ? "unknown" : time,
             item.table(),
             fingerprint == null ? "removed" : fingerprint,
-            item.ddl().replaceAll("\\s+", " "));
+            item.ddl().replaceAll("\\s+", " ") + (gtid == null ? "" : "  -- " + gtid));
   }
 }

@@ -15,10 +15,17 @@ public final class ClusterConfig {
   private final Map<NodeName, NodeConfig> nodes = new TreeMap<>();
   private final int shardCount;
   private final int routerCount;
+  private final @Nullable MysqlSources mysql;
   private volatile @Nullable ProcessLayout processes;
 
   /** Requires routers and shards numbered from 0 without gaps, and three servers a shard. */
   public ClusterConfig(String clusterId, Settings settings, Collection<NodeConfig> nodeConfigs) {
+    this(clusterId, settings, nodeConfigs, null);
+  }
+
+  private ClusterConfig(
+      String clusterId, Settings settings, Collection<NodeConfig> nodeConfigs, @Nullable MysqlSources mysql) {
+    this.mysql = mysql;
     this.clusterId = clusterId;
     this.settings = settings;
     int lastShard = 0;
@@ -37,6 +44,10 @@ public final class ClusterConfig {
       NodeName.serversOf(shard).forEach(this::getNode);
     }
     IntStream.range(0, routerCount).mapToObj(NodeName::router).forEach(this::getNode);
+    if (mysql != null && mysql.shards().size() != shardCount) {
+      throw new IllegalArgumentException(
+          "the cluster has " + shardCount + " shard(s), and MySQL " + mysql.shards().size());
+    }
   }
 
   public String clusterId() {
@@ -45,6 +56,11 @@ public final class ClusterConfig {
 
   public Settings settings() {
     return settings;
+  }
+
+  /** Returns null if the servers are stand-ins. */
+  public @Nullable MysqlSources findMysql() {
+    return mysql;
   }
 
   public int shardCount() {
@@ -100,12 +116,16 @@ public final class ClusterConfig {
   }
 
   public ClusterConfig withSettings(Settings newSettings) {
-    return new ClusterConfig(clusterId, newSettings, nodes.values());
+    return new ClusterConfig(clusterId, newSettings, nodes.values(), mysql);
+  }
+
+  public ClusterConfig withMysql(@Nullable MysqlSources newMysql) {
+    return new ClusterConfig(clusterId, settings, nodes.values(), newMysql);
   }
 
   public ClusterConfig withNode(NodeConfig node) {
     Map<NodeName, NodeConfig> updated = new HashMap<>(nodes);
     updated.put(node.name(), node);
-    return new ClusterConfig(clusterId, settings, updated.values());
+    return new ClusterConfig(clusterId, settings, updated.values(), mysql);
   }
 }

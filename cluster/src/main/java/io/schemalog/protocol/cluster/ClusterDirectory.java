@@ -85,6 +85,15 @@ public final class ClusterDirectory {
     return directory.resolve("secrets/node.key");
   }
 
+  public static Path getMysqlPasswordFile(Path directory) {
+    return directory.resolve("secrets/mysql.secret");
+  }
+
+  /** Returns the file that, if it exists, has the authorities of MySQL's certificates. */
+  public static Path getMysqlAuthorityFile(Path directory) {
+    return directory.resolve("mysql-ca.pem");
+  }
+
   private static ClusterConfig readConfig(Path directory) throws IOException {
     Path file = getClusterFile(directory);
     return ClusterFile.parse(file.toString(), Files.readAllBytes(file));

@@ -1,5 +1,7 @@
 package io.schemalog.protocol.cluster;
 
+import static io.schemalog.protocol.cluster.YamlDocument.getText;
+
 import java.io.ByteArrayInputStream;
 import java.nio.charset.CharacterCodingException;
 import java.util.HashMap;
@@ -23,20 +25,22 @@ import org.snakeyaml.engine.v2.nodes.ScalarNode;
 public final class ClusterFile {
   private static final String FORMAT_VERSION = "1";
 
-  private final String fileName;
+  private final YamlDocument document;
   private final Map<NodeName, NodeConfig> nodes = new HashMap<>();
   private final Map<Address, NodeName> portOwners = new HashMap<>();
   private Settings settings = Settings.DEFAULTS;
   private @Nullable String clusterId;
+  private @Nullable MysqlSources mysql;
   private boolean hasVersion;
 
   private ClusterFile(String fileName) {
-    this.fileName = fileName;
+    this.document = new YamlDocument(fileName);
   }
 
   /** Parses {@code content}; {@code fileName} appears in error messages. */
   public static ClusterConfig parse(String fileName, byte[] content) {
-    return new ClusterFile(fileName).parseDocument(content);
+    ClusterFile file = new ClusterFile(fileName);
+    return file.document.parse(content, file::parseRoot);
   }
 
   public static String format(ClusterConfig config) {
@@ -62,29 +66,16 @@ public final class ClusterFile {
         text.append("  " + node.name() + ": " + node.generation() + "\n");
       }
     }
-    return text.toString();
+    MysqlSources mysql = config.findMysql();
+    return mysql == null ? text.toString() : text + MysqlFile.formatSection(mysql);
   }
 
-  private ClusterConfig parseDocument(byte[] content) {
-    try {
-      Node root =
-          new Compose(LoadSettings.builder().build())
-              .composeInputStream(new ByteArrayInputStream(content))
-              .orElseThrow(() -> new IllegalArgumentException("the file is empty"));
-      forEachEntry(root, this::parseTopLevelEntry);
-      if (!hasVersion || clusterId == null) {
-        throw new IllegalArgumentException((hasVersion ? "cluster_id" : "version") + " is missing");
-      }
-      return new ClusterConfig(clusterId, settings, nodes.values());
-    } catch (MarkedYamlEngineException e) {
-      throw createError(e.getProblemMark(), e.getProblem());
-    } catch (YamlEngineException | IllegalArgumentException e) {
-      String problem =
-          e.getCause() instanceof CharacterCodingException
-              ? "the file is not valid UTF-8; save it as UTF-8"
-              : e.getMessage();
-      throw new ClusterConfigException(fileName + ": " + problem, e);
+  private ClusterConfig parseRoot(Node root) {
+    document.forEachEntry(root, this::parseTopLevelEntry);
+    if (!hasVersion || clusterId == null) {
+      throw new IllegalArgumentException((hasVersion ? "cluster_id" : "version") + " is missing");
     }
+    return new ClusterConfig(clusterId, settings, nodes.values()).withMysql(mysql);
   }
 
   private void parseTopLevelEntry(String key, Node value) {
@@ -103,14 +94,15 @@ public final class ClusterFile {
               "cluster_id must be 1 to 64 letters, digits or hyphens");
         }
       }
-      case "settings" -> forEachEntry(value, this::parseSetting);
-      case "nodes" -> forEachEntry(value, this::parseNode);
-      case "generations" -> forEachEntry(value, this::parseGeneration);
+      case "settings" -> document.forEachEntry(value, this::parseSetting);
+      case "nodes" -> document.forEachEntry(value, this::parseNode);
+      case "generations" -> document.forEachEntry(value, this::parseGeneration);
+      case "mysql" -> mysql = new MysqlFile(document).parseSection(value);
       default ->
           throw new IllegalArgumentException(
               "unknown key '"
                   + key
-                  + "'; expected version, cluster_id, settings, nodes or generations");
+                  + "'; expected version, cluster_id, settings, nodes, generations or mysql");
     }
   }
 
@@ -141,41 +133,5 @@ public final class ClusterFile {
     nodes.put(
         node.name(),
         new NodeConfig(node.name(), node.address(), Integer.parseInt(getText(generation))));
-  }
-
-  private void forEachEntry(Node node, BiConsumer<String, Node> action) {
-    if (node instanceof ScalarNode scalar && scalar.getValue().isEmpty()) {
-      return;
-    }
-    if (!(node instanceof MappingNode mapping)) {
-      throw createError(node.getStartMark(), "expected entries of the form 'key: value'");
-    }
-    Set<String> keys = new HashSet<>();
-    for (NodeTuple entry : mapping.getValue()) {
-      try {
-        String key = getText(entry.getKeyNode());
-        if (!keys.add(key)) {
-          throw new IllegalArgumentException("'" + key + "' appears twice");
-        }
-        action.accept(key, entry.getValueNode());
-      } catch (IllegalArgumentException e) {
-        throw createError(entry.getKeyNode().getStartMark(), String.valueOf(e.getMessage()));
-      }
-    }
-  }
-
-  private static String getText(Node node) {
-    if (node instanceof ScalarNode scalar) {
-      return scalar.getValue();
-    }
-    throw new IllegalArgumentException("expected a single value, found a list or a mapping");
-  }
-
-  private ClusterConfigException createError(Optional<Mark> mark, String problem) {
-    return new ClusterConfigException(
-        fileName
-            + mark.map(start -> ", line " + (start.getLine() + 1)).orElse("")
-            + ": "
-            + problem);
   }
 }

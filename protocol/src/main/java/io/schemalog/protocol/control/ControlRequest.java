@@ -67,6 +67,12 @@ public sealed interface ControlRequest {
               GetDefinitionAtTime.class,
               GetDefinitionAtTime::encode,
               GetDefinitionAtTime::decode)
+          .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
+          .add(
+              61,
+              Resynchronize.class,
+              (request, writer) -> writer.writeVarLong(request.attachedIndex()),
+              reader -> new Resynchronize(reader.readVarLong()))
           .build();
 
   RpcProtocol<ControlRequest, ControlResponse> PROTOCOL =
@@ -260,6 +266,14 @@ public sealed interface ControlRequest {
       return new GetDefinitionAtTime(reader.readString(), reader.readLong());
     }
   }
+
+  /** A request about MySQL. Primary. Gets {@link ControlResponse.Source} at once. */
+  sealed interface SourceRequest extends ControlRequest {}
+
+  record GetSourceStatus() implements SourceRequest {}
+
+  /** Starts to read all definitions again, unless the shard has since {@code attachedIndex}. */
+  record Resynchronize(long attachedIndex) implements SourceRequest {}
 
   /** Any server. Gets {@link ControlResponse.Readers}. */
   record ListReaders() implements ControlRequest {}

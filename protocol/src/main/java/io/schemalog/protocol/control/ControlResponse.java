@@ -73,6 +73,11 @@ public sealed interface ControlResponse {
               (response, writer) -> writer.writeStrings(response.ids()),
               reader -> new RolloutIds(reader.readStrings()))
           .add(30, Readers.class, Readers::encode, Readers::decode)
+          .add(
+              60,
+              Source.class,
+              (response, writer) -> response.status().encode(writer),
+              reader -> new Source(SourceStatus.decode(reader)))
           .build();
 
   /** The request took effect. */
@@ -297,6 +302,8 @@ public sealed interface ControlResponse {
           reader.readList(ReaderProgress::decode));
     }
   }
+
+  record Source(SourceStatus status) implements ControlResponse {}
 
   /** The position precedes {@code oldest}, the earliest one that is retained. */
   record PositionPruned(LogPosition oldest) implements ControlResponse {}

@@ -18,7 +18,11 @@ public record HistoryItem(
     String table,
     @Nullable Fingerprint fingerprint,
     String ddl,
-    @Nullable String rolloutId) {
+    ChangeOrigin origin) {
+  public @Nullable String rolloutId() {
+    return origin.rolloutId();
+  }
+
   /** Omits the DDL text if {@code previous} has it, as the items of one long statement do. */
   void encode(@Nullable HistoryItem previous, ByteWriter writer) {
     position.encode(writer);
@@ -26,7 +30,7 @@ public record HistoryItem(
     writer.writeString(table);
     writer.writeNullable(fingerprint, Fingerprint::encode);
     writer.writeNullableString(previous != null && previous.ddl.equals(ddl) ? null : ddl);
-    writer.writeNullableString(rolloutId);
+    origin.encode(writer);
   }
 
   static HistoryItem decode(@Nullable HistoryItem previous, ByteReader reader) {
@@ -36,6 +40,6 @@ public record HistoryItem(
         reader.readString(),
         reader.readNullable(Fingerprint::decode),
         reader.readBoolean() || previous == null ? reader.readString() : previous.ddl,
-        reader.readNullableString());
+        ChangeOrigin.decode(reader));
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.router.web;
 
+import io.schemalog.protocol.control.ChangeOrigin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +57,6 @@ final class VersionLabelsTest {
 
   private static HistoryItem createItem(int version, @Nullable String rolloutId) {
     return new HistoryItem(
-        new LogPosition(7, 1, 1), 1, "item", new Fingerprint(0, version), "", rolloutId);
+        new LogPosition(7, 1, 1), 1, "item", new Fingerprint(0, version), "", new ChangeOrigin(rolloutId, null));
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.workload.history;
 
+import io.schemalog.protocol.control.ChangeOrigin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.Fingerprint;
@@ -54,13 +55,13 @@ final class HistoryCheckerTest {
   private final long[] revisions = new long[DATASET.getTotalRowCount()];
   private final List<HistoryItem> items =
       List.of(
-          new HistoryItem(at(1), 0, ALTERED, OLD, "CREATE TABLE", null),
-          new HistoryItem(at(2), 0, Table.ofIndex(1).name(), OLD, "CREATE TABLE", null),
-          new HistoryItem(at(3), 0, SWAPPED, OLD, "CREATE TABLE", null),
-          new HistoryItem(at(10), 0, ALTERED, NEW, "ALTER TABLE", "r1"),
-          new HistoryItem(at(20), 0, SHADOW, OLD, "CREATE TABLE", "r2"),
-          new HistoryItem(at(30), 0, SWAPPED, OLD, "RENAME TABLE", "r3"),
-          new HistoryItem(at(30), 0, SHADOW, OLD, "RENAME TABLE", "r3"));
+          new HistoryItem(at(1), 0, ALTERED, OLD, "CREATE TABLE", new ChangeOrigin(null, null)),
+          new HistoryItem(at(2), 0, Table.ofIndex(1).name(), OLD, "CREATE TABLE", new ChangeOrigin(null, null)),
+          new HistoryItem(at(3), 0, SWAPPED, OLD, "CREATE TABLE", new ChangeOrigin(null, null)),
+          new HistoryItem(at(10), 0, ALTERED, NEW, "ALTER TABLE", new ChangeOrigin("r1", null)),
+          new HistoryItem(at(20), 0, SHADOW, OLD, "CREATE TABLE", new ChangeOrigin("r2", null)),
+          new HistoryItem(at(30), 0, SWAPPED, OLD, "RENAME TABLE", new ChangeOrigin("r3", null)),
+          new HistoryItem(at(30), 0, SHADOW, OLD, "RENAME TABLE", new ChangeOrigin("r3", null)));
   private final List<SeenEvent> fullStream = new ArrayList<>();
 
   @BeforeEach
