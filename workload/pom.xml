@@ -54,6 +54,10 @@
       <artifactId>schemalog-launcher</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-binlog</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-common</artifactId>
     </dependency>

@@ -34,6 +34,7 @@ final class ArchitectureTest {
             Map.entry("sql", "codec catalog plan"),
             Map.entry("agent", "codec catalog plan replication protocol monitoring tracker"),
             Map.entry("server", "codec catalog plan replication protocol monitoring agent"),
+            Map.entry("binlog", "codec catalog replication protocol monitoring sql agent"),
             Map.entry("stream", "codec catalog protocol"),
             Map.entry("mysql", "codec catalog"),
             Map.entry("client", "codec catalog protocol mysql"),

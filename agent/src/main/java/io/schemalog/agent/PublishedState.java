@@ -14,6 +14,7 @@ import io.schemalog.tracker.PublisherHost;
 import java.time.Instant;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The applied state as the schema publisher and the stream service see it. */
 record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplier applyDelayed)
@@ -60,6 +61,14 @@ record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplie
   @Override
   public boolean hasApplyDelay() {
     return applyDelayed.getAsBoolean();
+  }
+
+  @Override
+  public @Nullable String findStopAfter(long index) {
+    String reason = backend.findStopReason();
+    return reason == null || index < context.state().getLastEventIndex()
+        ? null
+        : "the shard is stopped: " + reason;
   }
 
   @Override

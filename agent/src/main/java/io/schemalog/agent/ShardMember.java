@@ -152,6 +152,7 @@ final class ShardMember {
     if (!closed) {
       closed = true;
       loop.stop();
+      backend.close();
       replica.close();
     }
   }

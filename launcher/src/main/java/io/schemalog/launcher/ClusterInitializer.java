@@ -7,6 +7,7 @@ import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.ClusterFile;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files of a cluster directory. */
 public final class ClusterInitializer {
@@ -26,9 +28,19 @@ public final class ClusterInitializer {
 
   /** Creates a cluster in {@code path}, which must not hold one. Starts nothing. */
   public static ClusterDirectory create(Path path, ClusterLayout layout) {
+    return create(path, layout, null);
+  }
+
+  /** Does the same for a cluster that follows {@code mysql}, unless that is null. */
+  public static ClusterDirectory create(
+      Path path, ClusterLayout layout, MysqlFile.@Nullable Content mysql) {
+    ClusterConfig config = layout.createConfig(UUID.randomUUID().toString());
     ClusterDirectory cluster =
-        createWithoutData(path, layout.createConfig(UUID.randomUUID().toString()), Map.of());
+        createWithoutData(path, config.withMysql(mysql == null ? null : mysql.sources()), Map.of());
     try {
+      if (mysql != null) {
+        writeMysqlLogin(cluster, mysql);
+      }
       for (NodeConfig server : cluster.config().servers()) {
         // Without its marker, a server waits to recover from peers that have no log either.
         PrivateFiles.write(cluster.getCreationMarker(server.name()), "");
@@ -91,6 +103,28 @@ public final class ClusterInitializer {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }
     return ClusterDirectory.open(cluster.path());
+  }
+
+  /** Replaces the servers and the credentials of a cluster that follows MySQL. */
+  public static ClusterDirectory updateMysql(ClusterDirectory cluster, MysqlFile.Content mysql) {
+    ClusterConfig config = cluster.config().withMysql(mysql.sources());
+    try {
+      writeMysqlLogin(cluster, mysql);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write to " + cluster.path() + ": " + e, e);
+    }
+    return update(cluster, config);
+  }
+
+  private static void writeMysqlLogin(ClusterDirectory cluster, MysqlFile.Content mysql)
+      throws IOException {
+    PrivateFiles.write(ClusterDirectory.getMysqlPasswordFile(cluster.path()), mysql.password());
+    Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(cluster.path());
+    if (mysql.authority() == null) {
+      Files.deleteIfExists(authorityFile);
+    } else {
+      PrivateFiles.write(authorityFile, mysql.authority());
+    }
   }
 
   /** Replaces the authority and the nodes' certificate, which also names {@code extraHosts}. */

@@ -12,6 +12,7 @@ import java.util.List;
 /** Builds the JVM command line of a node process. */
 final class NodeCommand {
   static final String SERVER_MAIN = "io.schemalog.server.ServerMain";
+  static final String BINLOG_MAIN = "io.schemalog.binlog.BinlogMain";
   static final String ROUTER_MAIN = "io.schemalog.router.RouterMain";
 
   private static final List<String> COMMON_OPTIONS =
@@ -111,7 +112,8 @@ final class NodeCommand {
     if (extraOptions != null && !extraOptions.isBlank()) {
       command.addAll(List.of(extraOptions.strip().split("\\s+", -1)));
     }
-    command.add(isServer ? SERVER_MAIN : ROUTER_MAIN);
+    String serverMain = directory.config().findMysql() == null ? SERVER_MAIN : BINLOG_MAIN;
+    command.add(isServer ? serverMain : ROUTER_MAIN);
     command.add(directory.path().toString());
     nodes.forEach(node -> command.add(node.toString()));
     ProcessBuilder builder = new ProcessBuilder(command);

@@ -85,6 +85,7 @@ final class Router {
             getQueryThreadCount(config));
     RolloutService rollouts = new RolloutService(controlLoop, name, tracker.view(), usage);
 
+    boolean followsMysql = config.findMysql() != null;
     PlanCache plans = new PlanCache();
     RoutingSettings settings = RoutingSettings.of(config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
@@ -114,21 +115,27 @@ final class Router {
               mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
-      router.start();
+      if (!followsMysql) {
+        router.start();
+      }
       traffic.add(loop.getTraffic());
       queryLoops.add(
           new ClientAcceptor.QueryLoop(
               loop.getThread(),
-              new SessionContext(router, rollouts, metadata, usage.createRecorder(loop))));
+              new SessionContext(
+                  router, rollouts, metadata, usage.createRecorder(loop), followsMysql)));
       warmUpLoops.add(
           new ClientAcceptor.QueryLoop(
               loop.getThread(),
-              new SessionContext(router, rollouts, metadata, new UsageRecorder(0, 0))));
+              new SessionContext(
+                  router, rollouts, metadata, new UsageRecorder(0, 0), followsMysql)));
     }
     loadParser(plans);
     ViewHealth health = new ViewHealth(tracker.view());
     CompletableFuture<Void> warmUp =
-        new WarmUp(tracker.view(), warmUpLoops, () -> mysql.getConnectionCount() > 0).start();
+        followsMysql
+            ? CompletableFuture.completedFuture(null)
+            : new WarmUp(tracker.view(), warmUpLoops, () -> mysql.getConnectionCount() > 0).start();
     health.waitUntilServing(VIEW_TIMEOUT);
     if (health.findProblem().isEmpty()) {
       warmUp.join();

@@ -8,6 +8,7 @@ import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -105,6 +107,14 @@ public final class ControlClient {
   /** Like {@link #getStatuses}, for the stream readers that each server knows of. */
   Map<NodeName, ControlResponse.Readers> getReaders(Collection<NodeName> servers) {
     return callAll(servers, new ControlRequest.ListReaders(), ControlResponse.Readers.class);
+  }
+
+  /** Returns how each shard whose leader is among {@code servers}, and answers, follows MySQL. */
+  public NavigableMap<Integer, SourceStatus> getSourceStatuses(Collection<NodeName> servers) {
+    NavigableMap<Integer, SourceStatus> statuses = new TreeMap<>();
+    callAll(servers, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+        .forEach((server, response) -> statuses.put(server.shard(), response.status()));
+    return statuses;
   }
 
   private <R extends ControlResponse> Map<NodeName, R> callAll(

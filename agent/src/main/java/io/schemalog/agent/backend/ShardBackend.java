@@ -1,19 +1,19 @@
 package io.schemalog.agent.backend;
 
-import io.schemalog.catalog.SqlError;
-import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.stream.StreamSource;
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.ServiceRegistry;
@@ -112,6 +112,14 @@ public interface ShardBackend {
     return new ControlResponse.Failed(
         new SqlException(SqlError.NOT_SUPPORTED, "The cluster does not follow MySQL"));
   }
+
+  /** Returns why the log cannot follow an external database, or null if it can. */
+  default @Nullable String findStopReason() {
+    return null;
+  }
+
+  /** Ends the backend's own threads, without waiting for them. */
+  default void close() {}
 
   /** Returns the heap that rows and indexes occupy. */
   default long getStoredBytes() {

@@ -74,7 +74,8 @@ record ReaderQuery(
   private @Nullable String findUnpassedChange(ReaderRecord record) {
     for (TimedChange change : timeline.getChangesAfter(history, record.index())) {
       if (change.tables().stream().anyMatch(table -> record.filter().matches(table.name()))) {
-        return change.rolloutId() != null ? change.rolloutId() : change.position().toString();
+        String rolloutId = change.origin().rolloutId();
+        return rolloutId != null ? rolloutId : change.position().toString();
       }
     }
     return null;

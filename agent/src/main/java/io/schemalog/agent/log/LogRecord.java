@@ -1,7 +1,5 @@
 package io.schemalog.agent.log;
 
-import org.jspecify.annotations.Nullable;
-import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.codec.ByteReader;
@@ -9,9 +7,11 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
 import io.schemalog.protocol.control.ControlRequest.WriteRecords;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The payload of one log entry. A tag names one layout for ever; a new layout gets a new tag. */
 public sealed interface LogRecord {

@@ -66,7 +66,12 @@ public final class PrimaryTerm {
 
   /** Logs {@code record}, and completes directly after applying it. False means outcome unknown. */
   public void propose(LogRecord record, Completion onApplied) {
-    waiters.add(new Waiter(context.log().propose(LogRecord.CODEC.toBytes(record)), onApplied));
+    propose(LogRecord.CODEC.toBytes(record), onApplied);
+  }
+
+  /** Does the same for an encoded record. */
+  public void propose(byte[] payload, Completion onApplied) {
+    waiters.add(new Waiter(context.log().propose(payload), onApplied));
   }
 
   /** Logs a fence. Changes that were logged before it are applied when it completes. */

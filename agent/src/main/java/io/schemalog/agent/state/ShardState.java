@@ -1,12 +1,12 @@
 package io.schemalog.agent.state;
 
-import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.Executor;

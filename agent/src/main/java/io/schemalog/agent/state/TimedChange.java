@@ -1,7 +1,5 @@
 package io.schemalog.agent.state;
 
-import io.schemalog.protocol.change.Gtid;
-import io.schemalog.protocol.control.ChangeOrigin;
 import io.schemalog.catalog.DefinitionDictionary;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
@@ -9,16 +7,14 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.change.Gtid;
+import io.schemalog.protocol.control.ChangeOrigin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A saved change, with its log entry's time and the versions that it replaced. */
 public record TimedChange(
-    LogPosition position,
-    long timeMillis,
-    String ddl,
-    ChangeOrigin origin,
-    List<Table> tables) {
+    LogPosition position, long timeMillis, String ddl, ChangeOrigin origin, List<Table> tables) {
   /** The effect on one name. {@code before} or {@code after} is null where it had no table. */
   public record Table(String name, @Nullable TableVersion before, @Nullable Fingerprint after) {}
 

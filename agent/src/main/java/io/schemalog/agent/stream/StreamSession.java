@@ -225,12 +225,15 @@ final class StreamSession {
 
   private void start(Subscribe request, LogPosition position) {
     LogPosition stored = context.findPosition(position.index());
+    String stop = source.findStopAfter(position.index());
     if (position.index() < source.getPruneFloor().index()) {
       channel.finish(new Pruned(source.getPruneFloor()));
     } else if (stored == null) {
       decline("the server does not store entry " + position.index());
     } else if (!stored.equals(position)) {
       channel.finish(new Foreign("the entry at that index is " + stored));
+    } else if (stop != null) {
+      decline(stop);
     } else {
       Subscription admitted = new Subscription(context, channel, request, position);
       if (admitted.tryReserveMemory()) {

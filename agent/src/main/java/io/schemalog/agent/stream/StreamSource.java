@@ -6,6 +6,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import java.time.Instant;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** The state of the hosting server that streams are served from. Called on its event loop. */
 public interface StreamSource {
@@ -27,6 +28,11 @@ public interface StreamSource {
   LogPosition getPruneFloor();
 
   boolean hasApplyDelay();
+
+  /** Returns why no event will follow the entry at {@code index}, or null if one may. */
+  default @Nullable String findStopAfter(long index) {
+    return null;
+  }
 
   MemoryBudget getMemory();
 

@@ -220,8 +220,11 @@ final class Subscription {
     if (live) {
       // A reader that is catching up loses nothing on a stale server, so only a live one moves.
       String staleness = context.findStaleness();
+      String stop = source.findStopAfter(position.index());
       if (staleness != null) {
         channel.decline(staleness);
+      } else if (stop != null) {
+        channel.decline(stop);
       } else if (context.isFallback() && ++ticksOnFallback > getFallbackServiceTicks()) {
         channel.finish(
             new Unavailable("the server returns its readers to the stream replica", true));

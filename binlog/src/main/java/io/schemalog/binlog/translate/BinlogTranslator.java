@@ -63,7 +63,6 @@ public final class BinlogTranslator implements Closeable {
   private SourceContext context;
   private SourceContext returnedContext;
   private @Nullable Group group;
-  private boolean hasFinishedGroup;
 
   /**
    * Creates a translator for the events that follow {@link SourceState#getResumeSet}.
@@ -258,13 +257,6 @@ public final class BinlogTranslator implements Closeable {
       throw new UnfollowableException("it has no end before transaction " + header.gtid());
     }
     group = new Group(header, new RowSpool(spoolDirectory));
-    if (start.isInsideTransaction()
-        && !hasFinishedGroup
-        && !start.executed().contains(header.gtid())
-        && !isPartlyLogged(header.gtid())) {
-      throw new UnfollowableException(
-          "it arrives before the rest of transaction " + start.lastGtid());
-    }
     rowReader.limitCache();
   }
 
@@ -272,7 +264,6 @@ public final class BinlogTranslator implements Closeable {
     Group finished = getGroup();
     byte[] changedContext = context.equals(returnedContext) ? null : context.toBytes();
     returnedContext = context;
-    hasFinishedGroup = true;
     group = null;
     long loggedRowCount = isPartlyLogged(finished.header.gtid()) ? start.partialRowCount() : 0;
     return new SourceTransaction(

@@ -11,6 +11,7 @@ import io.schemalog.launcher.PrivateFiles;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.ClusterFile;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.IOException;
@@ -62,6 +63,9 @@ public final class BackupCommand implements Runnable {
   }
 
   private void writeBackup(Path output) throws IOException {
+    if (cluster.open().config().findMysql() != null) {
+      throw new CommandException(ExitStatus.FAILURE, MysqlSources.describeRefusal("backups"));
+    }
     if (Files.exists(output) && !FileTrees.isEmptyDirectory(output)) {
       throw new CommandException(
           ExitStatus.FAILURE, output + " is not an empty directory; a backup needs its own");

@@ -10,6 +10,7 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.HandshakeException;
@@ -96,6 +97,9 @@ public final class RestoreCommand implements Runnable {
 
   private ClusterDirectory openStoppedDirectory(ClusterDirectory source) {
     ClusterDirectory target = cluster.open();
+    if (target.config().findMysql() != null) {
+      throw new CommandException(ExitStatus.FAILURE, MysqlSources.describeRefusal("restores"));
+    }
     if (target.path().startsWith(source.path())
         || source.path().startsWith(target.path().resolve("data"))) {
       throw new IllegalArgumentException("--cluster " + target.path() + " overlaps the backup");

@@ -9,11 +9,14 @@ import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
 import io.schemalog.launcher.ReadinessProbe;
 import io.schemalog.launcher.RollingRestart;
+import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -30,7 +33,12 @@ import picocli.CommandLine.Parameters;
     name = "cluster",
     description = "Creates, starts, stops and repairs a cluster.",
     footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2",
-    subcommands = {ReplaceCommand.class, ReissueCommand.class, TargetsCommand.class})
+    subcommands = {
+      ReplaceCommand.class,
+      ReissueCommand.class,
+      ResyncCommand.class,
+      TargetsCommand.class
+    })
 public final class ClusterCommand {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
 
@@ -53,11 +61,14 @@ public final class ClusterCommand {
               paramLabel = "HOST",
               description = "The routers' machines (default: those of --hosts).")
           @Nullable List<String> routerHosts,
-      @Mixin LayoutOptions layout) {
+      @Mixin LayoutOptions layout,
+      @Mixin MysqlOption mysqlOption) {
+    MysqlFile.Content mysql = mysqlOption.readAndCheck(/* requiresAllServers= */ false);
     ClusterDirectory directory =
         ClusterInitializer.create(
             cluster.getPath(),
-            layout.createLayout(hosts, Objects.requireNonNullElse(routerHosts, hosts)));
+            layout.createLayout(hosts, Objects.requireNonNullElse(routerHosts, hosts), mysql),
+            mysql);
     System.out.println(
         "Wrote "
             + directory.path()
@@ -71,6 +82,7 @@ public final class ClusterCommand {
   void startAll(
       @Mixin ClusterOption cluster,
       @Mixin LayoutOptions layout,
+      @Mixin MysqlOption mysql,
       @Option(
               names = "--host",
               paramLabel = "HOST",
@@ -79,7 +91,9 @@ public final class ClusterCommand {
     boolean isNew =
         host == null && Files.notExists(ClusterDirectory.getClusterFile(cluster.getPath()));
     ClusterDirectory directory =
-        isNew ? createOnLoopback(cluster, layout) : updateSettings(cluster.open(), layout);
+        isNew
+            ? createOnLoopback(cluster, layout, mysql.readAndCheck(/* requiresAllServers= */ true))
+            : mysql.applyTo(updateSettings(cluster.open(), layout));
     List<NodeName> nodes = selectNodes(directory.config(), host);
     ProgressReporter progress = new ProgressReporter();
     LocalCluster local = new LocalCluster(directory);
@@ -180,14 +194,16 @@ public final class ClusterCommand {
   }
 
   /** Writes nothing if a port is busy, so that the command can be repeated with other ports. */
-  private static ClusterDirectory createOnLoopback(ClusterOption cluster, LayoutOptions options) {
-    ClusterLayout layout = options.createLayout(ClusterLayout.LOOPBACK, ClusterLayout.LOOPBACK);
+  private static ClusterDirectory createOnLoopback(
+      ClusterOption cluster, LayoutOptions options, MysqlFile.@Nullable Content mysql) {
+    ClusterLayout layout =
+        options.createLayout(ClusterLayout.LOOPBACK, ClusterLayout.LOOPBACK, mysql);
     try {
       layout.requirePortsFree();
     } catch (LaunchException e) {
       throw new LaunchException(e.getMessage() + "; pass another --base-port");
     }
-    return ClusterInitializer.create(cluster.getPath(), layout);
+    return ClusterInitializer.create(cluster.getPath(), layout, mysql);
   }
 
   /** Runs {@code processCheck} after each poll that finds a problem; it throws to end the wait. */
@@ -195,6 +211,7 @@ public final class ClusterCommand {
       ClusterOption cluster, Duration timeout, Runnable processCheck) {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ProgressReporter progress = new ProgressReporter();
+      Deadline deadline = Deadline.after(timeout);
       List<NodeName> downRouters =
           new ReadinessProbe(loop)
               .waitUntilServing(
@@ -205,6 +222,10 @@ public final class ClusterCommand {
                   });
       downRouters.forEach(router -> System.err.println("warning: " + router + " is down"));
       ClusterConfig config = loop.getDirectory().config();
+      if (config.findMysql() != null) {
+        SourceOutput.waitUntilFollowing(new ControlClient(loop), config, deadline);
+        return;
+      }
       System.out.printf(
           "Serving: %d shard(s), %d router(s). Connect with:%n  mysql --defaults-file=%s %s%n",
           config.shardCount(),

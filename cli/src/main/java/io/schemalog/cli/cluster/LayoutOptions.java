@@ -2,6 +2,7 @@ package io.schemalog.cli.cluster;
 
 import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.Settings;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,9 +59,19 @@ final class LayoutOptions {
       description = "Any setting that cluster.yaml lists.")
   private Map<String, String> otherSettings = new LinkedHashMap<>();
 
-  ClusterLayout createLayout(List<String> hosts, List<String> routerHosts) {
+  ClusterLayout createLayout(
+      List<String> hosts, List<String> routerHosts, MysqlFile.@Nullable Content mysql) {
+    int defaultShardCount = mysql == null ? DEFAULT_SHARD_COUNT : mysql.sources().shards().size();
+    if (mysql != null && shardCount != null && shardCount != defaultShardCount) {
+      throw new IllegalArgumentException(
+          "--mysql lists "
+              + defaultShardCount
+              + " shard(s), not "
+              + shardCount
+              + "; omit --shards");
+    }
     return new ClusterLayout(
-        Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
+        Objects.requireNonNullElse(shardCount, defaultShardCount),
         Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT),
         hosts,
         routerHosts,

@@ -19,6 +19,7 @@ import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.router.rollout.RolloutReport;
@@ -65,12 +66,15 @@ public final class StatusCommand implements Runnable {
       ReaderSurvey readers = Futures.await(readerSurvey);
       List<RolloutReport> rollouts = listOpenRollouts(control, survey);
       ObjectNode status = describeCluster(loop.getDirectory(), Futures.await(routers), survey);
+      Map<Integer, SourceStatus> sources = SourceOutput.collectStatuses(control, config);
       if (json.isEnabled()) {
+        SourceOutput.addJson(status, config, sources);
         status.set("readers", ReaderOutput.toJson(readers));
         status.set("open_rollouts", RolloutOutput.toJson(rollouts));
         System.out.println(status);
       } else {
         printNodes(status);
+        SourceOutput.printStatuses(config, sources);
         printReaders(readers);
         RolloutOutput.printOpenRollouts(rollouts);
         printDifferences(survey);

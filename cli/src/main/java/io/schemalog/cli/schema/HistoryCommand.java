@@ -72,13 +72,14 @@ public final class HistoryCommand implements Runnable {
     String time = item.timeMillis() == 0 ? null : Times.format(item.timeMillis());
     String gtid = item.origin().gtid();
     if (json.isEnabled()) {
-      ObjectNode line = JsonOutput.createObject()
-          .put("position", item.position().toString())
-          .put("time", time)
-          .put("table", item.table())
-          .put("fingerprint", fingerprint)
-          .put("ddl", item.ddl())
-          .put("rollout", item.rolloutId());
+      ObjectNode line =
+          JsonOutput.createObject()
+              .put("position", item.position().toString())
+              .put("time", time)
+              .put("table", item.table())
+              .put("fingerprint", fingerprint)
+              .put("ddl", item.ddl())
+              .put("rollout", item.rolloutId());
       return (gtid == null ? line : line.put("gtid", gtid)).toString();
     }
     return "%-14s %-24s %-24s %-8.8s %s"

@@ -24,7 +24,10 @@ public final class ClusterConfig {
   }
 
   private ClusterConfig(
-      String clusterId, Settings settings, Collection<NodeConfig> nodeConfigs, @Nullable MysqlSources mysql) {
+      String clusterId,
+      Settings settings,
+      Collection<NodeConfig> nodeConfigs,
+      @Nullable MysqlSources mysql) {
     this.mysql = mysql;
     this.clusterId = clusterId;
     this.settings = settings;

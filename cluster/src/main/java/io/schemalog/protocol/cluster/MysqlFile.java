@@ -80,7 +80,8 @@ public final class MysqlFile {
         node,
         (key, value) -> {
           if (!keys.contains(key)) {
-            throw new IllegalArgumentException("unknown key '" + key + "'; expected one of " + keys);
+            throw new IllegalArgumentException(
+                "unknown key '" + key + "'; expected one of " + keys);
           } else if (key.equals("shards")) {
             document.forEachItem(value, this::parseShard);
           } else if (getText(value).chars().anyMatch(Character::isISOControl)) {

@@ -52,7 +52,10 @@ public record SourceStatus(
 
     private static Server decode(ByteReader reader) {
       return new Server(
-          reader.readString(), reader.readString(), reader.readVarLong(), reader.readNullableString());
+          reader.readString(),
+          reader.readString(),
+          reader.readVarLong(),
+          reader.readNullableString());
     }
   }
 

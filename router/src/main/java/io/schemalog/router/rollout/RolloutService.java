@@ -8,9 +8,9 @@ import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.RpcProtocol;
-import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.router.usage.RouterUsage;
@@ -37,7 +37,7 @@ public final class RolloutService implements SchemaChangeService {
   /** An upper bound on what a request has besides its script. */
   private static final int REQUEST_HEADER_BYTES = 1024;
 
-  private final EventLoop loop;
+  private final NettyEventLoop loop;
   private final ClusterView view;
   private final RolloutContext context;
   private final RolloutStore store;
@@ -73,6 +73,9 @@ public final class RolloutService implements SchemaChangeService {
               responder.accept(
                   new RouterResponse.Status(
                       ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
+            } else if (request instanceof RouterRequest.StartRollout
+                && loop.getDirectory().config().findMysql() != null) {
+              responder.accept(new RouterResponse.Failed(MysqlSources.describeRefusal("rollouts")));
             } else {
               CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
                   .thenAcceptAsync(responder, loop);

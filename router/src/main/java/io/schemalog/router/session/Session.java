@@ -34,6 +34,7 @@ import io.schemalog.sql.query.QueryParser;
 import io.schemalog.sql.query.StatementClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -187,6 +188,7 @@ final class Session implements SessionHandler {
   }
 
   private void executeQuery(Query parsed, Target defaultTarget) {
+    context.requireStandIns("Queries");
     Query query = applyVariables(parsed);
     Target target = state.resolveTarget(defaultTarget, query.databaseName());
     if (query.kind() != PlanKind.SELECT) {
@@ -255,6 +257,7 @@ final class Session implements SessionHandler {
 
   /** As in MySQL, a schema change first commits the open transaction, unless it does not parse. */
   private void executeSchemaChange(String sql, Target target) {
+    context.requireStandIns("Schema changes");
     requireWritable(target);
     boolean commits = state.isInTransaction();
     if (commits) {

@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultField;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.SessionHandler;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.rollout.SchemaChangeService;
 import io.schemalog.router.routing.QueryRouter;
@@ -32,6 +35,7 @@ public final class SessionContext {
   private final SchemaChangeService schemaChanges;
   private final MetadataService metadata;
   private final UsageRecorder usage;
+  private final boolean followsMysql;
 
   /** Pooled connections prepare the same statements; one copy of each stays in the CPU's caches. */
   private final Cache<String, PreparedQuery> preparedQueries =
@@ -41,7 +45,9 @@ public final class SessionContext {
       QueryRouter router,
       SchemaChangeService schemaChanges,
       MetadataService metadata,
-      UsageRecorder usage) {
+      UsageRecorder usage,
+      boolean followsMysql) {
+    this.followsMysql = followsMysql;
     this.usage = usage;
     this.router = router;
     this.parser = new QueryParser(router.getContext().plans(), InstantSource.system());
@@ -51,6 +57,13 @@ public final class SessionContext {
 
   public SessionHandler createSession(ClientConnection connection) {
     return new Session(this, connection);
+  }
+
+  /** Refuses {@code feature}, a plural, if the shards are MySQL's. */
+  void requireStandIns(String feature) {
+    if (followsMysql) {
+      throw new SqlException(SqlError.NOT_SUPPORTED, MysqlSources.describeRefusal(feature));
+    }
   }
 
   QueryRouter getRouter() {

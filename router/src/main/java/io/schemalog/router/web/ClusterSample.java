@@ -2,6 +2,7 @@ package io.schemalog.router.web;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.router.web.Sampler.Sample;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,8 @@ record ClusterSample(
     Sample<List<RouterMonitor.Router>> routers,
     Sample<SchemaMonitor.Schemas> schemas,
     Sample<RolloutMonitor.Rollouts> rollouts,
-    Sample<ReaderMonitor.Readers> readers) {
+    Sample<ReaderMonitor.Readers> readers,
+    Sample<Map<Integer, SourceStatus>> sources) {
   /** Returns the problems, worst first. An outdated sample gives none but that it is outdated. */
   List<Problem> findProblems() {
     NodeProblems nodes = new NodeProblems(config, observer);
@@ -41,6 +43,11 @@ record ClusterSample(
     if (currentReaders != null) {
       problems.addAll(ReaderProblems.findReaderProblems(currentReaders.readers()));
     }
+    Map<Integer, SourceStatus> currentSources = sources.findCurrentValue();
+    if (currentSources != null) {
+      problems.addAll(SourceProblems.findSourceProblems(currentSources));
+    }
+    addUnknown(problems, "MySQL", sources);
     addUnknown(problems, "routers", routers);
     addUnknown(problems, "tables", schemas);
     addUnknown(problems, "rollouts", rollouts);
@@ -54,7 +61,8 @@ record ClusterSample(
     return routers.isCurrent()
         && schemas.isCurrent()
         && rollouts.isCurrent()
-        && readers.isCurrent();
+        && readers.isCurrent()
+        && sources.isCurrent();
   }
 
   private static void addUnknown(List<Problem> problems, String subject, Sample<?> sample) {

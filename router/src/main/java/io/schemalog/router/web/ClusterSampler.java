@@ -5,11 +5,13 @@ import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.router.web.Sampler.Sample;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 
 /** Samples each source at its own interval, so that a silent one delays no other. Thread-safe. */
 final class ClusterSampler {
@@ -26,6 +28,7 @@ final class ClusterSampler {
   private final Sampler<SchemaMonitor.Schemas> schemas;
   private final Sampler<RolloutMonitor.Rollouts> rollouts;
   private final Sampler<ReaderMonitor.Readers> readers;
+  private final Sampler<Map<Integer, SourceStatus>> sources;
 
   ClusterSampler(
       NodeName observer,
@@ -53,6 +56,14 @@ final class ClusterSampler {
             SCHEMA_INTERVAL,
             System::nanoTime);
     rollouts = new Sampler<>(rolloutMonitor::readRollouts, ROLLOUT_INTERVAL, System::nanoTime);
+    sources =
+        new Sampler<>(
+            () ->
+                directory.config().findMysql() == null
+                    ? Map.of()
+                    : control.getSourceStatuses(listReachableServers(shardMonitor.listShards())),
+            ROUTER_INTERVAL,
+            System::nanoTime);
     readers =
         new Sampler<>(
             () ->
@@ -64,7 +75,7 @@ final class ClusterSampler {
 
   /** Blocks for at most {@link Sampler#MAX_WAIT}, since the reads run concurrently. */
   ClusterSample sampleCluster() {
-    List.of(routers, schemas, rollouts, readers).forEach(Sampler::startRead);
+    List.of(routers, schemas, rollouts, readers, sources).forEach(Sampler::startRead);
     Sample<List<RouterMonitor.Router>> routerSample = routers.getSample();
     Sample<SchemaMonitor.Schemas> schemaSample = schemas.getSample();
     Sample<RolloutMonitor.Rollouts> rolloutSample = rollouts.getSample();
@@ -81,7 +92,8 @@ final class ClusterSampler {
         shards.getFirst().hasPrimary()
             ? rolloutSample
             : rolloutSample.withError("shard 0, which stores them, has no primary"),
-        isAnyServerUp ? readerSample : readerSample.withError("no server answers"));
+        isAnyServerUp ? readerSample : readerSample.withError("no server answers"),
+        sources.getSample());
   }
 
   /**

@@ -1,11 +1,11 @@
 package io.schemalog.router.web;
 
-import io.schemalog.protocol.control.ChangeOrigin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.control.ChangeOrigin;
 import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.router.web.VersionLabels.Label;
 import java.util.ArrayList;
@@ -57,6 +57,11 @@ final class VersionLabelsTest {
 
   private static HistoryItem createItem(int version, @Nullable String rolloutId) {
     return new HistoryItem(
-        new LogPosition(7, 1, 1), 1, "item", new Fingerprint(0, version), "", new ChangeOrigin(rolloutId, null));
+        new LogPosition(7, 1, 1),
+        1,
+        "item",
+        new Fingerprint(0, version),
+        "",
+        new ChangeOrigin(rolloutId, null));
   }
 }

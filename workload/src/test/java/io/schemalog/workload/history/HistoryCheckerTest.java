@@ -1,12 +1,12 @@
 package io.schemalog.workload.history;
 
-import io.schemalog.protocol.control.ChangeOrigin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ChangeOrigin;
 import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.workload.dataset.Dataset;
@@ -56,7 +56,8 @@ final class HistoryCheckerTest {
   private final List<HistoryItem> items =
       List.of(
           new HistoryItem(at(1), 0, ALTERED, OLD, "CREATE TABLE", new ChangeOrigin(null, null)),
-          new HistoryItem(at(2), 0, Table.ofIndex(1).name(), OLD, "CREATE TABLE", new ChangeOrigin(null, null)),
+          new HistoryItem(
+              at(2), 0, Table.ofIndex(1).name(), OLD, "CREATE TABLE", new ChangeOrigin(null, null)),
           new HistoryItem(at(3), 0, SWAPPED, OLD, "CREATE TABLE", new ChangeOrigin(null, null)),
           new HistoryItem(at(10), 0, ALTERED, NEW, "ALTER TABLE", new ChangeOrigin("r1", null)),
           new HistoryItem(at(20), 0, SHADOW, OLD, "CREATE TABLE", new ChangeOrigin("r2", null)),

@@ -1,0 +1,15 @@
+package io.schemalog.binlog;
+
+import io.schemalog.agent.AgentProcess;
+
+/** Runs members that follow MySQL until the process is terminated. */
+public final class BinlogMain {
+  private BinlogMain() {}
+
+  /** Takes the cluster directory and the members' names. */
+  public static void main(String[] arguments) throws InterruptedException {
+    // The members report the driver's errors themselves, once and with their context.
+    System.setProperty("mariadb.logging.disable", "true");
+    AgentProcess.run(arguments, MysqlBackend::new);
+  }
+}

@@ -1,0 +1,169 @@
+package io.schemalog.binlog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.CheckpointReader;
+import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.stream.StreamSource;
+import io.schemalog.binlog.follow.AppliedSource;
+import io.schemalog.binlog.follow.Tailer;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.datagram.DatagramEndpoint;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.replication.LogEntry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A member that follows a MySQL shard, and stores no rows. Owned by the event loop. */
+final class MysqlBackend implements ShardBackend {
+  private final AgentContext context;
+  private final MysqlShard shard;
+  private final Path spoolDirectory;
+  private @Nullable Tailer tailer;
+
+  // Written by the event loop, and also read by the tailer.
+  private volatile AppliedSource applied = AppliedSource.EMPTY;
+  private volatile SchemaHistory history;
+
+  MysqlBackend(AgentContext context, Environment environment) {
+    this.context = context;
+    this.shard = new MysqlShard(environment.directory(), environment.name().shard());
+    this.spoolDirectory =
+        environment.directory().path().resolve("spool").resolve(environment.name().toString());
+    this.history = context.state().getHistory();
+  }
+
+  @Override
+  public boolean prepareEntry(LogEntry entry, LogRecord record) {
+    return true;
+  }
+
+  @Override
+  public void applyEntry(LogEntry entry, LogRecord record) {
+    history = context.state().getHistory();
+    applied = applied.advance(entry.index(), record);
+  }
+
+  @Override
+  public void setLeaderTerm(@Nullable PrimaryTerm term) {
+    if (tailer != null) {
+      tailer.close();
+      tailer = null;
+    }
+    if (term != null) {
+      Tailer created =
+          new Tailer(shard, context.loop(), term, () -> applied, () -> history, spoolDirectory);
+      tailer = created;
+      term.awaitLogged(isActive -> {
+        if (isActive) {
+          created.start();
+        }
+      });
+    }
+  }
+
+  @Override
+  public void executeChanges(
+      ControlRequest.ApplySchemaChanges request,
+      Consumer<@Nullable List<ChangeOutcome>> onFinished) {
+    SqlException refusal =
+        new SqlException(SqlError.NOT_SUPPORTED, MysqlSources.describeRefusal("Schema changes"));
+    onFinished.accept(
+        Collections.nCopies(request.encodedChanges().size(), new ChangeOutcome.Rejected(refusal)));
+  }
+
+  @Override
+  public boolean isChangePending(String changeId) {
+    return false;
+  }
+
+  @Override
+  public ControlResponse handleSourceRequest(ControlRequest.SourceRequest request) {
+    if (request instanceof ControlRequest.Resynchronize(long attachedIndex)) {
+      requireNonNull(tailer).requestResync(attachedIndex);
+    }
+    return new ControlResponse.Source(requireNonNull(tailer).getStatus());
+  }
+
+  @Override
+  public @Nullable String findStopReason() {
+    return applied.stopReason();
+  }
+
+  @Override
+  public StreamSource.RowSnapshot openRowSnapshot() {
+    return new StreamSource.RowSnapshot() {
+      @Override
+      public Iterator<byte[]> scanRows(TableVersion version) {
+        throw new SqlException(SqlError.NOT_SUPPORTED, MysqlSources.describeRefusal("Snapshots"));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public CheckpointWriter.Content captureCheckpoint() {
+    AppliedSource captured = applied;
+    return writer -> {
+      ByteWriter block = new ByteWriter();
+      captured.encode(block);
+      writer.writeBlock(block);
+    };
+  }
+
+  @Override
+  public Runnable readCheckpoint(CheckpointReader reader) throws IOException {
+    var _ = reader.readMetadata(_ -> {});
+    AppliedSource restored = AppliedSource.decode(reader.readBlock(_ -> {}));
+    reader.readBlock(_ -> {}).requireEnd();
+    return () -> {
+      history = context.state().getHistory();
+      applied = restored;
+    };
+  }
+
+  @Override
+  public void registerServices(
+      ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {
+    metrics.addGauge(
+        "mysql_source_state",
+        "On a shard's leader, 1 for how it follows MySQL.",
+        "state",
+        () ->
+            tailer == null
+                ? Map.of()
+                : Map.of(tailer.getStatus().state().name().toLowerCase(Locale.ROOT), 1));
+    metrics.addGauge(
+        "mysql_pending_seconds",
+        "How long the next transaction has waited for a MySQL replica.",
+        () -> tailer == null ? 0 : tailer.getStatus().pendingMillis() / 1000.0);
+  }
+
+  @Override
+  public void close() {
+    setLeaderTerm(null);
+  }
+}

@@ -1,0 +1,210 @@
+package io.schemalog.binlog.follow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.event.EventReader;
+import io.schemalog.binlog.event.EventTypes;
+import io.schemalog.binlog.event.GtidEvent;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.codec.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+import org.mariadb.jdbc.Statement;
+import org.mariadb.jdbc.client.Completion;
+import org.mariadb.jdbc.client.Context;
+import org.mariadb.jdbc.client.ReadableByteBuf;
+import org.mariadb.jdbc.client.socket.Reader;
+import org.mariadb.jdbc.client.socket.Writer;
+import org.mariadb.jdbc.client.util.ClosableLock;
+import org.mariadb.jdbc.export.ExceptionFactory;
+import org.mariadb.jdbc.message.ClientMessage;
+import org.mariadb.jdbc.message.server.ErrorPacket;
+
+/**
+ * The events of a server's binary log, read with {@code COM_BINLOG_DUMP_GTID} on a connection of
+ * the JDBC driver, which provides authentication, TLS and packets. Used by one thread.
+ */
+final class BinlogDump {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  private static final int COM_BINLOG_DUMP_GTID = 0x1e;
+  private static final int FIRST_EVENT_POSITION = 4;
+  private static final int OK_HEADER = 0;
+  private static final int ERROR_HEADER = 0xff;
+  private static final int CANNOT_READ_BINLOG = 1236;
+
+  private static final int CHECKSUM_BYTES = 4;
+
+  /** Marks an encoded GTID set whose sources have tags, in its first and eighth byte. */
+  private static final long TAGGED_FORMAT = 1L << 56 | 1;
+
+  private final Reader reader;
+  private final Context context;
+  private final CRC32 checksum = new CRC32();
+  private boolean hasChecksums;
+  private byte[] array = new byte[0];
+  private int offset;
+  private int length;
+
+  /** Requests all transactions but {@code excluded}. Only closing {@code session} ends the dump. */
+  BinlogDump(MysqlSession session, GtidSet excluded) throws SQLException {
+    // With a UUID of its own, this connection displaces no replica's.
+    session.execute(
+        "SET @source_binlog_checksum = 'NONE', @replica_uuid = UUID(), @source_heartbeat_period = "
+            + HEARTBEAT_INTERVAL.toNanos());
+    org.mariadb.jdbc.Connection connection =
+        session.getConnection().unwrap(org.mariadb.jdbc.Connection.class);
+    Request request = new Request(excluded);
+    connection.getClient().execute(request, false);
+    reader = requireNonNull(request.responseReader);
+    context = connection.getContext();
+  }
+
+  /**
+   * Reads the next event, and verifies its checksum. Blocks for about a heartbeat at most.
+   *
+   * @return false for a heartbeat or another event that is not part of the log's content
+   */
+  boolean readEvent() throws IOException, UnfollowableException {
+    ReadableByteBuf packet = reader.readReusablePacket();
+    int header = packet.getUnsignedByte();
+    if (header == ERROR_HEADER) {
+      ErrorPacket error = new ErrorPacket(packet, context);
+      if (error.getErrorCode() == CANNOT_READ_BINLOG) {
+        throw new UnfollowableException("MySQL cannot send its binary log: " + error.getMessage());
+      }
+      throw new IOException(error.getMessage());
+    } else if (header != OK_HEADER) {
+      throw new IOException("the server has ended the binary log");
+    }
+    array = packet.buf();
+    offset = packet.pos() + 1;
+    length = packet.readableBytes() - 1;
+    int type = array[offset + EventTypes.TYPE_OFFSET];
+    if (type == EventTypes.HEARTBEAT || type == EventTypes.ROTATE) {
+      return false;
+    }
+    if (type == EventTypes.FORMAT_DESCRIPTION) {
+      // This event always ends with its file's algorithm and the space for a checksum.
+      hasChecksums = array[offset + length - CHECKSUM_BYTES - 1] != 0;
+      return false;
+    }
+    if (hasChecksums) {
+      length -= CHECKSUM_BYTES;
+      checksum.reset();
+      checksum.update(array, offset, length);
+      int stored = ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN).getInt(offset + length);
+      if (stored != (int) checksum.getValue()) {
+        throw new UnfollowableException("an event of the binary log fails its checksum");
+      }
+    }
+    return true;
+  }
+
+  /** Returns null unless the event starts a transaction. */
+  @Nullable GtidEvent findGtidEvent() {
+    EventReader body =
+        new EventReader(
+            array, offset + EventTypes.HEADER_LENGTH, length - EventTypes.HEADER_LENGTH);
+    return switch (array[offset + EventTypes.TYPE_OFFSET]) {
+      case EventTypes.GTID -> GtidEvent.parse(body);
+      case EventTypes.TAGGED_GTID -> GtidEvent.parseTagged(body);
+      default -> null;
+    };
+  }
+
+  /** Holds the event, with its header and without its checksum, until the next read. */
+  byte[] getArray() {
+    return array;
+  }
+
+  int getOffset() {
+    return offset;
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  private static byte[] encodeSet(GtidSet set) {
+    boolean hasTags = set.intervals().keySet().stream().anyMatch(source -> source.contains(":"));
+    long sourceCount = set.intervals().size();
+    ByteWriter writer = new ByteWriter();
+    LongConsumer writeLittleEndian = value -> writer.writeLong(Long.reverseBytes(value));
+    writeLittleEndian.accept(hasTags ? sourceCount << 8 | TAGGED_FORMAT : sourceCount);
+    set.intervals()
+        .forEach((source, intervals) -> {
+          String[] parts = source.split(":", 2);
+          writer.writeRaw(HexFormat.of().parseHex(parts[0].replace("-", "")));
+          if (hasTags) {
+            byte[] tag = parts.length == 1 ? new byte[0] : parts[1].getBytes(UTF_8);
+            writer.writeByte(tag.length << 1);
+            writer.writeRaw(tag);
+          }
+          writeLittleEndian.accept(intervals.size());
+          for (GtidSet.Interval interval : intervals) {
+            writeLittleEndian.accept(interval.first());
+            writeLittleEndian.accept(interval.last() + 1);
+          }
+        });
+    return writer.toByteArray();
+  }
+
+  /** The command, which takes the driver's packet reader instead of reading a result. */
+  private static final class Request implements ClientMessage, Completion {
+    private final GtidSet excluded;
+    private @Nullable Reader responseReader;
+
+    Request(GtidSet excluded) {
+      this.excluded = excluded;
+    }
+
+    @Override
+    public int encode(Writer writer, Context context) throws IOException {
+      byte[] set = encodeSet(excluded);
+      writer.initPacket();
+      writer.writeByte(COM_BINLOG_DUMP_GTID);
+      writer.writeShort((short) 0);
+      // The server id. With 0, the server would end the dump at the end of its log.
+      writer.writeInt(ThreadLocalRandom.current().nextInt(1 << 30, Integer.MAX_VALUE));
+      // The length of the file name.
+      writer.writeInt(0);
+      writer.writeLong(FIRST_EVENT_POSITION);
+      writer.writeInt(set.length);
+      writer.writeBytes(set);
+      writer.flush();
+      return 1;
+    }
+
+    @Override
+    public Completion readPacket(
+        Statement statement,
+        int fetchSize,
+        long maxRows,
+        int resultSetConcurrency,
+        int resultSetType,
+        boolean closeOnCompletion,
+        Reader reader,
+        Writer writer,
+        Context context,
+        ExceptionFactory exceptionFactory,
+        ClosableLock lock,
+        boolean traceEnable,
+        ClientMessage message,
+        Consumer<String> redirectFunction) {
+      responseReader = reader;
+      return this;
+    }
+  }
+}

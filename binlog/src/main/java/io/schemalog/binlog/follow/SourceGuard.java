@@ -1,0 +1,102 @@
+package io.schemalog.binlog.follow;
+
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.binlog.topology.Topology;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.protocol.change.Gtid;
+import io.schemalog.protocol.rpc.Deadline;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for one connection to one server, whether that server is still the one to follow, and
+ * whether a majority has executed a transaction. Used by the tailer's thread.
+ */
+final class SourceGuard {
+  /** After this long, a transaction waits for the regular polls instead of requesting more. */
+  private static final Duration FAST_POLL_DURATION = Duration.ofSeconds(2);
+
+  private final TailerContext context;
+  private final TopologyMonitor monitor;
+  private final int source;
+  private final long connectionNumber;
+  private final long attachedIndex;
+  private final boolean isAttaching;
+  private @Nullable Topology checkedTopology;
+
+  /** A replica's executed set, which usually covers many further transactions. */
+  private GtidSet replicated = GtidSet.EMPTY;
+
+  SourceGuard(TailerContext context, int source, boolean isAttaching) {
+    this.attachedIndex = context.applied().get().attachedIndex();
+    this.isAttaching = isAttaching;
+    this.context = context;
+    this.monitor = context.monitor();
+    this.source = source;
+    this.connectionNumber = monitor.getTopology().servers().get(source).connectionNumber();
+  }
+
+  /** Throws {@link IOException} if the tailer must connect again. Cheap while nothing is new. */
+  @SuppressWarnings("ReferenceEquality")
+  Topology checkSource() throws IOException, UnfollowableException, InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    Topology topology = monitor.getTopology();
+    if (topology != checkedTopology) {
+      Topology.Observation observation = topology.servers().get(source);
+      int primary = topology.findPrimary(context.applied().get().getSavedSet(), source);
+      if (observation.state() == null || observation.connectionNumber() != connectionNumber) {
+        throw new IOException("it has stopped answering");
+      } else if (primary != source && primary != Topology.NO_SERVER) {
+        throw new IOException("another server has become the primary");
+      } else if (attachedIndex == context.progress().getResyncIndex() && !isAttaching) {
+        throw new IOException("the shard is to be resynchronized");
+      }
+      String secondPrimary = topology.findSecondPrimary(source);
+      if (secondPrimary != null) {
+        throw new UnfollowableException(secondPrimary);
+      }
+      checkedTopology = topology;
+    }
+    return topology;
+  }
+
+  /**
+   * Waits until a replica has executed {@code gtid}. The source has synced it, or it would not have
+   * sent it, so two servers then have it.
+   *
+   * @param ddl shown as pending, or null
+   */
+  void awaitMajority(Gtid gtid, @Nullable String ddl)
+      throws IOException, UnfollowableException, InterruptedException {
+    if (!replicated.contains(gtid)) {
+      awaitMajority(executed -> executed.contains(gtid), ddl);
+    }
+  }
+
+  void awaitMajority(Predicate<GtidSet> test, @Nullable String ddl)
+      throws IOException, UnfollowableException, InterruptedException {
+    Deadline fastPollEnd = Deadline.after(FAST_POLL_DURATION);
+    context.progress().setPending(new TailerProgress.Pending(System.nanoTime(), ddl));
+    try {
+      while (true) {
+        Topology topology = checkSource();
+        GtidSet executed = topology.findReplicaSet(source, test);
+        if (executed != null) {
+          replicated = executed;
+          return;
+        }
+        if (!fastPollEnd.hasPassed()) {
+          monitor.requestExecutedSets();
+        }
+        monitor.awaitChange(topology);
+      }
+    } finally {
+      context.progress().setPending(null);
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.schemalog.binlog.follow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.binlog.event.GtidEvent;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.SourceState;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.translate.BinlogTranslator;
+import io.schemalog.binlog.translate.SourceTransaction;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.protocol.change.Gtid;
+import io.schemalog.protocol.change.SourceRecord;
+import io.schemalog.protocol.cluster.Address;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection to one server's binary log. It reads one transaction at a time, and appends it
+ * once a majority has executed it, so the socket is the only queue.
+ *
+ * <p>The last saved transaction, the <em>anchor</em>, is requested again. It must have the saved
+ * commit time, which a reused GTID does not, and no unsaved change may precede it.
+ */
+final class TailSession {
+  private static final Logger LOG = LoggerFactory.getLogger(TailSession.class);
+
+  /** Many times the interval of the server's heartbeats. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final TailerContext context;
+  private final int source;
+  private final Address address;
+  private final SourceState start;
+  private final SourceGuard guard;
+
+  /** Transactions without an effect, such as a former replica's own, that precede the anchor. */
+  private final List<SourceRecord> deferredRecords = new ArrayList<>();
+
+  /** Null once it has been read, or if it cannot be. */
+  private @Nullable Gtid anchor;
+
+  private boolean skipsEvents;
+
+  TailSession(TailerContext context, int source) {
+    this.context = context;
+    this.source = source;
+    this.address = context.shard().getAddress(source);
+    this.start = requireNonNull(context.applied().get().state());
+    this.guard = new SourceGuard(context, source, /* isAttaching= */ false);
+  }
+
+  /** Ends only with an exception. */
+  void followLog() throws IOException, SQLException, UnfollowableException, InterruptedException {
+    MysqlShard shard = context.shard();
+    try (MysqlSession session = new MysqlSession(shard.getConnector(source, SILENCE_TIMEOUT));
+        BinlogTranslator translator =
+            new BinlogTranslator(
+                shard.getDatabase(),
+                shard.getConnector(source, Tailer.QUERY_TIMEOUT),
+                context.history(),
+                start,
+                context.spoolDirectory())) {
+      ResumeCheck.checkRequirements(session, shard, source);
+      GtidSet executed = session.queryExecutedSet();
+      GtidSet purged = GtidSet.parse(session.queryValue("SELECT @@GLOBAL.gtid_purged"));
+      anchor = ResumeCheck.checkSets(start, executed, purged, address);
+      guard.checkSource();
+      GtidSet resumeSet = start.getResumeSet();
+      BinlogDump dump =
+          new BinlogDump(session, anchor == null ? resumeSet : resumeSet.remove(anchor));
+      LOG.info("shard {} reads the binary log of {}", shard.shard(), address);
+      context.progress().setWaitReason(null);
+      try {
+        while (true) {
+          if (dump.readEvent()) {
+            acceptEvent(dump, translator, resumeSet);
+          } else {
+            clearStopIfCurrent(executed);
+          }
+          guard.checkSource();
+        }
+      } finally {
+        // An orderly close would first read what the server is still sending.
+        session.getConnection().abort(Runnable::run);
+      }
+    }
+  }
+
+  private void acceptEvent(BinlogDump dump, BinlogTranslator translator, GtidSet resumeSet)
+      throws IOException, UnfollowableException, InterruptedException {
+    if (anchor != null || skipsEvents) {
+      GtidEvent event = dump.findGtidEvent();
+      if (event != null) {
+        boolean isAnchor = event.gtid().equals(anchor);
+        // The translator reads an incomplete or prepared transaction again.
+        skipsEvents = isAnchor && resumeSet.contains(event.gtid());
+        if (isAnchor) {
+          checkAnchor(event);
+        }
+      }
+    }
+    if (skipsEvents) {
+      appendDeferredRecords();
+      return;
+    }
+    try (SourceTransaction transaction =
+        translator.acceptEvent(dump.getArray(), dump.getOffset(), dump.getLength())) {
+      if (transaction == null) {
+        return;
+      } else if (anchor != null) {
+        deferTransaction(transaction);
+        return;
+      }
+      appendTransaction(transaction);
+      appendDeferredRecords();
+    }
+  }
+
+  private void checkAnchor(GtidEvent event) throws UnfollowableException {
+    if (event.commitMicros() != start.lastCommitMicros()) {
+      throw ResumeCheck.createForkError(
+          address, "has another transaction than the saved one under the GTID " + event.gtid());
+    }
+    anchor = null;
+  }
+
+  private void deferTransaction(SourceTransaction transaction)
+      throws IOException, UnfollowableException {
+    for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
+      if (record.change() != null || !record.batches().isEmpty() || record.context().length > 0) {
+        throw ResumeCheck.createForkError(
+            address, "executed " + record.gtid() + " before the saved transaction " + anchor);
+      }
+      deferredRecords.add(record);
+    }
+  }
+
+  private void appendDeferredRecords()
+      throws IOException, UnfollowableException, InterruptedException {
+    for (SourceRecord record : deferredRecords) {
+      guard.awaitMajority(record.gtid(), null);
+      context.appender().append(new LogRecord.Followed(record));
+    }
+    deferredRecords.clear();
+  }
+
+  private void appendTransaction(SourceTransaction transaction)
+      throws IOException, UnfollowableException, InterruptedException {
+    SchemaChange change = transaction.change();
+    guard.awaitMajority(transaction.gtid(), change == null ? null : change.ddl());
+    for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
+      context.appender().append(new LogRecord.Followed(record));
+      if (record.change() != null) {
+        context.appender().awaitApplied();
+      }
+    }
+  }
+
+  /** A saved transaction also ends a stop, so this matters only while MySQL is idle. */
+  private void clearStopIfCurrent(GtidSet executed) throws InterruptedException {
+    AppliedSource applied = context.applied().get();
+    if (applied.stopReason() != null
+        && anchor == null
+        && applied.getSavedSet().containsAll(executed)) {
+      context.appender().appendStopReason(null);
+      context.appender().awaitApplied();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.schemalog.binlog.topology;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.MysqlSources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+
+/**
+ * The MySQL servers of one shard, as the cluster directory lists them now. They are numbered from 0
+ * in that order. Thread-safe.
+ */
+public record MysqlShard(ClusterDirectory directory, int shard) {
+  public String getDatabase() {
+    return getSources().database();
+  }
+
+  public Address getAddress(int server) {
+    return getSources().shards().get(shard).get(server);
+  }
+
+  /** Returns a connector whose connections fail if the server is silent for {@code timeout}. */
+  public MysqlConnector getConnector(int server, Duration timeout) {
+    return () -> readLogin().createConnector(getAddress(server), timeout).connect();
+  }
+
+  private MysqlSources getSources() {
+    return requireNonNull(
+        directory.reloadConfig().findMysql(), "cluster.yaml has no mysql section");
+  }
+
+  private MysqlLogin readLogin() throws SQLException {
+    Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(directory.path());
+    try {
+      return new MysqlLogin(
+          getSources().user(),
+          Files.readString(ClusterDirectory.getMysqlPasswordFile(directory.path())),
+          Files.exists(authorityFile) ? Files.readString(authorityFile) : null);
+    } catch (IOException e) {
+      throw new SQLException("cannot read the credentials for MySQL: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.schemalog.binlog.topology;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.control.SourceStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest observation of each of a shard's servers. Immutable.
+ *
+ * @param servers by server number
+ */
+public record Topology(List<Observation> servers) {
+  public static final int NO_SERVER = -1;
+
+  /**
+   * One server.
+   *
+   * @param state null if the server does not answer
+   * @param connectionNumber changes whenever the server may have been replaced or restarted
+   * @param tookWrites whether it has committed transactions of its own while another server was
+   *     followed and it acted as a primary
+   * @param problem why it does not answer, or what must be changed on it
+   */
+  public record Observation(
+      Address address,
+      @Nullable ServerState state,
+      long connectionNumber,
+      boolean tookWrites,
+      @Nullable String problem) {}
+
+  /**
+   * Returns the server whose binary log to follow, or {@link #NO_SERVER}. The replicas decide,
+   * since only a server that they replicate from can save anything. A wrong choice saves nothing
+   * wrong, because a transaction is saved only once two servers have it.
+   *
+   * @param saved what the shard's log holds
+   * @param current the server that is followed now, which wins a tie
+   */
+  public int findPrimary(GtidSet saved, int current) {
+    return IntStream.range(0, servers.size())
+        .filter(server -> hasReplicas(server) || actsAsPrimary(server))
+        .boxed()
+        .max(
+            Comparator.<Integer, Boolean>comparing(this::hasReplicas)
+                .thenComparing(this::actsAsPrimary)
+                .thenComparing(server -> !requireState(server).isReceiving())
+                // The observation of the current one may be older than what was read from it.
+                .thenComparing(server ->
+                    server == current || requireState(server).executed().containsAll(saved))
+                .thenComparing(server -> server == current))
+        .orElse(NO_SERVER);
+  }
+
+  /** Returns the executed set of a server other than {@code source} that satisfies {@code test}. */
+  public @Nullable GtidSet findReplicaSet(int source, Predicate<GtidSet> test) {
+    ServerState sourceState = findState(source);
+    for (Observation server : servers) {
+      ServerState state = server.state();
+      if (sourceState != null
+          && state != null
+          && !state.uuid().equals(sourceState.uuid())
+          && !state.isRefusedBySource()
+          && test.test(state.executed())) {
+        return state.executed();
+      }
+    }
+    return null;
+  }
+
+  /** Describes a second primary that takes writes beside {@code primary}, or returns null. */
+  public @Nullable String findSecondPrimary(int primary) {
+    for (int server = 0; server < servers.size(); server++) {
+      GtidSet diverged = findDivergedSet(server, primary);
+      if (servers.get(server).tookWrites() && !diverged.isEmpty()) {
+        return "two primaries: %s has committed %s, which %s lacks; make one of them read-only"
+            .formatted(servers.get(server).address(), diverged, servers.get(primary).address());
+      }
+    }
+    return null;
+  }
+
+  public List<SourceStatus.Server> describeServers(int primary) {
+    List<SourceStatus.Server> descriptions = new ArrayList<>();
+    ServerState primaryState = findState(primary);
+    for (int server = 0; server < servers.size(); server++) {
+      Observation observation = servers.get(server);
+      ServerState state = observation.state();
+      String role = "down";
+      String problem = observation.problem();
+      long missingCount = 0;
+      if (state != null) {
+        role = server == primary ? "primary" : state.isReceiving() ? "replica" : "detached";
+        GtidSet diverged = findDivergedSet(server, primary);
+        if (!diverged.isEmpty()) {
+          problem = "it is writable, and has " + diverged + ", which the primary lacks";
+        } else if (problem == null && server != primary) {
+          problem = state.replicationError();
+        }
+        if (primaryState != null) {
+          missingCount = countTransactions(primaryState.executed().subtract(state.executed()));
+        }
+      }
+      descriptions.add(
+          new SourceStatus.Server(observation.address().toString(), role, missingCount, problem));
+    }
+    return descriptions;
+  }
+
+  /** Returns null if {@code server} does not answer or is {@link #NO_SERVER}. */
+  public @Nullable ServerState findState(int server) {
+    return server == NO_SERVER ? null : servers.get(server).state();
+  }
+
+  private GtidSet findDivergedSet(int server, int primary) {
+    ServerState primaryState = findState(primary);
+    return server == primary || primaryState == null || !actsAsPrimary(server)
+        ? GtidSet.EMPTY
+        : requireState(server).getOwnTransactions().subtract(primaryState.executed());
+  }
+
+  private ServerState requireState(int server) {
+    return requireNonNull(findState(server));
+  }
+
+  private boolean actsAsPrimary(int server) {
+    ServerState state = findState(server);
+    return state != null && state.actsAsPrimary();
+  }
+
+  private boolean hasReplicas(int server) {
+    ServerState state = findState(server);
+    return state != null
+        && servers.stream()
+            .map(Observation::state)
+            .anyMatch(other -> other != null && state.uuid().equals(other.sourceUuid()));
+  }
+
+  private static long countTransactions(GtidSet set) {
+    return set.intervals().values().stream()
+        .flatMap(List::stream)
+        .mapToLong(interval -> interval.last() - interval.first() + 1)
+        .sum();
+  }
+}

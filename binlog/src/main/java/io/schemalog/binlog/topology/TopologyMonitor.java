@@ -1,0 +1,175 @@
+package io.schemalog.binlog.topology;
+
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.topology.Topology.Observation;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.rpc.Deadline;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Polls a shard's servers, each on a thread of its own, so that a silent one delays no other.
+ * Thread-safe.
+ */
+public final class TopologyMonitor implements AutoCloseable {
+  private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration ROLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REQUIREMENTS_INTERVAL = Duration.ofSeconds(30);
+
+  /**
+   * The least time between two polls of a replica's executed set. The transactions that one poll
+   * confirms share a sync of the shard's log.
+   */
+  private static final Duration EXECUTED_INTERVAL = Duration.ofMillis(20);
+
+  private final MysqlShard shard;
+  private final List<Poller> pollers = new ArrayList<>();
+  private volatile Topology topology;
+  private volatile int source = Topology.NO_SERVER;
+  private volatile boolean closed;
+
+  public TopologyMonitor(MysqlShard shard) {
+    this.shard = shard;
+    List<Observation> unknown = new ArrayList<>();
+    for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
+      unknown.add(new Observation(shard.getAddress(server), null, 0, false, null));
+      pollers.add(new Poller(server));
+    }
+    topology = new Topology(unknown);
+  }
+
+  public void start() {
+    pollers.forEach(poller -> poller.thread.start());
+  }
+
+  /** Returns the same instance until there is a new observation. */
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Returns whether every server has answered or failed once. */
+  public boolean hasPolledAll() {
+    return topology.servers().stream().allMatch(server -> server.connectionNumber() > 0);
+  }
+
+  public int getSource() {
+    return source;
+  }
+
+  /** Sets the server that is followed. */
+  public void setSource(int server) {
+    source = server;
+  }
+
+  /** Makes the servers other than the source report their executed sets soon. */
+  public void requestExecutedSets() {
+    for (Poller poller : pollers) {
+      if (poller.server != source) {
+        poller.requests.release();
+      }
+    }
+  }
+
+  /** Waits until there is an observation after {@code known}, or the monitor is closed. */
+  @SuppressWarnings("ReferenceEquality")
+  public synchronized void awaitChange(Topology known) throws InterruptedException {
+    while (topology == known && !closed) {
+      wait();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    pollers.forEach(poller -> poller.thread.interrupt());
+    notifyAll();
+  }
+
+  private synchronized void publish(int server, Observation observation) {
+    List<Observation> servers = new ArrayList<>(topology.servers());
+    servers.set(server, observation);
+    topology = new Topology(servers);
+    notifyAll();
+  }
+
+  private final class Poller {
+    private final int server;
+    private final Thread thread;
+    private final Semaphore requests = new Semaphore(0);
+    private long connectionNumber;
+
+    Poller(int server) {
+      this.server = server;
+      this.thread =
+          Thread.ofPlatform()
+              .name("mysql-monitor-" + shard.shard() + "-" + server)
+              .daemon()
+              .unstarted(this::pollUntilClosed);
+    }
+
+    private void pollUntilClosed() {
+      try {
+        while (!closed) {
+          Address address = shard.getAddress(server);
+          connectionNumber++;
+          try (MysqlSession session =
+              new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT))) {
+            pollSession(session, address);
+          } catch (SQLException e) {
+            publish(
+                server,
+                new Observation(address, null, connectionNumber, false, describeFailure(e)));
+            Thread.sleep(ROLE_INTERVAL);
+          }
+        }
+      } catch (InterruptedException _) {
+        // The monitor is closed.
+      }
+    }
+
+    private void pollSession(MysqlSession session, Address address)
+        throws SQLException, InterruptedException {
+      Deadline requirementsDue = Deadline.after(Duration.ZERO);
+      List<String> problems = List.of();
+      ServerState state = null;
+      boolean tookWrites = false;
+      while (!closed && address.equals(shard.getAddress(server))) {
+        if (requirementsDue.hasPassed() || !problems.isEmpty()) {
+          problems = ServerRequirements.findProblems(session, shard.getDatabase());
+          requirementsDue = Deadline.after(REQUIREMENTS_INTERVAL);
+        }
+        String problem = problems.isEmpty() ? null : String.join("; ", problems);
+        long roleDueNanos = System.nanoTime() + ROLE_INTERVAL.toNanos();
+        GtidSet earlierWrites = state == null ? null : state.getOwnTransactions();
+        state = ServerState.query(session);
+        while (true) {
+          GtidSet writes = state.getOwnTransactions();
+          tookWrites =
+              server != source
+                  && state.actsAsPrimary()
+                  && (tookWrites || (earlierWrites != null && !earlierWrites.equals(writes)));
+          earlierWrites = writes;
+          publish(server, new Observation(address, state, connectionNumber, tookWrites, problem));
+          Thread.sleep(EXECUTED_INTERVAL);
+          long waitNanos = roleDueNanos - System.nanoTime();
+          if (waitNanos <= 0 || !requests.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
+            break;
+          }
+          requests.drainPermits();
+          state = state.withExecuted(session.queryExecutedSet());
+        }
+      }
+    }
+  }
+
+  /** Returns the message of {@code failure} without the driver's connection number. */
+  public static String describeFailure(Exception failure) {
+    return String.valueOf(failure.getMessage()).replaceFirst("^\\(conn=-?\\d+\\) ", "");
+  }
+}

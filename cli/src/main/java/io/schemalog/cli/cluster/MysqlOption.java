@@ -1,0 +1,123 @@
+package io.schemalog.cli.cluster;
+
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.topology.MysqlLogin;
+import io.schemalog.binlog.topology.ServerRequirements;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.cli.CommandException;
+import io.schemalog.cli.ExitStatus;
+import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.MysqlFile;
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.rpc.Futures;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option that makes a cluster follow MySQL, and the check of the servers that it lists. */
+final class MysqlOption {
+  private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_CONCURRENT_CHECKS = 32;
+
+  @Option(
+      names = "--mysql",
+      paramLabel = "FILE",
+      description = "Follows the MySQL shards that this YAML file lists; see docs/mysql.md.")
+  private @Nullable Path file;
+
+  /**
+   * One server's result.
+   *
+   * @param uuid null if it did not accept the connection
+   */
+  private record Check(
+      Address address, @Nullable String uuid, boolean hasAnswered, List<String> problems) {}
+
+  /** Returns null without the option. Throws if a server's settings or privileges are wrong. */
+  MysqlFile.@Nullable Content readAndCheck(boolean requiresAllServers) {
+    if (file == null) {
+      return null;
+    }
+    MysqlFile.Content mysql = MysqlFile.read(file);
+    checkServers(mysql, requiresAllServers);
+    return mysql;
+  }
+
+  /** Gives an existing cluster the file's servers and credentials. Running members use them. */
+  ClusterDirectory applyTo(ClusterDirectory directory) {
+    if (file == null) {
+      return directory;
+    }
+    MysqlFile.Content mysql = MysqlFile.read(file);
+    MysqlSources existing = directory.config().findMysql();
+    if (existing == null
+        || !existing.database().equals(mysql.sources().database())
+        || existing.shards().size() != mysql.sources().shards().size()) {
+      throw new IllegalArgumentException(
+          "the existing cluster "
+              + (existing == null
+                  ? "does not follow MySQL"
+                  : "follows %d shard(s) of database '%s'"
+                      .formatted(existing.shards().size(), existing.database()))
+              + "; pass another --cluster DIR");
+    }
+    checkServers(mysql, /* requiresAllServers= */ false);
+    return ClusterInitializer.updateMysql(directory, mysql);
+  }
+
+  private static void checkServers(MysqlFile.Content mysql, boolean requiresAllServers) {
+    System.setProperty("mariadb.logging.disable", "true");
+    List<String> errors = new ArrayList<>();
+    Map<String, Address> addressesByUuid = new HashMap<>();
+    for (Check check :
+        Futures.mapConcurrently(
+            mysql.sources().shards().stream().flatMap(List::stream).toList(),
+            MAX_CONCURRENT_CHECKS,
+            address -> checkServer(mysql, address))) {
+      for (String problem : check.problems()) {
+        if (check.hasAnswered() || requiresAllServers) {
+          errors.add(check.address() + ": " + problem);
+        } else {
+          System.err.println("warning: " + check.address() + " is not checked: " + problem);
+        }
+      }
+      Address twin =
+          check.uuid() == null ? null : addressesByUuid.put(check.uuid(), check.address());
+      if (twin != null) {
+        errors.add(check.address() + ": it has the same server_uuid as " + twin);
+      }
+    }
+    if (!errors.isEmpty()) {
+      throw new CommandException(
+          ExitStatus.FAILURE, "cannot follow MySQL:\n  " + String.join("\n  ", errors));
+    }
+  }
+
+  private static Check checkServer(MysqlFile.Content mysql, Address address) {
+    String database = mysql.sources().database();
+    MysqlLogin login = new MysqlLogin(mysql.sources().user(), mysql.password(), mysql.authority());
+    try (MysqlSession session = new MysqlSession(login.createConnector(address, SERVER_TIMEOUT))) {
+      List<String> problems = ServerRequirements.findProblems(session, database);
+      if (problems.isEmpty()
+          && session
+              .queryRows(
+                  "SELECT 1 FROM information_schema.schemata WHERE schema_name = ?", database)
+              .isEmpty()) {
+        System.err.println("warning: " + address + " has no database '" + database + "' yet");
+      }
+      return new Check(address, session.queryValue("SELECT @@server_uuid"), true, problems);
+    } catch (SQLException e) {
+      // Only an error from a server has a positive number.
+      return new Check(
+          address, null, e.getErrorCode() > 0, List.of(TopologyMonitor.describeFailure(e)));
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.schemalog.workload.mysql;
+
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.topology.ServerRequirements;
+import io.schemalog.launcher.FileTrees;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.MysqlSources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * The three {@code mysqld} processes of one shard, with the failover procedure that docs/mysql.md
+ * requires of a user's tooling. One thread at a time changes its topology.
+ */
+public final class ReplicaSet implements AutoCloseable {
+  public static final String USER = "schemalog";
+  public static final String PASSWORD = "temporary";
+
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(3);
+
+  private final Path directory;
+  private final List<LocalMysql> servers = new CopyOnWriteArrayList<>();
+  private volatile int primaryIndex;
+
+  /** Starts nothing. Sets that share {@code directory} share one initialization. */
+  public ReplicaSet(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Starts a primary and two replicas, with an empty database and an account for tracking. */
+  public void start(String database) throws IOException, InterruptedException, SQLException {
+    int firstPort = FreePorts.reservePorts(MysqlSources.SERVER_COUNT);
+    for (int index = 0; index < MysqlSources.SERVER_COUNT; index++) {
+      servers.add(startServer(firstPort + index));
+    }
+    getPrimary()
+        .execute(
+            "CREATE DATABASE `" + database + "`",
+            "CREATE USER " + USER + " IDENTIFIED BY '" + PASSWORD + "'",
+            "GRANT "
+                + String.join(", ", ServerRequirements.GLOBAL_PRIVILEGES)
+                + " ON *.* TO "
+                + USER,
+            "GRANT %s ON `%s`.* TO %s"
+                .formatted(
+                    String.join(", ", ServerRequirements.DATABASE_PRIVILEGES), database, USER));
+    for (LocalMysql replica : getReplicas()) {
+      replica.replicateFrom(getPrimary());
+    }
+    waitForReplicas();
+  }
+
+  public LocalMysql getPrimary() {
+    return servers.get(primaryIndex);
+  }
+
+  public List<LocalMysql> getReplicas() {
+    return List.of(servers.get((primaryIndex + 1) % 3), servers.get((primaryIndex + 2) % 3));
+  }
+
+  public List<Address> getAddresses() {
+    return servers.stream().map(server -> new Address("127.0.0.1", server.getPort())).toList();
+  }
+
+  public void waitForReplicas() throws SQLException {
+    GtidSet executed = queryExecutedSet(getPrimary());
+    for (LocalMysql replica : getReplicas()) {
+      waitUntilExecuted(replica, executed);
+    }
+  }
+
+  /** Makes {@code replica} apply each transaction {@code seconds} after its commit. */
+  public static void setDelay(LocalMysql replica, int seconds) throws SQLException {
+    replica.execute(
+        "STOP REPLICA SQL_THREAD",
+        "CHANGE REPLICATION SOURCE TO SOURCE_DELAY = " + seconds,
+        "START REPLICA SQL_THREAD");
+  }
+
+  /**
+   * Kills the primary, stops both receivers, drains both relay logs and promotes the most advanced
+   * replica. Returns the former primary, for {@link #rejoin}.
+   */
+  public LocalMysql failOver() throws SQLException {
+    LocalMysql former = getPrimary();
+    former.kill();
+    List<LocalMysql> replicas = getReplicas();
+    for (LocalMysql replica : replicas) {
+      replica.execute("STOP REPLICA IO_THREAD");
+    }
+    for (LocalMysql replica : replicas) {
+      drainRelayLog(replica);
+    }
+    int best =
+        queryExecutedSet(replicas.get(0)).containsAll(queryExecutedSet(replicas.get(1))) ? 0 : 1;
+    promote(replicas.get(best));
+    replicas.get(1 - best).replicateFrom(getPrimary());
+    return former;
+  }
+
+  /** Makes {@code replica} writable and the primary, whatever it lacks. */
+  public void promote(LocalMysql replica) throws SQLException {
+    replica.execute(
+        "STOP REPLICA",
+        "RESET REPLICA ALL",
+        "SET PERSIST super_read_only = OFF",
+        "SET PERSIST read_only = OFF");
+    primaryIndex = servers.indexOf(replica);
+  }
+
+  /**
+   * Restarts {@code server} as a replica, with an empty disk if it has transactions that the
+   * primary lacks.
+   *
+   * @return those transactions
+   */
+  public GtidSet rejoin(LocalMysql server) throws IOException, InterruptedException, SQLException {
+    int index = servers.indexOf(server);
+    server.restart();
+    GtidSet lost = queryExecutedSet(server).subtract(queryExecutedSet(getPrimary()));
+    if (!lost.isEmpty()) {
+      server.kill();
+      FileTrees.delete(getServerDirectory(server.getPort()));
+      servers.set(index, startServer(server.getPort()));
+    }
+    servers.get(index).replicateFrom(getPrimary());
+    return lost;
+  }
+
+  public static GtidSet queryExecutedSet(LocalMysql server) throws SQLException {
+    try (MysqlSession session = new MysqlSession(server)) {
+      return session.queryExecutedSet();
+    }
+  }
+
+  public static void waitUntilExecuted(LocalMysql server, GtidSet set) throws SQLException {
+    try (MysqlSession session = new MysqlSession(server)) {
+      String sql = "SELECT WAIT_FOR_EXECUTED_GTID_SET(?, " + CATCH_UP_TIMEOUT.toSeconds() + ")";
+      if (!session.queryValue(sql, set.toString()).equals("0")) {
+        throw new SQLException("mysqld on port " + server.getPort() + " has not executed " + set);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(LocalMysql::close);
+  }
+
+  private static void drainRelayLog(LocalMysql replica) throws SQLException {
+    setDelay(replica, 0);
+    String received;
+    try (Connection connection = replica.connect();
+        Statement statement = connection.createStatement()) {
+      ResultSet status = statement.executeQuery("SHOW REPLICA STATUS");
+      received = status.next() ? status.getString("Retrieved_Gtid_Set") : "";
+    }
+    waitUntilExecuted(replica, GtidSet.parse(received));
+  }
+
+  private LocalMysql startServer(int port) throws IOException, InterruptedException {
+    return LocalMysql.start(getServerDirectory(port), port, "--relay-log-recovery=ON");
+  }
+
+  private Path getServerDirectory(int port) {
+    return directory.resolve("mysql-" + port);
+  }
+}
