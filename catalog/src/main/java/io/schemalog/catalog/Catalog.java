@@ -41,7 +41,9 @@ public final class Catalog {
   private final int[] nameHashes;
   private final List<TableDefinition> definitions;
   private final int size;
-  private final Fingerprint hash;
+
+  /** Computed on demand, so that consecutive changes hash each node once. A race repeats that. */
+  private @Nullable Fingerprint hash;
 
   private Catalog(
       List<Catalog> children,
@@ -58,7 +60,7 @@ public final class Catalog {
       tableCount += child.size;
     }
     this.size = tableCount;
-    this.hash = knownHash != null ? knownHash : toManifest().computeHash();
+    this.hash = knownHash;
   }
 
   /** Returns the subtree that {@code manifest} describes, given everything that it refers to. */
@@ -74,7 +76,12 @@ public final class Catalog {
   }
 
   public Fingerprint hash() {
-    return hash;
+    Fingerprint known = hash;
+    if (known == null) {
+      known = toManifest().computeHash();
+      hash = known;
+    }
+    return known;
   }
 
   public int size() {
@@ -83,17 +90,29 @@ public final class Catalog {
 
   /** Returns the definition of the table {@code name}, without allocating. */
   public @Nullable TableDefinition find(String name) {
-    Catalog node = this;
-    for (int depth = 0; !node.children.isEmpty(); depth++) {
-      node = node.children.get(selectChild(name, depth));
-    }
     int nameHash = name.hashCode();
+    Catalog node = findLeaf(nameHash);
     for (int index = 0; index < node.nameHashes.length; index++) {
       if (node.nameHashes[index] == nameHash && node.names.get(index).equals(name)) {
         return node.definitions.get(index);
       }
     }
     return null;
+  }
+
+  /** Returns the table whose name has this {@code hashCode}, unless none or several have it. */
+  public @Nullable String findName(int nameHash) {
+    List<String> found =
+        findLeaf(nameHash).names.stream().filter(name -> name.hashCode() == nameHash).toList();
+    return found.size() == 1 ? found.getFirst() : null;
+  }
+
+  private Catalog findLeaf(int nameHash) {
+    Catalog node = this;
+    for (int depth = 0; !node.children.isEmpty(); depth++) {
+      node = node.children.get(selectChild(nameHash, depth));
+    }
+    return node;
   }
 
   /**
@@ -139,14 +158,14 @@ public final class Catalog {
 
   public CatalogManifest toManifest() {
     List<Fingerprint> references = new ArrayList<>(children.size() + definitions.size());
-    children.forEach(child -> references.add(child.hash));
+    children.forEach(child -> references.add(child.hash()));
     definitions.forEach(definition -> references.add(definition.fingerprint()));
     return new CatalogManifest(names, references);
   }
 
   /** Returns an equal catalog made of the subtrees in {@code pool}, adding those that it lacks. */
   public Catalog share(Map<Fingerprint, Catalog> pool) {
-    Catalog shared = pool.get(hash);
+    Catalog shared = pool.get(hash());
     if (shared == null) {
       shared =
           children.isEmpty()
@@ -155,8 +174,8 @@ public final class Catalog {
                   children.stream().map(child -> child.share(pool)).toList(),
                   names,
                   definitions,
-                  hash);
-      pool.put(hash, shared);
+                  hash());
+      pool.put(hash(), shared);
     }
     return shared;
   }
@@ -174,7 +193,7 @@ public final class Catalog {
       return build(tables, depth);
     }
     List<Catalog> newChildren = new ArrayList<>(children);
-    int childIndex = selectChild(name, depth);
+    int childIndex = selectChild(name.hashCode(), depth);
     newChildren.set(childIndex, children.get(childIndex).update(name, definition, depth + 1));
     Catalog branch = new Catalog(newChildren, List.of(), List.of(), null);
     return branch.size > MAX_LEAF_SIZE ? branch : createLeaf(branch.toSortedMap());
@@ -186,8 +205,8 @@ public final class Catalog {
     }
     List<NavigableMap<String, TableDefinition>> groups =
         Stream.<NavigableMap<String, TableDefinition>>generate(TreeMap::new).limit(FANOUT).toList();
-    tables.forEach(
-        (name, definition) -> groups.get(selectChild(name, depth)).put(name, definition));
+    tables.forEach((name, definition) ->
+        groups.get(selectChild(name.hashCode(), depth)).put(name, definition));
     return new Catalog(
         groups.stream().map(group -> build(group, depth + 1)).toList(), List.of(), List.of(), null);
   }
@@ -197,8 +216,8 @@ public final class Catalog {
   }
 
   /** Uses the high bits of a multiplicative hash first. The language fixes {@code hashCode}. */
-  private static int selectChild(String name, int depth) {
-    return (name.hashCode() * 0x9E3779B9) << (4 * depth) >>> 28;
+  private static int selectChild(int nameHash, int depth) {
+    return (nameHash * 0x9E3779B9) << (4 * depth) >>> 28;
   }
 
   private void collectDifferences(Catalog other, Set<String> differences) {
@@ -222,16 +241,16 @@ public final class Catalog {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Catalog catalog && hash.equals(catalog.hash);
+    return other instanceof Catalog catalog && hash().equals(catalog.hash());
   }
 
   @Override
   public int hashCode() {
-    return hash.hashCode();
+    return hash().hashCode();
   }
 
   @Override
   public String toString() {
-    return "catalog " + hash + " of " + size + " tables";
+    return "catalog " + hash() + " of " + size + " tables";
   }
 }

@@ -206,7 +206,7 @@ class SchemaChangeTest {
     waitUntilNotBusy();
     var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
     server.runWithoutCommitting();
-    assertThat(server.log.lastIndex() - server.log.commitIndex()).isBetween(1L, 16L);
+    assertThat(server.log.lastIndex() - server.log.commitIndex()).isBetween(1L, 64L);
     assertRejected(
         ((ControlResponse.ChangeOutcomes) server.await(response)).outcomes().getLast(),
         SqlError.LIMIT_EXCEEDED);
@@ -216,14 +216,17 @@ class SchemaChangeTest {
 
   @Test
   void batchOnBusyServerLogsGroupsWithPausesBetweenThem() {
-    List<SchemaChange> changes = resolveCreations(6);
+    List<SchemaChange> changes = resolveCreations(40);
     long startIndex = server.log.lastIndex();
     var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
     server.runUntilIdle();
-    assertThat(server.state.appliedIndex()).isEqualTo(startIndex + 4);
+    assertThat(server.state.appliedIndex()).isEqualTo(startIndex + 8);
+    server.loop.advanceClock(Duration.ofNanos(3_200_000));
+    server.runUntilIdle();
+    assertThat(server.state.appliedIndex()).isEqualTo(startIndex + 16);
     server.loop.advanceClock(Duration.ofMillis(20));
     assertThat(((ControlResponse.ChangeOutcomes) server.await(response)).outcomes())
-        .hasSize(6)
+        .hasSize(40)
         .hasOnlyElementsOfType(Saved.class);
   }
 

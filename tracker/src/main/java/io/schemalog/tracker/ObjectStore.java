@@ -31,6 +31,9 @@ final class ObjectStore {
   /** Read by query threads through {@link ClusterView}. */
   private final Map<Fingerprint, TableDefinition> definitions = new ConcurrentHashMap<>();
 
+  /** The keys of {@link #definitions}, by {@link CompactDelta#getPrefix}. */
+  private final Map<Long, Fingerprint> fingerprintsByPrefix = new HashMap<>();
+
   /** Fetched nodes whose children or definitions are still missing. */
   private final Map<Fingerprint, CatalogManifest> manifests = new HashMap<>();
 
@@ -47,10 +50,16 @@ final class ObjectStore {
   void add(Fetched reply) {
     for (TableDefinition definition : reply.definitions()) {
       definitions.put(definition.fingerprint(), definition);
+      fingerprintsByPrefix.put(
+          CompactDelta.getPrefix(definition.fingerprint()), definition.fingerprint());
     }
     for (CatalogManifest manifest : reply.manifests()) {
       manifests.put(manifest.computeHash(), manifest);
     }
+  }
+
+  @Nullable Fingerprint findFingerprint(long prefix) {
+    return fingerprintsByPrefix.get(prefix);
   }
 
   boolean contains(Fingerprint hash) {
@@ -156,6 +165,7 @@ final class ObjectStore {
           .forEach(subtree ->
               subtree.leafDefinitions().forEach(definition -> used.add(definition.fingerprint())));
       definitions.keySet().retainAll(used);
+      fingerprintsByPrefix.values().retainAll(used);
       definitionLimit = used.size() + SPARE_DEFINITION_COUNT;
     }
   }

@@ -12,6 +12,8 @@ import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
+import io.schemalog.tracker.TrackerMessage.DeclineCompact;
+import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
@@ -34,6 +36,9 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   /** The deltas that may be in flight, so that consecutive changes wait for no round trip. */
   static final int MAX_UNACKNOWLEDGED_DELTAS = 16;
 
+  /** The deltas that are sent in full after a {@link DeclineCompact}. */
+  private static final int FULL_DELTAS_AFTER_DECLINE = 8;
+
   private static final int MAX_PENDING_CONFIRMATIONS = 4096;
 
   private final PublisherHost host;
@@ -53,6 +58,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   /** The catalog of the last snapshot, which stays fetchable while the history moves on. */
   private Catalog announcedCatalog = Catalog.EMPTY;
 
+  private int remainingFullDeltaCount;
   private int pendingConfirmationCount;
   private long acknowledgedIndex;
 
@@ -85,7 +91,12 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
       case Subscribe subscribe -> onSubscribe(subscribe);
       case Fetch fetch -> source.send(readChunk(fetch));
       case Confirm confirm -> confirm(source, confirm);
-      case Heartbeat _, Update _, Fetched _, Confirmed _ -> source.close();
+      case DeclineCompact _ -> {
+        remainingFullDeltaCount = FULL_DELTAS_AFTER_DECLINE;
+        expectedAcknowledgements.clear();
+        subscription = null;
+      }
+      case Heartbeat _, Update _, CompactDelta _, Fetched _, Confirmed _ -> source.close();
     }
     if (!source.isWritable()) {
       source.setReading(false);
@@ -127,7 +138,11 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
       expectedAcknowledgements.add(subscription);
     }
     updateAwaitsAcknowledgement = false;
-    requireNonNull(connection).send(update);
+    boolean compacts =
+        requireNonNull(connection).getPeerRevision() > 0 && remainingFullDeltaCount == 0;
+    remainingFullDeltaCount = Math.max(0, remainingFullDeltaCount - 1);
+    connection.send(
+        compacts && update instanceof Delta delta ? CompactDelta.compact(delta) : update);
   }
 
   void sendHeartbeat(Heartbeat heartbeat) {

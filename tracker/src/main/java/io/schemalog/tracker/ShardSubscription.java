@@ -8,6 +8,7 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
+import io.schemalog.tracker.TrackerMessage.DeclineCompact;
 import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
@@ -152,9 +153,10 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   public void onMessage(HeartbeatLink link, TrackerMessage message) {
     switch (message) {
       case Update update -> onUpdate(link, update);
+      case CompactDelta delta -> onCompactDelta(link, delta);
       case Fetched reply -> fetcher.onFetched(reply);
       case Confirmed reply -> pending.onConfirmed(reply);
-      case Heartbeat _, Subscribe _, Fetch _, Confirm _ ->
+      case Heartbeat _, Subscribe _, Fetch _, Confirm _, DeclineCompact _ ->
           LOG.warn(
               "{} sent an unexpected {}",
               link.getStatus().node(),
@@ -210,6 +212,18 @@ final class ShardSubscription implements HeartbeatLink.Listener {
 
   private boolean isAhead(HeartbeatLink link) {
     return link.getStatus().isServing() && link.getStatus().schemaIndex() >= minimumIndex;
+  }
+
+  /** The deltas that were in flight behind a declined one are ignored, as after any gap. */
+  private void onCompactDelta(HeartbeatLink link, CompactDelta compact) {
+    ShardView view = cluster.getShardView(shard);
+    Delta delta = view == null || loading ? null : compact.expand(view, store);
+    if (delta != null) {
+      onUpdate(link, delta);
+    } else if (loading || compact.previousIndex() < minimumIndex) {
+      link.send(new DeclineCompact());
+      subscribe(true);
+    }
   }
 
   private void onUpdate(HeartbeatLink link, Update update) {

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 /** The messages between a {@link SchemaSubscriber} and a {@link SchemaPublisher}. */
 public sealed interface TrackerMessage
     permits Heartbeat,
+        CompactDelta,
+        TrackerMessage.DeclineCompact,
         TrackerMessage.Subscribe,
         TrackerMessage.Update,
         TrackerMessage.Fetch,
@@ -33,6 +35,8 @@ public sealed interface TrackerMessage
               .add(6, Fetched.class, Fetched::encode, Fetched::decode)
               .add(7, Confirm.class, Confirm::encode, Confirm::decode)
               .add(8, Confirmed.class, Confirmed::encode, Confirmed::decode)
+              .add(9, CompactDelta.class, CompactDelta::encode, CompactDelta::decode)
+              .add(10, DeclineCompact.class, (_, _) -> {}, _ -> new DeclineCompact())
               .build());
 
   /**
@@ -52,6 +56,12 @@ public sealed interface TrackerMessage
       return new Subscribe(reader.readVarLong(), reader.readBoolean());
     }
   }
+
+  /**
+   * Answers a {@link CompactDelta} that the subscriber cannot expand. The next {@link Subscribe}
+   * restarts from its index, with full deltas for a while.
+   */
+  record DeclineCompact() implements TrackerMessage {}
 
   /** Announces the catalog at a saved schema position. */
   sealed interface Update extends TrackerMessage {

@@ -10,6 +10,7 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
+import io.schemalog.tracker.TrackerMessage.Snapshot;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -158,6 +159,44 @@ class NotificationCostTest {
     assertThat(cluster.isCurrent(router, 0)).isTrue();
     assertThat(cluster.getSent(Delta.class))
         .hasSizeLessThanOrEqualTo(SchemaPublisher.UPDATE_BURST_SIZE + 1000 / intervalMillis + 1);
+  }
+
+  @Test
+  void migrationTakesUnderFourteenBytesATableOnceItsDefinitionsAreKnown() {
+    TrackerFixture cluster = new TrackerFixture(2, 2000);
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.latencyMillis = () -> 3;
+    for (int shard = 0; shard < 2; shard++) {
+      cluster.sentMessages.clear();
+      for (int number = 0; number < 2000; number++) {
+        cluster.alter(shard, "table" + number, 500 + number);
+        cluster.runFor(number % 2);
+      }
+      // Shorter than a heartbeat interval, so that no declined delta waits for one.
+      cluster.runFor(100);
+      assertThat(cluster.isCurrent(router, shard)).isTrue();
+      assertThat(cluster.getSent(Snapshot.class)).isEmpty();
+      assertThat(cluster.getSent(TrackerMessage.DeclineCompact.class).isEmpty())
+          .isEqualTo(shard == 1);
+    }
+    assertThat(cluster.countBytesExceptHeartbeats()).isLessThan(14 * 2000);
+  }
+
+  @Test
+  void tablesWhoseNamesHaveOneHashCodeAreSentInFull() {
+    TrackerFixture cluster = new TrackerFixture(1, 20);
+    cluster.save(0, history -> TestChanges.create(history, "Aa", 1));
+    cluster.save(0, history -> TestChanges.create(history, "BB", 1));
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.sentMessages.clear();
+
+    IntStream.range(0, 20).forEach(number -> cluster.alter(0, "table" + number, (number + 1) % 20));
+    cluster.alter(0, "BB", 2);
+    cluster.runFor(100);
+
+    assertThat(cluster.isCurrent(router, 0)).isTrue();
+    assertThat(cluster.getSent(TrackerMessage.DeclineCompact.class)).hasSize(1);
+    assertThat(cluster.getSent(Snapshot.class)).isEmpty();
   }
 
   @Test

@@ -147,7 +147,8 @@ public final class ControlClient {
 
   /** Under {@code requiresExactValues}, release 0.3.0 refuses only to round a value. */
   private static boolean needsRevision1(ControlRequest request) {
-    return request instanceof ControlRequest.ApplySchemaChanges batch
-        && batch.requiresExactValues();
+    return request instanceof ControlRequest.DescribeVersions
+        || (request instanceof ControlRequest.ApplySchemaChanges batch
+            && batch.requiresExactValues());
   }
 }

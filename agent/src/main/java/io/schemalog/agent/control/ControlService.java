@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the control requests of one server. Owned by the event loop. */
 public final class ControlService implements RpcProtocol.Handler<ControlRequest, ControlResponse> {
+  /** A rollout's batch. The background thread may be writing a checkpoint. */
+  private static final int MAX_TABLES_DESCRIBED_ON_LOOP = 256;
+
   /** What the service needs from the server that hosts it. */
   public interface Host {
     ControlResponse.Status getStatus();
@@ -116,6 +119,8 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           read(
               responder,
               _ -> responder.accept(HistoryQueries.capture(state).describeTables(tables)));
+      case ControlRequest.DescribeVersions(List<String> tables) ->
+          read(responder, _ -> describeVersions(tables, responder));
       case ControlRequest.DescribeAliasedTables _ ->
           read(
               responder,
@@ -171,6 +176,14 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           read(responder, _ -> prune(through, responder));
       case ControlRequest.TransferLeadership(int member) ->
           write(responder, _ -> transferLeadership(member, responder));
+    }
+  }
+
+  private void describeVersions(List<String> tables, Consumer<ControlResponse> responder) {
+    if (tables.size() <= MAX_TABLES_DESCRIBED_ON_LOOP) {
+      responder.accept(HistoryQueries.capture(context.state()).describeVersions(tables));
+    } else {
+      queryInBackground(queries -> queries.describeVersions(tables), responder);
     }
   }
 

@@ -13,6 +13,7 @@ import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.protocol.control.VersionReference;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
@@ -48,6 +49,11 @@ record HistoryQueries(
 
   ControlResponse describeTables(List<String> names) {
     return ControlResponse.Tables.of(history, names, appliedPosition);
+  }
+
+  ControlResponse describeVersions(List<String> names) {
+    return new ControlResponse.Versions(
+        appliedPosition, VersionReference.listCurrent(history, names));
   }
 
   ControlResponse getRolloutChanges(String rolloutId) {

@@ -20,6 +20,11 @@ public sealed interface ControlRequest {
   Codec<ControlRequest> CODEC =
       TaggedCodec.builder(ControlRequest.class)
           .add(1, DescribeTables.class, DescribeTables::encode, DescribeTables::decode)
+          .add(
+              41,
+              DescribeVersions.class,
+              (request, writer) -> writer.writeStrings(request.tables()),
+              reader -> new DescribeVersions(reader.readStrings()))
           .add(40, DescribeAliasedTables.class, (_, _) -> {}, _ -> new DescribeAliasedTables())
           .add(2, ApplySchemaChanges.class, ApplySchemaChanges::encode, ApplySchemaChanges::decode)
           .add(3, GetChangeStatus.class, GetChangeStatus::encode, GetChangeStatus::decode)
@@ -93,6 +98,9 @@ public sealed interface ControlRequest {
    * Primary. Gets {@link ControlResponse.Tables} with the tables in which a column has an alias.
    */
   record DescribeAliasedTables() implements ControlRequest {}
+
+  /** Primary, from revision 1. Gets {@link ControlResponse.Versions}. */
+  record DescribeVersions(List<String> tables) implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Tables} with all tables that it has applied. */
   record ListTables() implements ControlRequest {}

@@ -72,6 +72,7 @@ public sealed interface ControlResponse {
               RolloutIds.class,
               (response, writer) -> writer.writeStrings(response.ids()),
               reader -> new RolloutIds(reader.readStrings()))
+          .add(41, Versions.class, Versions::encode, Versions::decode)
           .add(30, Readers.class, Readers::encode, Readers::decode)
           .add(
               60,
@@ -147,6 +148,19 @@ public sealed interface ControlResponse {
         tables.put(reader.readString(), dictionary.decode(reader));
       }
       return new Tables(position, Collections.unmodifiableMap(tables));
+    }
+  }
+
+  /** The version of each requested table as of {@code position}; null if it does not exist. */
+  record Versions(LogPosition position, List<@Nullable VersionReference> versions)
+      implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      position.encode(writer);
+      VersionReference.encodeAll(versions, writer);
+    }
+
+    private static Versions decode(ByteReader reader) {
+      return new Versions(LogPosition.decode(reader), VersionReference.decodeAll(reader));
     }
   }
 

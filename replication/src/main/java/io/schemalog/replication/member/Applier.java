@@ -11,6 +11,9 @@ final class Applier {
   /** Bounds the time that one step keeps the event loop from its sockets. */
   private static final int MAX_SLICE_BYTES = 64 << 10;
 
+  /** The same bound for entries that cost more than their size suggests, such as schema changes. */
+  private static final int MAX_SLICE_MILLIS = 1;
+
   /** Lets a delayed replica apply several entries per wake-up. */
   private static final int DELAY_GRANULARITY_MILLIS = 20;
 
@@ -83,13 +86,16 @@ final class Applier {
 
   private long applyEntries(StateMachine stateMachine, long commitIndex, long delayMillis) {
     long byteLimit = appliedBytes + MAX_SLICE_BYTES;
+    long startIndex = appliedIndex;
+    long endMillis = runtime.nowMillis() + MAX_SLICE_MILLIS;
     while (appliedIndex < commitIndex) {
       LogEntry entry = findNextEntry(commitIndex);
       if (entry == null) {
         break;
       }
       oldestUnappliedMillis = entry.timestampMillis();
-      if (appliedBytes >= byteLimit) {
+      if (appliedBytes >= byteLimit
+          || (appliedIndex > startIndex && runtime.nowMillis() > endMillis)) {
         return runtime.nowMillis();
       }
       if (delayMillis > 0) {

@@ -2,7 +2,6 @@ package io.schemalog.router.rollout;
 
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import java.util.List;
 
 /** Blocking calls to the primaries of the shards. Thread-safe. */
 interface PrimaryCaller {
@@ -17,11 +16,5 @@ interface PrimaryCaller {
   default <R extends ControlResponse> R callPrimary(
       int shard, ControlRequest request, Class<R> responseType) {
     return responseType.cast(callPrimary(shard, request));
-  }
-
-  /** Returns the current versions of those of {@code tables} that exist. */
-  default ControlResponse.Tables describeTables(int shard, List<String> tables) {
-    return callPrimary(
-        shard, new ControlRequest.DescribeTables(tables), ControlResponse.Tables.class);
   }
 }

@@ -2,7 +2,6 @@ package io.schemalog.router.rollout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
@@ -21,13 +20,10 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The check before a rollout starts: its statements resolve on every shard, and it breaks nothing
@@ -43,22 +39,24 @@ record RolloutCheck(
     List<UsageSubject> affected) {
   private static final int MAX_LISTED_CHANGES = 50;
 
-  /** Equal for shards on which a script resolves alike. */
-  private record Group(ParsedScript script, Map<String, Fingerprint> fingerprints) {
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Group group
-          && script.steps().equals(group.script.steps())
-          && fingerprints.equals(group.fingerprints);
-    }
-
-    @Override
-    public int hashCode() {
-      return fingerprints.hashCode();
+  /** Shards on which a script resolves alike, with the {@code tables} of the first. */
+  private record Group(
+      ParsedScript script, Map<String, TableVersion> tables, List<Integer> shards) {
+    boolean accepts(ParsedScript otherScript, Map<String, TableVersion> otherTables) {
+      if (tables.size() != otherTables.size() || !script.equals(otherScript)) {
+        return false;
+      }
+      for (Map.Entry<String, TableVersion> table : tables.entrySet()) {
+        TableVersion other = otherTables.get(table.getKey());
+        if (other == null
+            || other.nextColumnId() != table.getValue().nextColumnId()
+            || !other.definition().equals(table.getValue().definition())) {
+          return false;
+        }
+      }
+      return true;
     }
   }
-
-  private record Members(List<Integer> shards, Map<String, TableVersion> tables) {}
 
   /** Throws a {@link SqlException} that names the shard and the reason if the check fails. */
   static RolloutCheck run(RolloutContext context, RolloutPlan plan) {
@@ -91,7 +89,7 @@ record RolloutCheck(
   }
 
   private static RolloutCheck inspectShards(RolloutContext context, RolloutPlan plan) {
-    Map<Group, Members> groups = new LinkedHashMap<>();
+    List<Group> groups = new ArrayList<>();
     ColumnAlignment.Builder alignment = new ColumnAlignment.Builder();
     context
         .scheduler()
@@ -100,29 +98,23 @@ record RolloutCheck(
             plan.getInspectionConcurrency(),
             shard -> {
               Map<String, TableVersion> tables = inspectShard(context, plan, shard);
-              alignment.addShard(tables);
-              Map<String, Fingerprint> fingerprints = new HashMap<>();
-              tables.forEach((name, version) -> fingerprints.put(name, version.fingerprint()));
+              ParsedScript script = plan.getScript(shard);
               synchronized (groups) {
-                groups
-                    .computeIfAbsent(
-                        new Group(plan.getScript(shard), fingerprints),
-                        _ -> new Members(new ArrayList<>(), tables))
-                    .shards()
-                    .add(shard);
+                for (Group group : groups) {
+                  if (group.accepts(script, tables)) {
+                    group.shards().add(shard);
+                    return;
+                  }
+                }
+                groups.add(new Group(script, tables, new ArrayList<>(List.of(shard))));
+                alignment.addShard(tables);
               }
             });
     Set<String> breakingChanges = new LinkedHashSet<>();
     Set<String> rollbacks = new LinkedHashSet<>();
     Set<UsageSubject> affected = new LinkedHashSet<>();
-    groups.forEach((group, members) ->
-        resolveScript(
-            group.script(),
-            members,
-            context.scheduler().now(),
-            breakingChanges,
-            rollbacks,
-            affected));
+    groups.forEach(group ->
+        resolveScript(group, context.scheduler().now(), breakingChanges, rollbacks, affected));
     List<String> notes = new ArrayList<>();
     addNotes("breaking", breakingChanges, notes);
     addNotes("incompatible", rollbacks, notes);
@@ -148,7 +140,7 @@ record RolloutCheck(
       RolloutContext context, RolloutPlan plan, int shard) {
     try {
       Map<String, TableVersion> tables =
-          context.control().describeTables(shard, plan.spec().tables()).tables();
+          context.describeTables(shard, plan.spec().tables()).tables();
       if (plan.spec().origin() == RolloutSpec.Origin.SESSION && plan.scriptsByShard().size() > 1) {
         // A client expects a failed statement to change nothing, on any shard.
         new ShardMigration(context, shard, plan.getScript(shard), null, 0).validate(tables);
@@ -162,13 +154,13 @@ record RolloutCheck(
   }
 
   private static void resolveScript(
-      ParsedScript script,
-      Members members,
+      Group group,
       Instant now,
       Set<String> breakingChanges,
       Set<String> rollbacks,
       Set<UsageSubject> affected) {
-    InMemorySchema schema = new InMemorySchema(members.tables());
+    ParsedScript script = group.script();
+    InMemorySchema schema = new InMemorySchema(group.tables());
     for (ParsedScript.Step step : script.steps()) {
       try {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
@@ -186,7 +178,7 @@ record RolloutCheck(
         }
         schema.applyChanges(changes);
       } catch (SqlException e) {
-        throw RolloutPlan.addShard(Collections.min(members.shards()), step.addLineTo(e));
+        throw RolloutPlan.addShard(Collections.min(group.shards()), step.addLineTo(e));
       }
     }
   }

@@ -55,6 +55,7 @@ public final class RolloutService implements SchemaChangeService {
         new RolloutContext(
             control::callPrimary,
             shard -> control.getStatuses(NodeName.serversOf(shard)),
+            view::findDefinition,
             new VirtualThreadScheduler(),
             controlLoop.getDirectory().config().shardCount());
     store = new RolloutStore(context);

@@ -35,7 +35,7 @@ final class ShardAudit {
       RolloutContext context, String rolloutId, List<String> tables, ShardProgress saved) {
     long savedIndex = requireNonNull(saved.position()).index();
     Collection<TableVersion> versions =
-        context.control().describeTables(saved.shard(), tables).tables().values();
+        context.describeTables(saved.shard(), tables).tables().values();
     if (versions.size() == tables.size()
         && versions.stream().allMatch(version -> version.index() <= savedIndex)) {
       return Optional.empty();

@@ -189,7 +189,7 @@ final class ShardMigration implements ShardTask {
   private void applyBatch(
       List<Step> batch, Function<Map<String, TableVersion>, ColumnAlignment> alignment) {
     ControlResponse.Tables tables =
-        control.describeTables(shard, ParsedScript.listTableNames(batch));
+        context.describeTables(shard, ParsedScript.listTableNames(batch));
     LogPosition describedPosition = tables.position();
     List<ResolvedStep> resolved =
         ResolutionLock.callExclusively(() ->

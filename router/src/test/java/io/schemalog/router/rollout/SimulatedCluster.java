@@ -1,5 +1,7 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The rollout code of several routers, with simulated shards, network and time. */
 final class SimulatedCluster {
@@ -60,6 +63,7 @@ final class SimulatedCluster {
             new RolloutContext(
                 (shard, request) -> shards.get(shard).handleRequest(request),
                 _ -> Map.of(),
+                this::findDefinition,
                 client,
                 SHARD_COUNT));
     for (SimulatedShard shard : shards) {
@@ -76,7 +80,8 @@ final class SimulatedCluster {
   Router startRouter() {
     SeededScheduler.SimulatedProcess process = scheduler.new SimulatedProcess();
     RolloutContext context =
-        new RolloutContext(this::callPrimary, _ -> Map.of(), process, SHARD_COUNT);
+        new RolloutContext(
+            this::callPrimary, _ -> Map.of(), this::findDefinition, process, SHARD_COUNT);
     RolloutStore store = new RolloutStore(context);
     RolloutController controller =
         new RolloutController(context, store, NodeName.router(routerCount++));
@@ -124,5 +129,10 @@ final class SimulatedCluster {
     ControlResponse response = server.handleRequest(request);
     sleepUpTo(20);
     return ControlResponse.CODEC.fromBytes(ControlResponse.CODEC.toBytes(response));
+  }
+
+  /** A router lacks the definitions that only later shards have had. */
+  private @Nullable TableDefinition findDefinition(Fingerprint fingerprint) {
+    return shards.getFirst().findDefinition(fingerprint);
   }
 }

@@ -1,8 +1,10 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.RolloutArchive;
@@ -14,6 +16,7 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.RecordUpdate;
 import io.schemalog.protocol.control.SystemRecord;
+import io.schemalog.protocol.control.VersionReference;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Instant;
@@ -22,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's control service, without rows, replication or threads. */
 final class SimulatedShard {
@@ -64,6 +68,10 @@ final class SimulatedShard {
     return history.getVersionsAt(history.knownIndex());
   }
 
+  @Nullable TableDefinition findDefinition(Fingerprint fingerprint) {
+    return history.findDefinition(fingerprint);
+  }
+
   /** Runs a statement outside any rollout. */
   void execute(String sql) {
     List<TableChange> tables =
@@ -83,6 +91,8 @@ final class SimulatedShard {
     return switch (request) {
       case ControlRequest.DescribeTables(List<String> names) ->
           ControlResponse.Tables.of(history, names, position);
+      case ControlRequest.DescribeVersions(List<String> names) ->
+          new ControlResponse.Versions(position, VersionReference.listCurrent(history, names));
       case ControlRequest.DescribeAliasedTables _ ->
           ControlResponse.Tables.ofAliased(history, position);
       case ControlRequest.GetRolloutChanges(String id) ->

@@ -23,13 +23,22 @@ import org.jspecify.annotations.Nullable;
  * so that a write to another table never queues behind thousands of them in the log.
  */
 final class ChangeBatch implements SliceScheduler.Task {
-  private static final int MAX_CHANGES_IN_PROGRESS = 4;
+  /** Covers the round trip and the sync of a commit at the paced rate. */
+  private static final int MAX_CHANGES_IN_PROGRESS = 64;
+
+  /** Each holds the indexes that it builds until it ends. */
+  private static final int MAX_DRY_RUNS_IN_PROGRESS = 4;
 
   /**
-   * The time between groups of changes while the server has queries. Each change leaves some
-   * kilobytes for the next collection to copy, on all three servers.
+   * While the server has queries, changes start at one in this time, in groups that share a log
+   * sync and a message to each replica; see journal/whole-schema-migration.md.
    */
-  private static final Duration PAUSE_WHILE_BUSY = Duration.ofMillis(20);
+  private static final Duration TIME_PER_CHANGE = Duration.ofNanos(400_000);
+
+  private static final int GROUP_SIZE = 8;
+
+  /** A group that is late, as on a slow machine, grows up to this size to keep the rate. */
+  private static final int MAX_GROUP_SIZE = 24;
 
   private final SchemaChanger changer;
   private final ControlRequest.ApplySchemaChanges request;
@@ -38,6 +47,7 @@ final class ChangeBatch implements SliceScheduler.Task {
   private @Nullable Map<String, Integer> ordinalsByChangeId;
   private int startedCount;
   private int finishedCount;
+  private long lastGroupNanos;
   private boolean scheduled;
 
   ChangeBatch(
@@ -104,8 +114,13 @@ final class ChangeBatch implements SliceScheduler.Task {
       startChange(startedCount++);
       return false;
     }
-    // A group shares one log sync, one message to each replica and one delta to each router.
-    for (int count = 0; count < MAX_CHANGES_IN_PROGRESS && canStartChange(); count++) {
+    Duration interval = TIME_PER_CHANGE.dividedBy(changer.context().options().ddlSpeed());
+    long nowNanos = changer.context().loop().nanoTime();
+    long dueCount =
+        startedCount == 0 ? 0 : (nowNanos - lastGroupNanos) / Math.max(1, interval.toNanos());
+    lastGroupNanos = nowNanos;
+    int groupSize = Math.clamp(dueCount, GROUP_SIZE, MAX_GROUP_SIZE);
+    for (int count = 0; count < groupSize && canStartChange(); count++) {
       startChange(startedCount++);
     }
     if (startedCount == outcomes.size()) {
@@ -115,14 +130,15 @@ final class ChangeBatch implements SliceScheduler.Task {
       // Nothing was logged, as after a fence, whose sender waits for the end of this batch.
       slices.addMaintenance(this);
     } else {
-      Duration pause = PAUSE_WHILE_BUSY.dividedBy(changer.context().options().ddlSpeed());
-      changer.context().loop().schedule(pause, () -> slices.add(this));
+      changer.context().loop().schedule(interval.multipliedBy(GROUP_SIZE), () -> slices.add(this));
     }
     return true;
   }
 
   private boolean canStartChange() {
-    return startedCount < outcomes.size() && startedCount - finishedCount < MAX_CHANGES_IN_PROGRESS;
+    return startedCount < outcomes.size()
+        && startedCount - finishedCount
+            < (request.validateOnly() ? MAX_DRY_RUNS_IN_PROGRESS : MAX_CHANGES_IN_PROGRESS);
   }
 
   private void startChange(int ordinal) {

@@ -126,7 +126,7 @@ public final class QueryService {
 
   TailChanges getTailChanges(LogTail tail) {
     if (tailChanges == null || !tailChanges.describes(tail)) {
-      tailChanges = new TailChanges(tail);
+      tailChanges = new TailChanges(tail, tailChanges);
     }
     return tailChanges;
   }

@@ -20,16 +20,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables and rows that the entries of one {@link LogTail} change. Owned by the event loop. */
 final class TailChanges {
+  private record EntryId(long term, long index) {}
+
   private final LogTail tail;
+  private final Map<EntryId, LogRecord> schemaChanges = new HashMap<>();
   private final Set<String> alteredTables = new HashSet<>();
   private final Map<String, List<RowBatch>> batchesByTable = new HashMap<>();
   private final Map<String, NavigableSet<byte[]>> keysByTable = new HashMap<>();
 
-  TailChanges(LogTail tail) {
+  /** {@code previous} saves decoding its schema changes again, for each read during a migration. */
+  TailChanges(LogTail tail, @Nullable TailChanges previous) {
     this.tail = tail;
     for (LogEntry entry : tail.entries()) {
-      LogRecord record = LogRecord.decode(entry.payload());
+      EntryId id = new EntryId(entry.term(), entry.index());
+      LogRecord known = previous == null ? null : previous.schemaChanges.get(id);
+      LogRecord record = known != null ? known : LogRecord.decode(entry.payload());
       if (record instanceof LogRecord.SchemaChanged(SchemaChange change)) {
+        schemaChanges.put(id, record);
         change.tables().forEach(table -> alteredTables.add(table.name()));
       } else if (record instanceof LogRecord.Transaction transaction) {
         for (RowBatch batch : transaction.batches()) {
