@@ -1,10 +1,9 @@
 package io.schemalog.stream;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
@@ -12,13 +11,12 @@ import io.schemalog.stream.ChangeEvent.ChangedTable;
 import io.schemalog.stream.ChangeEvent.Operation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns records into events, each with the definition that its record names. Holds the definitions
@@ -27,10 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class EventDecoder {
   private static final int MAX_CACHED_DEFINITIONS = 50_000;
 
+  private final Map<Fingerprint, TableDefinition> cache = new ConcurrentHashMap<>();
   private final TableFilter filter;
-
-  /** Replaced when it is full, and never cleared, since undecoded batches refer to it. */
-  private volatile Map<Fingerprint, TableDefinition> cache = new ConcurrentHashMap<>();
 
   EventDecoder(TableFilter filter) {
     this.filter = filter;
@@ -39,7 +35,7 @@ final class EventDecoder {
   /** A definition computes its own fingerprint, so a server cannot mislabel one. */
   void addDefinitions(List<TableDefinition> fetched) {
     if (cache.size() > MAX_CACHED_DEFINITIONS) {
-      cache = new ConcurrentHashMap<>();
+      cache.clear();
     }
     for (TableDefinition definition : fetched) {
       cache.put(definition.fingerprint(), definition.selectNames(filter.takesNewNames()));
@@ -47,61 +43,49 @@ final class EventDecoder {
   }
 
   /**
-   * Returns the function that decodes {@code encoded}, the encoding of {@code records}. It must be
-   * discarded if a fingerprint is added to {@code unknown}.
+   * Returns the function that decodes the concatenated {@code records}. It must be discarded if a
+   * fingerprint is added to {@code unknown}.
    */
-  Supplier<List<ChangeEvent>> prepare(
-      List<StreamRecord> records, byte[] encoded, boolean snapshot, Set<Fingerprint> unknown) {
-    Map<Fingerprint, TableDefinition> definitions = cache;
-    Consumer<@Nullable Fingerprint> check =
+  Supplier<List<ChangeEvent>> prepare(byte[] records, boolean snapshot, Set<Fingerprint> unknown) {
+    List<TableDefinition> definitions = new ArrayList<>();
+    StreamRecord.forEachFingerprint(
+        records,
         fingerprint -> {
-          if (fingerprint != null && !definitions.containsKey(fingerprint)) {
+          TableDefinition definition = cache.get(fingerprint);
+          if (definition == null) {
             unknown.add(fingerprint);
+          } else {
+            definitions.add(definition);
           }
-        };
-    for (StreamRecord record : records) {
-      switch (record) {
-        case StreamRecord.Rows rows -> {
-          for (StreamRecord.TableRows table : rows.tables()) {
-            check.accept(table.fingerprint());
-          }
-        }
-        case StreamRecord.Ddl ddl -> {
-          for (StreamRecord.TableEffect table : ddl.tables()) {
-            check.accept(table.before());
-            check.accept(table.after());
-          }
+        });
+    return () -> {
+      List<ChangeEvent> events = new ArrayList<>(definitions.size());
+      Iterator<TableDefinition> remaining = definitions.iterator();
+      for (ByteReader reader = new ByteReader(records); reader.remaining() > 0; ) {
+        switch (StreamRecord.CODEC.decode(reader)) {
+          case StreamRecord.Rows rows -> decodeRows(rows, snapshot, events, remaining);
+          case StreamRecord.Ddl ddl -> events.add(decodeDdl(ddl, remaining));
         }
       }
-    }
-    return () -> decode(StreamRecord.decodeAll(encoded), snapshot, definitions);
-  }
-
-  private List<ChangeEvent> decode(
-      List<StreamRecord> records, boolean snapshot, Map<Fingerprint, TableDefinition> definitions) {
-    List<ChangeEvent> events = new ArrayList<>(records.size());
-    for (StreamRecord record : records) {
-      switch (record) {
-        case StreamRecord.Rows rows -> decodeRows(rows, snapshot, events, definitions);
-        case StreamRecord.Ddl ddl -> events.add(decodeDdl(ddl, definitions));
-      }
-    }
-    return events;
+      return events;
+    };
   }
 
   private static void decodeRows(
       StreamRecord.Rows record,
       boolean snapshot,
       List<ChangeEvent> events,
-      Map<Fingerprint, TableDefinition> definitions) {
-    int remainingTables = record.tables().size();
-    for (StreamRecord.TableRows table : record.tables()) {
-      remainingTables--;
-      TableDefinition definition = requireNonNull(definitions.get(table.fingerprint()));
-      List<RowImages> rows = table.rows().decodeRows();
-      for (int index = 0; index < rows.size(); index++) {
-        byte[] before = rows.get(index).before();
-        byte[] after = rows.get(index).after();
+      Iterator<TableDefinition> definitions) {
+    List<StreamRecord.TableRows> tables = record.tables();
+    for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+      StreamRecord.TableRows table = tables.get(tableIndex);
+      TableDefinition definition = definitions.next();
+      ByteReader images = new ByteReader(table.rows().images());
+      int rowCount = table.rows().rowCount();
+      for (int index = 0; index < rowCount; index++) {
+        RowImages row = RowImages.decode(images);
+        byte[] before = row.before();
+        byte[] after = row.after();
         Operation operation =
             before == null
                 ? (snapshot ? Operation.SNAPSHOT : Operation.INSERT)
@@ -110,18 +94,18 @@ final class EventDecoder {
             new ChangeEvent.RowChanged(
                 record.position(),
                 table.firstRowNumber() + index,
-                !snapshot && remainingTables == 0 && index == rows.size() - 1,
+                !snapshot && tableIndex == tables.size() - 1 && index == rowCount - 1,
                 record.timestampMillis(),
                 table.rows().table(),
                 operation,
                 before == null ? null : new Row(definition, before),
                 after == null ? null : new Row(definition, after)));
       }
+      images.requireEnd();
     }
   }
 
-  private ChangeEvent decodeDdl(
-      StreamRecord.Ddl ddl, Map<Fingerprint, TableDefinition> definitions) {
+  private ChangeEvent decodeDdl(StreamRecord.Ddl ddl, Iterator<TableDefinition> definitions) {
     List<ChangedTable> tables = new ArrayList<>();
     Map<String, List<FillValue>> fillValues = new HashMap<>();
     for (StreamRecord.TableEffect table : ddl.tables()) {
@@ -129,8 +113,8 @@ final class EventDecoder {
       tables.add(
           new ChangedTable(
               table.name(),
-              table.before() == null ? null : definitions.get(table.before()),
-              table.after() == null ? null : definitions.get(table.after()),
+              table.before() == null ? null : definitions.next(),
+              table.after() == null ? null : definitions.next(),
               table.rowSource()));
     }
     return new ChangeEvent.SchemaChanged(

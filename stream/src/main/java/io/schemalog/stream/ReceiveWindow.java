@@ -3,7 +3,6 @@ package io.schemalog.stream;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
 import io.schemalog.protocol.stream.StreamRecord;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 
 /**
@@ -42,11 +41,11 @@ final class ReceiveWindow {
   }
 
   /** Accounts for a queued batch that yields the events of {@code records}. */
-  void acquire(int cost, List<StreamRecord> records) {
+  void acquire(int cost, byte[] records) {
     removeReleasedMarks();
     queuedTotal += cost;
-    if (!records.isEmpty()) {
-      marks.add(new Mark(queuedTotal, records.getFirst().timestampMillis()));
+    if (records.length > 0) {
+      marks.add(new Mark(queuedTotal, StreamRecord.readFirstTimestampMillis(records)));
     }
   }
 

@@ -222,25 +222,24 @@ final class ShardCursor {
       throw new MalformedDataException(
           "expected a batch after index " + expectedIndex + ", found " + batch.previousIndex());
     }
-    List<StreamRecord> records = StreamRecord.decodeAll(batch.records());
-    int receivedCount = records.size();
+    byte[] records = batch.records();
     LogMark mark = batch.mark();
     if (isInSnapshot()) {
       if (!options.snapshotDefinitions()) {
-        records.removeIf(StreamRecord.Ddl.class::isInstance);
+        records = StreamRecord.filterAll(records, record -> !(record instanceof StreamRecord.Ddl));
       }
-    } else if (options.untilNow()
-        && mark.position().index() > requireNonNull(end).position().index()) {
-      long endIndex = end.position().index();
-      records.removeIf(record -> record.position().index() > endIndex);
-      mark = end;
+    } else if (options.untilNow() && mark.position().index() > getEndIndex()) {
+      records =
+          StreamRecord.filterAll(records, record -> record.position().index() <= getEndIndex());
+      mark = requireNonNull(end);
     }
     Instant notBefore = findNotBefore();
-    List<String> passedChangeIds = notBefore == null ? List.of() : skipBefore(notBefore, records);
+    List<String> passedChangeIds = new ArrayList<>();
+    if (notBefore != null) {
+      records = skipBefore(notBefore, records, passedChangeIds);
+    }
     Set<Fingerprint> unknown = new HashSet<>();
-    byte[] encoded =
-        records.size() == receivedCount ? batch.records() : StreamRecord.encodeAll(records);
-    Supplier<List<ChangeEvent>> events = decoder.prepare(records, encoded, isInSnapshot(), unknown);
+    Supplier<List<ChangeEvent>> events = decoder.prepare(records, isInSnapshot(), unknown);
     if (unknown.isEmpty()) {
       advanced = true;
       window.acquire(batch.cost(), records);
@@ -249,23 +248,23 @@ final class ShardCursor {
           isInSnapshot()
               ? next
               : new StartPoint.After(
-                  mark.position(), mark.checksum(), records.isEmpty() ? notBefore : null);
+                  mark.position(), mark.checksum(), records.length == 0 ? notBefore : null);
       deliver(events, newNext, passedChangeIds, batch.cost());
     }
     return unknown;
   }
 
-  /** Removes the records logged before {@code time}, and returns their rollout statements' ids. */
-  private static List<String> skipBefore(Instant time, List<StreamRecord> records) {
-    List<String> changeIds = new ArrayList<>();
-    records.removeIf(record -> {
-      boolean skipped = record.timestampMillis() < time.toEpochMilli();
-      if (skipped && record instanceof StreamRecord.Ddl ddl && ddl.rolloutId() != null) {
-        changeIds.add(ddl.changeId());
-      }
-      return skipped;
-    });
-    return changeIds;
+  /** Removes the records logged before {@code time}, and adds their rollout statements' ids. */
+  private static byte[] skipBefore(Instant time, byte[] records, List<String> changeIds) {
+    return StreamRecord.filterAll(
+        records,
+        record -> {
+          boolean skipped = record.timestampMillis() < time.toEpochMilli();
+          if (skipped && record instanceof StreamRecord.Ddl ddl && ddl.rolloutId() != null) {
+            changeIds.add(ddl.changeId());
+          }
+          return !skipped;
+        });
   }
 
   private @Nullable Instant findNotBefore() {

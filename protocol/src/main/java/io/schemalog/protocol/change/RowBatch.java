@@ -23,6 +23,14 @@ public record RowBatch(String table, long versionIndex, int rowCount, byte[] ima
     }
   }
 
+  /** Consumes one encoded batch without allocating. */
+  public static void skip(ByteReader reader) {
+    reader.skip(reader.readVarInt());
+    reader.readVarLong();
+    reader.readVarInt();
+    reader.skip(reader.readVarInt());
+  }
+
   public static RowBatch of(String table, long versionIndex, List<RowImages> rows) {
     int length = 0;
     for (RowImages row : rows) {

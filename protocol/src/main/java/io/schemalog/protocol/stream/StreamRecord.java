@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ public sealed interface StreamRecord {
   LogPosition position();
 
   long timestampMillis();
+
+  /** Returns the fingerprints that this record names, in the order of its encoding. */
+  Stream<Fingerprint> streamFingerprints();
 
   /** Returns the part of this record that {@code filter} selects, or null if there is none. */
   @Nullable StreamRecord select(TableFilter filter);
@@ -53,11 +58,29 @@ public sealed interface StreamRecord {
     return records;
   }
 
-  /** The inverse of {@link #decodeAll}. */
-  static byte[] encodeAll(List<StreamRecord> records) {
-    ByteWriter writer = new ByteWriter();
-    records.forEach(record -> CODEC.encode(record, writer));
+  /** Returns those of the concatenated records in {@code bytes} that match {@code predicate}. */
+  static byte[] filterAll(byte[] bytes, Predicate<StreamRecord> predicate) {
+    ByteWriter writer = new ByteWriter(bytes.length);
+    decodeAll(bytes).stream().filter(predicate).forEach(record -> CODEC.encode(record, writer));
     return writer.finish();
+  }
+
+  /** Visits the fingerprints of the concatenated records in order, without decoding their rows. */
+  static void forEachFingerprint(byte[] bytes, Consumer<Fingerprint> visitor) {
+    for (ByteReader reader = new ByteReader(bytes); reader.remaining() > 0; ) {
+      if (bytes[reader.position()] == ROWS_TAG) {
+        reader.skip(1);
+        var _ = LogPosition.decode(reader);
+        reader.readVarLong();
+        for (int tableCount = reader.readLength(); tableCount > 0; tableCount--) {
+          visitor.accept(Fingerprint.decode(reader));
+          reader.readVarLong();
+          RowBatch.skip(reader);
+        }
+      } else {
+        CODEC.decode(reader).streamFingerprints().forEach(visitor);
+      }
+    }
   }
 
   /** Returns the timestamp of the first of the concatenated records, without decoding its rows. */
@@ -83,6 +106,11 @@ public sealed interface StreamRecord {
       position.encode(writer);
       writer.writeVarLong(timestampMillis);
       writer.writeVarInt(tableCount);
+    }
+
+    @Override
+    public Stream<Fingerprint> streamFingerprints() {
+      return tables.stream().map(TableRows::fingerprint);
     }
 
     @Override
@@ -141,6 +169,13 @@ public sealed interface StreamRecord {
         LogPosition position, long timestampMillis, String table, Fingerprint fingerprint) {
       TableEffect effect = new TableEffect(table, null, fingerprint, null, List.of());
       return new Ddl(position, timestampMillis, "", "", null, List.of(effect));
+    }
+
+    @Override
+    public Stream<Fingerprint> streamFingerprints() {
+      return tables.stream()
+          .flatMap(table ->
+              Stream.concat(Stream.ofNullable(table.before), Stream.ofNullable(table.after)));
     }
 
     /** Also keeps the other name of each rename, which has the definition on that side. */
