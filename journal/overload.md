@@ -50,3 +50,18 @@ starts just after 24 JVMs are pinned to one core, but an effect of shedding on c
   It cannot hold for a saturated router, whose cost is mostly the socket calls that a refusal needs too.
 - A first run on a busy machine completed 61%. It also prepared statements on thousands of new connections, so the
   script now sends text.
+
+# Admission by the router's own lag
+
+`ConcurrencyLimiter`, described above, is last in 7bfe812. It took any latency for its queue: lock waits, scans and other shards' time.
+`OverloadRoutingTest` reads all shards beside a slow one; with the limiter, statements are refused within seconds. It also saved a saturated
+router nothing, since a refusal costs the same socket calls as an answer.
+
+`Admission` looks only at the loop. An iteration starts a bounded number of calls, and the rest wait in arrival order until the sockets have been
+polled. What a server takes has no influence, so there is no base latency to learn and no warm-up in which to stay off.
+
+- **A connection has one statement in flight**, so waiting is already backpressure: 3,000 connections at 15,000 answers a second wait 0.2 s.
+  Refusing earlier than necessary only turns answers into refusals, so the limit is 750 ms, which leaves a started statement 250 ms of its second.
+- **A time budget** for an iteration was not built. A count needs no clock, and a cold JVM's long iterations do no harm.
+- **Stopping reads from client sockets** would save parsing before the wait, but costs two `epoll_ctl` calls a statement.
+- **256 calls an iteration was too few.** Requests share packets only within an iteration, and 256 calls on 64 shards are 4 for each.

@@ -184,11 +184,15 @@ final class Router {
 
   /**
    * With few shards, a busy loop sends many queries in each write to a server. With many shards it
-   * cannot, and saturates at a third of the rate; see journal/router-transport.md.
+   * cannot, and saturates at a third of the rate; see journal/router-transport.md. Two loops on one
+   * core would only halve the batches.
    */
   private static int getQueryThreadCount(ClusterConfig config) {
     Settings settings = config.settings();
-    return settings.get(Settings.ROUTER_THREADS).orElse(config.shardCount() >= 32 ? 2 : 1);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return settings
+        .get(Settings.ROUTER_THREADS)
+        .orElse(config.shardCount() >= 32 && coreCount > 1 ? 2 : 1);
   }
 
   private static SchemaTimestamps recordTimestamps(ClusterView view) {

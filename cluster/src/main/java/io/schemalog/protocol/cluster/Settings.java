@@ -110,7 +110,7 @@ public final class Settings {
       declare(
           Setting.ofCountOrAuto(
               "router_threads",
-              "Query threads of each router; auto is 2 from 32 shards, and otherwise 1."));
+              "Query threads of each router; auto is 2 from 32 shards and 2 cores, and otherwise 1."));
   public static final Setting<PollBatchingMode> ROUTER_POLL_BATCHING =
       declare(
           Setting.ofChoice(

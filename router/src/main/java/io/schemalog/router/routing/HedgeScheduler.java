@@ -55,8 +55,9 @@ final class HedgeScheduler {
     }
   }
 
-  boolean isLost(long ageNanos) {
-    return ageNanos >= Math.max(MIN_LOSS_TIMEOUT_NANOS, DELAYS_PER_LOSS_TIMEOUT * delay.getNanos());
+  boolean isLost(long sentNanos) {
+    return loop.nanoTime() - sentNanos
+        >= Math.max(MIN_LOSS_TIMEOUT_NANOS, DELAYS_PER_LOSS_TIMEOUT * delay.getNanos());
   }
 
   void hedgeLateLookups() {

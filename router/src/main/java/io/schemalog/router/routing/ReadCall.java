@@ -108,13 +108,14 @@ final class ReadCall extends PlannedCall {
     if (mode != ReadMode.REPLICA && !server.isResponsive()) {
       bypassSilentPrimary();
     }
-    long nowNanos = shard.getContext().loop().nanoTime();
+    // Before the second tick, a lagging loop may not have polled for the response.
     if (holdsDatagramWindow
-        && shard.getHedges().isLost(nowNanos - sentNanos)
+        && getTickCount() > 1
+        && shard.getHedges().isLost(sentNanos)
         && server.isWritable()) {
       shard.getContext().metrics().countRetry(RoutingMetrics.Retry.DATAGRAM_LOST);
       releaseWindow(/* answered= */ false);
-      requireNonNull(carrier).backOff(nowNanos);
+      requireNonNull(carrier).backOff(shard.getContext().loop().nanoTime());
       server.probeDatagrams();
       server.send(createRead(getCorrelationId(), mode));
     }
