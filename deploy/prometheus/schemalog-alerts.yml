@@ -12,6 +12,16 @@ groups:
           summary: "{{ $labels.node }} does not answer"
           description: "Run 'schemalog cluster start {{ $labels.node }}' on its machine."
 
+      - alert: SchemalogCertificateExpiring
+        expr: >-
+          min(schemalog_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The nodes' certificate expires in {{ $value | humanizeDuration }}"
+          description: "Renew it node by node, starting with 'schemalog cluster reissue-certificates --step prepare'."
+
       - alert: SchemalogShardWithoutPrimary
         expr: >-
           count by (shard) (up{job="schemalog", shard!=""})

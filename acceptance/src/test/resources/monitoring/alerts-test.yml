@@ -3,6 +3,17 @@ rule_files: [schemalog-alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'schemalog_certificate_expiry_timestamp_seconds{node="router0"}', values: '2593200x60'}
+      - {series: 'schemalog_certificate_expiry_timestamp_seconds{node="router1"}', values: '0x60'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SchemalogCertificateExpiring", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SchemalogCertificateExpiring", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'up{job="schemalog",node="router0"}', values: '0x60'}
       - {series: 'up{job="schemalog",node="router1"}', values: '1x60'}
     promql_expr_test:

@@ -1,5 +1,9 @@
 package io.schemalog.acceptance;
 
+import io.schemalog.workload.monitor.MetricScraper;
+import io.schemalog.protocol.cluster.NodeName;
+import java.time.Duration;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.launcher.ClusterInitializer;
@@ -12,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Certificates under strict verification, which Python enables by default from version 3.13. */
+/** Renewal, expiry, and strict verification, which Python enables by default from version 3.13. */
 @RequiresTool({ExternalTool.OPENSSL, ExternalTool.PYMYSQL})
 final class CertificateTest {
   private static final String STRICT_CLIENT =
@@ -54,6 +58,80 @@ final class CertificateTest {
           .requireSuccess();
       assertThat(reissue(path, "db.example.com").errors()).contains("run 'cluster down' first");
     }
+  }
+
+  @Test
+  void renewsNodeByNodeWhileTheShardServes(@TempDir Path parent) throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1, "tls=always")) {
+      Path path = cluster.getDirectory().path();
+      Path outdated = parent.resolve("outdated");
+      Files.createDirectories(outdated.resolve("secrets"));
+      for (String file : List.of("cluster.yaml", "ca.pem", "secrets/admin.secret")) {
+        Files.copy(path.resolve(file), outdated.resolve(file));
+      }
+      cluster.execute("orders", "CREATE TABLE item (id INT PRIMARY KEY)");
+      assertThat(runStep(cluster, "activate").errors()).contains("run --step prepare");
+      runStep(cluster, "prepare").requireSuccess();
+      assertThat(runStep(cluster, "finish").errors()).contains("run --step activate");
+      runStep(cluster, "activate").requireSuccess();
+      int rowCount = 0;
+      for (NodeName server : NodeName.serversOf(0)) {
+        cluster.getNodes().stop(server);
+        cluster.getNodes().start(server);
+        // The router, the other servers and this test's client all started with the former ca.pem.
+        cluster.waitUntilServing();
+        cluster.execute("orders", "INSERT INTO item VALUES (" + ++rowCount + ")");
+      }
+      assertThat(CommandResult.runSchemalog("status", "--cluster", outdated.toString()).output())
+          .contains("shard0-a (and 2 more), which may be running: its certificate is not from");
+
+      cluster.getNodes().stop(NodeName.router(0));
+      cluster.getNodes().start(NodeName.router(0));
+      runStep(cluster, "finish").requireSuccess();
+      cluster.waitUntilServing();
+      assertThat(cluster.queryRows("orders", "SELECT COUNT(*) FROM item")).containsExactly("3");
+      assertThat(Files.readString(path.resolve("ca.pem"))).containsOnlyOnce("BEGIN CERTIFICATE");
+      assertThat(cluster.runCommand("status").requireSuccess()).doesNotContain("down");
+    }
+  }
+
+  @Test
+  void statusAndMetricsShowAnExpiredCertificate() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1, "tls=always")) {
+      ClusterDirectory directory = cluster.getDirectory();
+      Path certificate = ClusterDirectory.getNodeCertificateFile(directory.path());
+      String key = ClusterDirectory.getNodeKeyFile(directory.path()).toString();
+      NodeName router = NodeName.router(0);
+      double inNineYears = (double) Instant.now().plus(Duration.ofDays(9 * 365)).getEpochSecond();
+      assertThat(scrapeExpiry(directory, router)).isGreaterThan(inNineYears);
+
+      String expired =
+          CommandResult.run(
+                  List.of("openssl", "x509", "-in", certificate.toString(), "-key", key, "-days", "-1"))
+              .requireSuccess();
+      Files.writeString(certificate, expired);
+      cluster.getNodes().stop(router);
+      cluster.getNodes().start(router);
+      TestCluster.waitUntil(
+          "status names the cause",
+          () ->
+              cluster
+                  .runCommand("status")
+                  .output()
+                  .contains("router0, which may be running: its certificate expired at 2"));
+    }
+  }
+
+  private static double scrapeExpiry(ClusterDirectory directory, NodeName node) {
+    return new MetricScraper(directory)
+        .readLines(node, "/metrics")
+        .filter(line -> line.startsWith("schemalog_certificate_expiry_timestamp_seconds "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+        .sum();
+  }
+
+  private static CommandResult runStep(TestCluster cluster, String step) {
+    return cluster.runCommand("cluster", "reissue-certificates", "--step", step);
   }
 
   private static CommandResult reissue(Path path, String extraHost) {

@@ -112,7 +112,7 @@ final class ShardMember {
     MetricRegistry metrics = new MetricRegistry();
     AgentMetrics.register(metrics, context, machine);
     backend.registerServices(services, datagrams, metrics);
-    ProcessMetrics.register(metrics, List.of(loop.getTraffic()));
+    ProcessMetrics.register(metrics, loop.getDirectory(), List.of(loop.getTraffic()));
     httpListener =
         new MonitoringServer(metrics, this::findHealthProblem)
             .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.timestamps()::formatLines)

@@ -49,7 +49,8 @@ final class Certificates {
       KeyPair nodeKeys = generator.generateKeyPair();
       ContentSigner signer =
           new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
-      X500Name authorityName = new X500Name("CN=Schemalog " + config.clusterId());
+      // Unique, since ca.pem holds two authorities during a renewal.
+      X500Name authorityName = new X500Name("CN=Schemalog " + config.clusterId() + " " + Instant.now().toEpochMilli());
       GeneralName[] hosts =
           Stream.concat(
                   config.nodes().stream().map(node -> node.address().host()), extraHosts.stream())

@@ -127,17 +127,6 @@ public final class ClusterInitializer {
     }
   }
 
-  /** Replaces the authority and the nodes' certificate, which also names {@code extraHosts}. */
-  public static void reissueCertificates(ClusterDirectory cluster, List<String> extraHosts) {
-    extraHosts.forEach(Address::requireValidHost);
-    try {
-      Certificates.generate(cluster.path(), cluster.config(), extraHosts);
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          "cannot write certificates in " + cluster.path() + ": " + e, e);
-    }
-  }
-
   /** Throws if nodes would refuse {@code config}, as when two of them use one port. */
   public static void requireValid(ClusterDirectory cluster, ClusterConfig config) {
     var _ =

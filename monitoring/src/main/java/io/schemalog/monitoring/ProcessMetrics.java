@@ -1,5 +1,8 @@
 package io.schemalog.monitoring;
 
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.time.Instant;
+import static java.util.Objects.requireNonNullElse;
 import io.schemalog.protocol.transport.Service;
 import io.schemalog.protocol.transport.TrafficCounters;
 import java.time.Duration;
@@ -9,11 +12,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongBiFunction;
 
-/** The metrics that every node has: CPU, memory and bytes by service. */
+/** The metrics that every node has: CPU, memory, its certificate and bytes by service. */
 public final class ProcessMetrics {
   private ProcessMetrics() {}
 
-  public static void register(MetricRegistry registry, List<TrafficCounters> traffic) {
+  public static void register(MetricRegistry registry, ClusterDirectory directory, List<TrafficCounters> traffic) {
     registry.addGauge(
         "process_id",
         "Process id; servers packed into one process share it.",
@@ -28,6 +31,10 @@ public final class ProcessMetrics {
         "heap_used_bytes",
         "Heap in use, garbage included.",
         () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
+    registry.addGauge(
+        "certificate_expiry_timestamp_seconds",
+        "When the certificate that this node presents expires; 0 without TLS.",
+        () -> requireNonNullElse(directory.findCertificateExpiry(), Instant.EPOCH).getEpochSecond());
     registry.addCounter(
         "sent_bytes",
         "Bytes of node messages sent, before TLS.",

@@ -155,7 +155,7 @@ final class Router {
     Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
 
     MetricRegistry registry = new MetricRegistry();
-    ProcessMetrics.register(registry, traffic);
+    ProcessMetrics.register(registry, directory, traffic);
     metrics.register(registry);
     registry.addGauge("router_connections", "Open client connections.", mysql::getConnectionCount);
     registry.addGauge(

@@ -1,5 +1,7 @@
 package io.schemalog.cli.cluster;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemalog.cli.ClusterOption;
@@ -65,7 +67,7 @@ public final class StatusCommand implements Runnable {
       ClusterSurvey survey = ClusterSurvey.collect(control, config);
       ReaderSurvey readers = Futures.await(readerSurvey);
       List<RolloutReport> rollouts = listOpenRollouts(control, survey);
-      ObjectNode status = describeCluster(loop.getDirectory(), Futures.await(routers), survey);
+      ObjectNode status = describeCluster(loop, Futures.await(routers), survey);
       Map<Integer, SourceStatus> sources = SourceOutput.collectStatuses(control, config);
       if (json.isEnabled()) {
         SourceOutput.addJson(status, config, sources);
@@ -101,9 +103,10 @@ public final class StatusCommand implements Runnable {
   }
 
   private static ObjectNode describeCluster(
-      ClusterDirectory directory,
+      NettyEventLoop loop,
       Map<NodeName, RouterResponse.Status> routerStatuses,
       ClusterSurvey survey) {
+    ClusterDirectory directory = loop.getDirectory();
     LocalCluster local = new LocalCluster(directory);
     // A paused node does not answer, but its process is still of interest.
     Function<NodeName, @Nullable Long> findLocalPid =
@@ -112,7 +115,7 @@ public final class StatusCommand implements Runnable {
     ArrayNode routers = root.putArray("routers");
     for (NodeConfig router : directory.config().routers()) {
       RouterResponse.Status status = routerStatuses.get(router.name());
-      describeNode(routers, router)
+      describeNode(routers, router, loop)
           .put(
               "pid",
               status == null ? findLocalPid.apply(router.name()) : Long.valueOf(status.processId()))
@@ -123,7 +126,7 @@ public final class StatusCommand implements Runnable {
     for (NodeConfig server : directory.config().servers()) {
       ControlResponse.Status status = survey.statuses().get(server.name());
       ObjectNode node =
-          describeNode(servers, server)
+          describeNode(servers, server, loop)
               .put("shard", server.name().shard())
               .put("data_directory", directory.getDataDirectory(server.name()).toString());
       if (status == null) {
@@ -147,12 +150,13 @@ public final class StatusCommand implements Runnable {
     return root;
   }
 
-  private static ObjectNode describeNode(ArrayNode nodes, NodeConfig node) {
+  private static ObjectNode describeNode(ArrayNode nodes, NodeConfig node, NettyEventLoop loop) {
     return nodes
         .addObject()
         .put("name", node.name().toString())
         .put("address", node.address().toString())
-        .put("http_address", node.httpAddress().toString());
+        .put("http_address", node.httpAddress().toString())
+        .put("connection_error", loop.findConnectionError(node.name()));
   }
 
   private static void printNodes(ObjectNode status) {
@@ -182,6 +186,17 @@ public final class StatusCommand implements Runnable {
                 server.hasNonNull("lag_seconds") ? server.get("lag_seconds").asText() + "s" : "",
                 server.path("table_count").asText("")));
     table.print();
+    status.findParents("connection_error").stream()
+        .filter(node -> node.hasNonNull("connection_error"))
+        .collect(
+            Collectors.groupingBy(
+                node -> node.get("connection_error").asText(), TreeMap::new, Collectors.toList()))
+        .forEach((error, nodes) ->
+            System.out.printf(
+                "%nCannot connect to %s%s, which may be running: %s%n",
+                nodes.getFirst().get("name").asText(),
+                nodes.size() == 1 ? "" : " (and " + (nodes.size() - 1) + " more)",
+                error));
   }
 
   private static void printReaders(ReaderSurvey survey) {

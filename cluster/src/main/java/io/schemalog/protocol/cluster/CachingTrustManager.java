@@ -1,5 +1,6 @@
 package io.schemalog.protocol.cluster;
 
+import java.time.Instant;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -40,12 +41,29 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     List<X509Certificate> certificates = List.of(chain);
+    for (X509Certificate certificate : certificates) {
+      checkDates(certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant());
+    }
     if (certificates.isEmpty() || !certificates.equals(validatedChain)) {
-      validator.checkServerTrusted(chain, authType);
+      try {
+        validator.checkServerTrusted(chain, authType);
+      } catch (CertificateException e) {
+        throw new CertificateException(
+            "its certificate is not from an authority in this machine's ca.pem", e);
+      }
       validatedChain = certificates;
     }
-    for (X509Certificate certificate : certificates) {
-      certificate.checkValidity();
+  }
+
+  private static void checkDates(Instant start, Instant end) throws CertificateException {
+    Instant now = Instant.now();
+    if (now.isAfter(end)) {
+      throw new CertificateException(
+          "its certificate expired at " + end + "; run 'schemalog cluster reissue-certificates'");
+    }
+    if (now.isBefore(start)) {
+      throw new CertificateException(
+          "its certificate is valid only from " + start + "; check this machine's clock");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.protocol.cluster;
 
+import java.time.Instant;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.schemalog.catalog.Catalog;
@@ -36,8 +37,10 @@ public final class ClusterDirectory {
 
   private volatile ClusterConfig config;
   private FileTime configModifiedTime;
+  private volatile long authorityModifiedMillis;
   private @Nullable SslContext serverSslContext;
-  private @Nullable SslContext clientSslContext;
+  private volatile @Nullable SslContext clientSslContext;
+  private volatile @Nullable Instant certificateExpiry;
 
   private ClusterDirectory(Path path) throws IOException {
     this.path = path;
@@ -114,8 +117,8 @@ public final class ClusterDirectory {
   }
 
   /**
-   * Rereads the cluster file if it has changed, as it does when a server gets a new address.
-   * Blocks; not for an event loop.
+   * Rereads the cluster file and {@code ca.pem} if they have changed, as they do when a server gets a
+   * new address and when certificates are renewed. Blocks; not for an event loop.
    */
   public ClusterConfig reloadConfig() {
     BlockingCalls.assertOffEventLoop();
@@ -126,11 +129,15 @@ public final class ClusterDirectory {
           configModifiedTime = modifiedTime;
           config = readConfig(path);
         }
+        if (clientSslContext != null
+            && getAuthorityCertificateFile(path).toFile().lastModified() != authorityModifiedMillis) {
+          clientSslContext = createClientSslContext();
+        }
       }
     } catch (IOException | ClusterConfigException e) {
       // A half-edited file must not take a running cluster down.
       LoggerFactory.getLogger(ClusterDirectory.class)
-          .warn("keeping the previous cluster file: {}", e.toString());
+          .warn("keeping the previous cluster file and ca.pem: {}", e.toString());
     }
     return config;
   }
@@ -181,6 +188,7 @@ public final class ClusterDirectory {
       serverSslContext =
           buildSslContext(() -> {
             List<X509Certificate> chain = PemFiles.readCertificates(getNodeCertificateFile(path));
+            certificateExpiry = chain.getFirst().getNotAfter().toInstant();
             return SslContextBuilder.forServer(
                 PemFiles.readPrivateKey(getNodeKeyFile(path), chain.getFirst()), chain);
           });
@@ -194,15 +202,23 @@ public final class ClusterDirectory {
    */
   public synchronized SslContext getClientSslContext() {
     if (clientSslContext == null) {
-      clientSslContext =
-          buildSslContext(() ->
-              SslContextBuilder.forClient()
-                  .trustManager(
-                      new CachingTrustManager(
-                          PemFiles.readCertificates(getAuthorityCertificateFile(path))))
-                  .endpointIdentificationAlgorithm(null));
+      clientSslContext = createClientSslContext();
     }
     return clientSslContext;
+  }
+
+  /** Returns when the certificate of {@link #getServerSslContext} expires, if that is in use. */
+  public @Nullable Instant findCertificateExpiry() {
+    return certificateExpiry;
+  }
+
+  private SslContext createClientSslContext() {
+    Path file = getAuthorityCertificateFile(path);
+    authorityModifiedMillis = file.toFile().lastModified();
+    return buildSslContext(() ->
+        SslContextBuilder.forClient()
+            .trustManager(new CachingTrustManager(PemFiles.readCertificates(file)))
+            .endpointIdentificationAlgorithm(null));
   }
 
   private SslContext buildSslContext(Supplier<SslContextBuilder> builder) {

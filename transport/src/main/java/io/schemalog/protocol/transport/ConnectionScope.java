@@ -1,5 +1,7 @@
 package io.schemalog.protocol.transport;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,11 +16,18 @@ final class ConnectionScope {
   final TrafficCounters traffic = new TrafficCounters();
   final FrameBuffers buffers;
 
+  /** By node name; see {@link NettyEventLoop#findConnectionError}. Readable by any thread. */
+  final Map<String, String> connectionErrors = new ConcurrentHashMap<>();
+
+  /** False for a command, which reports them itself. */
+  final boolean logsConnectionErrors;
+
   private final Consumer<Throwable> failureHandler;
   private final Set<Connection<?>> connections = new LinkedHashSet<>();
   private boolean closed;
 
-  ConnectionScope(EventLoop loop, FrameBuffers buffers, Consumer<Throwable> failureHandler) {
+  ConnectionScope(EventLoop loop, FrameBuffers buffers, Consumer<Throwable> failureHandler, boolean logsConnectionErrors) {
+    this.logsConnectionErrors = logsConnectionErrors;
     this.loop = loop;
     this.buffers = buffers;
     this.failureHandler = failureHandler;

@@ -1,5 +1,7 @@
 package io.schemalog.protocol.transport;
 
+import java.net.UnknownHostException;
+import javax.net.ssl.SSLException;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -66,6 +68,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
       return;
     }
     state = State.OPEN;
+    scope.connectionErrors.remove(peerName);
     setReading(reading);
     loop.executeAfterIteration(flushTask);
     try {
@@ -207,6 +210,12 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   public void onClosed(@Nullable Throwable cause) {
     if (state == State.CLOSED) {
       return;
+    }
+    if (state == State.CONNECTING && (cause instanceof SSLException || cause instanceof UnknownHostException)) {
+      String error = String.valueOf(cause.getMessage());
+      if (!error.equals(scope.connectionErrors.put(peerName, error)) && scope.logsConnectionErrors) {
+        LOG.warn("cannot connect to {}: {}", peerName, error);
+      }
     }
     state = State.CLOSED;
     scope.removeConnection(this);

@@ -57,7 +57,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this.credential = credential;
     this.localName = localName;
     FrameBuffers buffers = parent == null ? new FrameBuffers() : parent.scope.buffers;
-    this.scope = new ConnectionScope(this, buffers, this::reportFailure);
+    this.scope = new ConnectionScope(this, buffers, this::reportFailure, credential != Credential.ADMIN);
     // Reports a missing file here, rather than as a failure of every connection.
     directory.getSecret(credential);
     if (directory.usesTls()) {
@@ -99,6 +99,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   public TrafficCounters getTraffic() {
     return scope.traffic;
+  }
+
+  /**
+   * Returns why the last connection to {@code node} failed, if the cause was TLS or an unknown host
+   * name; the node may then be running. Thread-safe.
+   */
+  public @Nullable String findConnectionError(NodeName node) {
+    return scope.connectionErrors.get(node.toString());
   }
 
   /** Sets what happens when a task or handler throws. The default logs; a server should halt. */

@@ -1,5 +1,6 @@
 package io.schemalog.protocol.transport;
 
+import java.security.cert.CertificateException;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -114,7 +115,11 @@ public final class TlsHandler extends ChannelDuplexHandler {
       input.release();
     }
     if (failure != null) {
-      context.fireExceptionCaught(failure);
+      // BoringSSL's own message does not say why a certificate was refused.
+      context.fireExceptionCaught(
+          failure.getCause() instanceof CertificateException refusal
+              ? new SSLException(refusal.getMessage(), failure)
+              : failure);
     }
     if (!isOpen) {
       close(context, context.newPromise());
