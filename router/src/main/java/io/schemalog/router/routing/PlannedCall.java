@@ -105,16 +105,11 @@ abstract class PlannedCall extends ShardCall {
     return requireNonNull(plan);
   }
 
-  /** Sends the plan for the version of the table that has {@code fingerprint}. */
-  final void sendRead(ServerLink link, ReadMode mode, Fingerprint fingerprint) {
-    send(
-        link,
-        createRequest(beginAttempt(link), fingerprint, mode, null, QueryRequest.AUTOCOMMIT, false));
-  }
-
-  /** Returns an autocommit read of the current plan. */
-  final QueryRequest.Execute createRead(long correlationId, ReadMode mode) {
-    Fingerprint fingerprint = getPlan().definition().fingerprint();
+  /**
+   * Returns an autocommit read of the current plan, on the version that has {@code fingerprint}.
+   */
+  final QueryRequest.Execute createRead(
+      long correlationId, ReadMode mode, Fingerprint fingerprint) {
     return createRequest(correlationId, fingerprint, mode, null, QueryRequest.AUTOCOMMIT, false);
   }
 
@@ -189,7 +184,7 @@ abstract class PlannedCall extends ShardCall {
         parameters);
   }
 
-  private void send(ServerLink link, QueryRequest.Execute request) {
+  final void send(ServerLink link, QueryRequest.Execute request) {
     try {
       link.send(request);
     } catch (IllegalArgumentException e) {

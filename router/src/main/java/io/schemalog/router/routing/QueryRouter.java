@@ -25,6 +25,7 @@ public final class QueryRouter {
   private final RoutingContext context;
   private final HedgeScheduler hedges;
   private final Admission admission;
+  private final LegacyRenames legacyRenames = new LegacyRenames();
   private final PollInterval pollInterval;
   private final List<ShardClient> shards;
 
@@ -185,6 +186,10 @@ public final class QueryRouter {
       }
     }
     return lastAnyShard;
+  }
+
+  LegacyRenames getLegacyRenames() {
+    return legacyRenames;
   }
 
   /** Returns a shard on which a call is about to start, and schedules the tick. */

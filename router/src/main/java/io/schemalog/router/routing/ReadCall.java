@@ -60,7 +60,7 @@ final class ReadCall extends PlannedCall {
       return;
     }
     if (!getPlan().isPointLookup() || !isRepeatable()) {
-      sendRead(server, mode, getPlan().definition().fingerprint());
+      send(server, createRead(beginAttempt(server), mode));
       return;
     }
     sentNanos = shard.getContext().loop().nanoTime();
@@ -244,7 +244,7 @@ final class ReadCall extends PlannedCall {
         shard.getContext().tracker().fetchDefinition(source.getNode(), fingerprint);
       } else if (getPlan().canRunOn(older)) {
         triedOlderVersion = true;
-        sendRead(source, mode, fingerprint);
+        send(source, createRead(beginAttempt(source), mode, fingerprint));
         return;
       }
     }
@@ -287,6 +287,10 @@ final class ReadCall extends PlannedCall {
         receiver.equals(server)
             ? read
             : new QueryRequest.Relay(shard.getSessionId(), server.getMember(), read));
+  }
+
+  private QueryRequest.Execute createRead(long correlationId, ReadMode readMode) {
+    return createRead(correlationId, readMode, getPlan().definition().fingerprint());
   }
 
   private void releaseWindow(boolean answered) {

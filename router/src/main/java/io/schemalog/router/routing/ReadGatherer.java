@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects the rows of a multi-shard read and merges them. The first failure ends the read. */
 final class ReadGatherer {
   private final RoutingContext context;
+  private final LegacyRenames legacyRenames;
   private final Query query;
   private final List<Route.Part> parts;
   private final ShardResult[] results;
@@ -29,12 +30,13 @@ final class ReadGatherer {
   private boolean finished;
 
   ReadGatherer(
-      RoutingContext context,
+      QueryRouter router,
       Query query,
       List<Route.Part> parts,
       boolean inTransaction,
       Consumer<CallOutcome> listener) {
-    this.context = context;
+    this.context = router.getContext();
+    this.legacyRenames = router.getLegacyRenames();
     this.inTransaction = inTransaction;
     this.query = query;
     this.parts = parts;
@@ -99,7 +101,7 @@ final class ReadGatherer {
     }
     return shardsByPlan.size() == 1
         ? CompletableFuture.completedFuture(null)
-        : context.legacyRenames().checkOmittedColumns(context, query.tableName(), shardsByPlan);
+        : legacyRenames.checkOmittedColumns(context, query.tableName(), shardsByPlan);
   }
 
   private void finish(CallOutcome outcome) {

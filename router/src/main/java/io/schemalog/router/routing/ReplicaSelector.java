@@ -64,26 +64,21 @@ final class ReplicaSelector {
     if (!isPointLookup) {
       lastMember = primaryMember + ThreadLocalRandom.current().nextInt(links.size() - 1);
     }
-    return chooseReplica(lastMember, excludedMembers, maxLagMillis);
+    return chooseReplica(lastMember, excludedMembers, CURRENT_LAG_MILLIS, maxLagMillis);
   }
 
   /** Returns a current replica, since a hedge must not trade freshness for latency. */
   @Nullable ServerLink chooseHedgeReader(int excludedMembers) {
     return chooseReplica(
-        primaryMember, excludedMembers, Math.min(CURRENT_LAG_MILLIS, maxLagMillis));
+        primaryMember,
+        excludedMembers,
+        CURRENT_LAG_MILLIS,
+        Math.min(CURRENT_LAG_MILLIS, maxLagMillis));
   }
 
   /** Returns a replica that can report its term, which it can at any lag. */
   @Nullable ServerLink chooseWitness(int excludedMembers) {
-    List<ServerStatus> servers = context.view().getShardStatus(shard).servers();
-    int lastMember = getLastChoiceMember();
-    for (int distance = 1; distance <= links.size(); distance++) {
-      int member = (lastMember + distance) % links.size();
-      if (isUsableReplica(servers.get(member), links.get(member), excludedMembers)) {
-        return links.get(member);
-      }
-    }
-    return null;
+    return chooseReplica(getLastChoiceMember(), excludedMembers, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   private int getLastChoiceMember() {
@@ -109,31 +104,29 @@ final class ReplicaSelector {
   }
 
   /**
-   * Returns the replica with the least lag; of current ones, the first after {@code lastMember}.
+   * Returns the first replica after {@code lastMember} within {@code goodLagMillis}, or else the
+   * least lagging.
    */
   private @Nullable ServerLink chooseReplica(
-      int lastMember, int excludedMembers, long lagLimitMillis) {
+      int lastMember, int excludedMembers, long goodLagMillis, long lagLimitMillis) {
     List<ServerStatus> servers = context.view().getShardStatus(shard).servers();
     ServerLink best = null;
     long bestLag = Long.MAX_VALUE;
-    for (int distance = 1; distance <= links.size() && bestLag > CURRENT_LAG_MILLIS; distance++) {
+    for (int distance = 1;
+        distance <= links.size() && (best == null || bestLag > goodLagMillis);
+        distance++) {
       int member = (lastMember + distance) % links.size();
       ServerStatus server = servers.get(member);
-      if (isUsableReplica(server, links.get(member), excludedMembers)
+      if ((excludedMembers & (1 << member)) == 0
+          && server.reachable()
+          && server.role() == ServerRole.REPLICA
           && server.lagMillis() <= lagLimitMillis
-          && server.lagMillis() < bestLag) {
+          && (best == null || server.lagMillis() < bestLag)
+          && links.get(member).isResponsive()) {
         best = links.get(member);
         bestLag = server.lagMillis();
       }
     }
     return best;
-  }
-
-  private static boolean isUsableReplica(
-      ServerStatus server, ServerLink link, int excludedMembers) {
-    return server.reachable()
-        && server.role() == ServerRole.REPLICA
-        && link.isResponsive()
-        && (excludedMembers & link.getMemberBit()) == 0;
   }
 }

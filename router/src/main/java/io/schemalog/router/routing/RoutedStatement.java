@@ -115,10 +115,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       return;
     }
 
-    QueryPart part =
-        new QueryPart(
-            query, routedWith, /* partial= */ false, options.countFoundRows(), reservation);
-    createCall(shard, part, transaction, this).start();
+    createCall(shard, query, routedWith, /* partial= */ false, this).start();
   }
 
   private void runOnShards(List<Route.Part> parts, TableDefinition routedWith) {
@@ -139,38 +136,34 @@ final class RoutedStatement implements Consumer<CallOutcome> {
           transaction == null ? "was applied on the others" : "the transaction was rolled back";
       WriteGatherer gatherer = new WriteGatherer(parts.size(), partialEffect, this);
       for (int index = 0; index < parts.size(); index++) {
-        QueryPart part =
-            new QueryPart(
-                parts.get(index).query(),
+        Route.Part part = parts.get(index);
+        createCall(
+                part.shard(),
+                part.query(),
                 routedWith,
                 /* partial= */ false,
-                options.countFoundRows(),
-                reservation);
-        createCall(parts.get(index).shard(), part, transaction, gatherer.createPartListener(index))
+                gatherer.createPartListener(index))
             .start();
       }
     } else {
-      ReadGatherer gatherer = new ReadGatherer(context, query, parts, transaction != null, this);
+      ReadGatherer gatherer = new ReadGatherer(router, query, parts, transaction != null, this);
       for (Route.Part routed : parts) {
-        QueryPart part =
-            new QueryPart(
-                routed.query(),
-                routedWith,
-                /* partial= */ true,
-                options.countFoundRows(),
-                reservation);
-
-        gatherer.startPart(
-            partListener -> createCall(routed.shard(), part, transaction, partListener));
+        gatherer.startPart(partListener ->
+            createCall(
+                routed.shard(), routed.query(), routedWith, /* partial= */ true, partListener));
       }
     }
   }
 
   private ShardCall createCall(
       int shardNumber,
-      QueryPart part,
-      @Nullable Transaction transaction,
+      Query partQuery,
+      @Nullable TableDefinition routedWith,
+      boolean partial,
       Consumer<CallOutcome> callListener) {
+    QueryPart part =
+        new QueryPart(partQuery, routedWith, partial, options.countFoundRows(), reservation);
+    Transaction transaction = options.transaction();
     ShardClient shard = router.getShardForCall(shardNumber);
     long deadlineNanos = startNanos + context.settings().queryTimeout().toNanos();
     if (transaction != null) {

@@ -12,8 +12,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What every part of one loop's routing needs. All but the first two and the last are shared
- * between loops.
+ * What every part of one loop's routing needs. All but the first two are shared between loops.
  *
  * @param resultBudget bounds the rows that are arriving from shards or waiting to be merged
  * @param mergeExecutor runs long merges and prepares large queries, which would stall the loop's
@@ -27,29 +26,7 @@ public record RoutingContext(
     RoutingSettings settings,
     RoutingMetrics metrics,
     MemoryBudget resultBudget,
-    Executor mergeExecutor,
-    LegacyRenames legacyRenames) {
-  public RoutingContext(
-      EventLoop loop,
-      Connector connector,
-      SchemaSubscriber tracker,
-      PlanCache plans,
-      RoutingSettings settings,
-      RoutingMetrics metrics,
-      MemoryBudget resultBudget,
-      Executor mergeExecutor) {
-    this(
-        loop,
-        connector,
-        tracker,
-        plans,
-        settings,
-        metrics,
-        resultBudget,
-        mergeExecutor,
-        new LegacyRenames());
-  }
-
+    Executor mergeExecutor) {
   ClusterView view() {
     return tracker.view();
   }
