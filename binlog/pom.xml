@@ -58,5 +58,10 @@
       <artifactId>zstd-jni</artifactId>
       <version>1.5.7-9</version>
     </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.row;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.schemalog.binlog.event.EventReader;
@@ -44,7 +45,7 @@ final class BinaryJson {
     }
   }
 
-  private static void writeValue(int type, EventReader input, ByteWriter output) {
+  static void writeValue(int type, EventReader input, ByteWriter output) {
     switch (type) {
       case SMALL_OBJECT, LARGE_OBJECT, SMALL_ARRAY, LARGE_ARRAY ->
           writeContainer(type, input, output);
@@ -65,34 +66,57 @@ final class BinaryJson {
     }
   }
 
+  /** Receives a member of an object, or an element of an array with a null {@code key}. */
+  @FunctionalInterface
+  interface ChildVisitor {
+    void visit(@Nullable EventReader key, int type, EventReader value);
+  }
+
+  static boolean isObject(int type) {
+    return type == SMALL_OBJECT || type == LARGE_OBJECT;
+  }
+
+  static boolean isArray(int type) {
+    return type == SMALL_ARRAY || type == LARGE_ARRAY;
+  }
+
   /** A container has a count, a length, entries for its keys and values, and then their data. */
-  private static void writeContainer(int type, EventReader input, ByteWriter output) {
-    boolean isObject = type <= LARGE_OBJECT;
+  static void forEachChild(int type, EventReader input, ChildVisitor visitor) {
     int width = type == LARGE_OBJECT || type == LARGE_ARRAY ? 4 : 2;
     int start = input.position();
     int count = input.readSize(width);
     int length = input.readSize(width);
-    EventReader keys = input.readSlice(isObject ? count * (width + 2) : 0);
-    output.writeByte(isObject ? '{' : '[');
+    EventReader keys = input.readSlice(isObject(type) ? count * (width + 2) : 0);
     for (int index = 0; index < count; index++) {
-      if (index > 0) {
-        writeAscii(", ", output);
-      }
-      if (isObject) {
-        writeString(
-            new EventReader(input.array(), start + keys.readSize(width), keys.readSize(2)), output);
-        writeAscii(": ", output);
-      }
+      EventReader key = isObject(type) ? new EventReader(input.array(), start + keys.readSize(width), keys.readSize(2)) : null;
       int valueType = input.readByte();
       if (valueType >= LITERAL && valueType <= (width == 4 ? UINT32 : UINT16)) {
-        writeValue(valueType, input.readSlice(width), output);
+        visitor.visit(key, valueType, input.readSlice(width));
       } else {
         int offset = input.readSize(width);
-        writeValue(
-            valueType, new EventReader(input.array(), start + offset, length - offset), output);
+        visitor.visit(key, valueType, new EventReader(input.array(), start + offset, length - offset));
       }
     }
-    output.writeByte(isObject ? '}' : ']');
+  }
+
+  static void writeChildPrefix(boolean isFirst, @Nullable EventReader key, ByteWriter output) {
+    if (!isFirst) {
+      writeAscii(", ", output);
+    }
+    if (key != null) {
+      writeString(key, output);
+      writeAscii(": ", output);
+    }
+  }
+
+  private static void writeContainer(int type, EventReader input, ByteWriter output) {
+    output.writeByte(isObject(type) ? '{' : '[');
+    int start = output.size();
+    forEachChild(type, input, (key, valueType, value) -> {
+      writeChildPrefix(output.size() == start, key, output);
+      writeValue(valueType, value, output);
+    });
+    output.writeByte(isObject(type) ? '}' : ']');
   }
 
   /** Writes a value of an SQL type that JSON lacks, which is given by its column type code. */
@@ -129,7 +153,7 @@ final class BinaryJson {
         String data =
             Base64.getMimeEncoder(76, new byte[] {'\n'})
                 .encodeToString(value.readRaw(value.remaining()));
-        writeAscii("\"base64:type" + typeCode + ":" + data + "\"", output);
+        writeAscii("\"base64:type" + typeCode + ":" + data.replace("\n", "\\n") + "\"", output);
       }
     }
   }

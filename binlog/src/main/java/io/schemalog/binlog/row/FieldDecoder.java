@@ -108,7 +108,19 @@ final class FieldDecoder {
     }
   }
 
-  static void writePayload(byte[] bytes, int offset, int length, ByteWriter output) {
+  boolean isJson() {
+    return kind == TypeKind.JSON;
+  }
+
+  /** Transcodes a partial update of the JSON value at {@code oldOffset} in the same event. */
+  void writePatchedJson(int oldOffset, EventReader input, ByteWriter output, ByteWriter scratch) {
+    EventReader old = new EventReader(input.array(), oldOffset, input.position() - oldOffset);
+    scratch.clear();
+    JsonPatch.writeText(old.readSlice(old.readSize(width)), input.readSlice(input.readSize(width)), scratch);
+    writePayload(scratch.array(), 0, scratch.size(), output);
+  }
+
+  private static void writePayload(byte[] bytes, int offset, int length, ByteWriter output) {
     output.writeVarInt(length + 1);
     output.writeRaw(bytes, offset, length);
   }

@@ -23,9 +23,14 @@ public final class TableDecoder {
     private final ByteWriter field = new ByteWriter(1024);
   }
 
+  private static final int NO_PATCHES = -1;
+
   private final String table;
   private final FieldDecoder[] fields;
   private final int visibleCount;
+
+  /** Where the last image has each value, which a partial update refers to. */
+  private final int[] valueOffsets;
 
   /**
    * Reads the part of a table map's {@code body} after the table's name.
@@ -43,6 +48,7 @@ public final class TableDecoder {
         columns.stream()
             .map(column -> new FieldDecoder(column.type(), server))
             .toArray(FieldDecoder[]::new);
+    valueOffsets = new int[fields.length];
     visibleCount = definition.columns().size();
     if (columns.subList(0, visibleCount).stream().anyMatch(MappedColumn::isHidden)) {
       throw new MalformedDataException("a hidden column precedes a declared one");
@@ -66,10 +72,6 @@ public final class TableDecoder {
     if (body.readPackedSize() != fields.length) {
       throw new MalformedDataException("a row event's column count differs from its table map's");
     }
-    if (eventType == EventTypes.PARTIAL_UPDATE_ROWS) {
-      throw new UnfollowableException(
-          "it has partial JSON updates; binlog_row_value_options must be empty");
-    }
     boolean hasBefore = eventType != EventTypes.WRITE_ROWS;
     boolean hasAfter = eventType != EventTypes.DELETE_ROWS;
     FieldDecoder[] firstFields = readPresentFields(body);
@@ -79,10 +81,10 @@ public final class TableDecoder {
       output.writeByte(
           (hasBefore ? RowImages.HAS_BEFORE : 0) | (hasAfter ? RowImages.HAS_AFTER : 0));
       if (hasBefore) {
-        writeImage(firstFields, body, output, buffers);
+        writeImage(firstFields, NO_PATCHES, body, output, buffers);
       }
       if (hasAfter) {
-        writeImage(afterFields, body, output, buffers);
+        writeImage(afterFields, eventType == EventTypes.PARTIAL_UPDATE_ROWS ? readPatchBitmap(body) : NO_PATCHES, body, output, buffers);
       }
     }
     return rowCount;
@@ -106,16 +108,26 @@ public final class TableDecoder {
     return count == present.length ? present : Arrays.copyOf(present, count);
   }
 
-  private void writeImage(
-      FieldDecoder[] present, EventReader body, ByteWriter output, Buffers buffers) {
+  /** Returns the offset of a bitmap that says which of the JSON columns have partial updates. */
+  private int readPatchBitmap(EventReader body) {
+    int jsonCount = (int) Arrays.stream(fields, 0, visibleCount).filter(FieldDecoder::isJson).count();
+    return (body.readPackedLong() & 1) == 0 ? NO_PATCHES : body.skip(Math.ceilDiv(jsonCount, Byte.SIZE));
+  }
+
+  private void writeImage(FieldDecoder[] present, int patchBitmap, EventReader body, ByteWriter output, Buffers buffers) {
     ByteWriter image = buffers.image;
     image.clear();
     int nullBitmap = body.skip(Math.ceilDiv(present.length, Byte.SIZE));
     int length = 0;
+    int jsonIndex = 0;
     for (int index = 0; index < present.length; index++) {
+      boolean isPatch = patchBitmap != NO_PATCHES && index < visibleCount && present[index].isJson() && isSet(body.array(), patchBitmap, jsonIndex++);
       if (isSet(body.array(), nullBitmap, index)) {
         RowCodec.writeNull(image);
+      } else if (isPatch) {
+        present[index].writePatchedJson(valueOffsets[index], body, image, buffers.field);
       } else {
+        valueOffsets[index] = body.position();
         present[index].writeField(body, image, buffers.field);
       }
       length = index < visibleCount ? image.size() : length;

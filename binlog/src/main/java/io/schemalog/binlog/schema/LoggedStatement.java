@@ -66,21 +66,20 @@ public final class LoggedStatement {
     this.event = event;
     this.server = server;
     long mode = event.sqlMode();
+    boolean isGenerated = isGenerated(new String(event.text(), UTF_8));
     session =
         new LoggedSession(
             event.database(),
             new SqlDialect(
                 (mode & ANSI_QUOTES) != 0,
-                (mode & NO_BACKSLASH_ESCAPES) != 0,
+                !isGenerated && (mode & NO_BACKSLASH_ESCAPES) != 0,
                 (mode & REAL_AS_FLOAT) != 0,
-                server.getCollation(event.connectionCollation()).charset()),
+                isGenerated ? "utf8mb4" : server.getCollation(event.connectionCollation()).charset()),
             (mode & STRICT_MODES) != 0,
             event.hasExplicitTimestampDefaults(),
             server.getCollation(event.utf8mb4Collation()),
             event.startTime(),
             new SessionServer(server, database, gtid.toString(), event.timeZone()));
-    // The server itself writes the statement that replaces CREATE TABLE ... SELECT, in UTF-8.
-    boolean isGenerated = new String(event.text(), UTF_8).endsWith(" START TRANSACTION");
     byte[] utf8 =
         isGenerated
             ? event.text()
@@ -149,6 +148,16 @@ public final class LoggedStatement {
                   .resolveDatabaseCollation(sql)
               : current;
     };
+  }
+
+  /**
+   * For {@code CREATE TABLE ... SELECT} and a generated primary key, the server logs the text of
+   * {@code SHOW CREATE TABLE}, which is in UTF-8 and has backslash escapes in any session.
+   */
+  private static boolean isGenerated(String text) {
+    return text.startsWith("CREATE TABLE ")
+        && (text.endsWith(" START TRANSACTION")
+            || text.replace('"', '`').contains("(\n  `my_row_id` bigint unsigned NOT NULL AUTO_INCREMENT /*!80023 INVISIBLE */"));
   }
 
   private Subject readSubject() {

@@ -39,6 +39,11 @@ record SessionServer(ServerFacts server, String database, String gtid, @Nullable
   }
 
   @Override
+  public String storeText(String text, String charset) {
+    return server.query(session -> session.queryValue("SELECT CONVERT(? USING " + charset + ")", text));
+  }
+
+  @Override
   public boolean hasIndex(String table, String index) {
     return server.query(session -> {
       if (!session.queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", gtid).equals("0")) {

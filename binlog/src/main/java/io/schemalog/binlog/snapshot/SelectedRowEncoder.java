@@ -48,10 +48,10 @@ final class SelectedRowEncoder {
   private static String formatExpression(Column column) {
     String name = SqlText.quoteIdentifier(column.name());
     return switch (column.type().family()) {
-      case STRING, BYTES, ENUM, SET, JSON -> name;
+      case STRING, BYTES -> name;
       case FLOAT, DOUBLE -> "CONCAT(CAST(" + name + " AS DOUBLE))";
       case BIT, YEAR -> "CONCAT(" + name + " + 0)";
-      case INTEGER, DECIMAL, DATE, TIME, DATETIME -> "CONCAT(" + name + ")";
+      case INTEGER, DECIMAL, DATE, TIME, DATETIME, ENUM, SET, JSON -> "CONCAT(" + name + ")";
     };
   }
 

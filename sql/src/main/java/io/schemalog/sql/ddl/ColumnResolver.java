@@ -149,8 +149,16 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     if (spec instanceof DefaultSpec.Literal) {
       checkAcceptsLiteral(column);
     }
+    if (spec == null && rules.session() != null && column.nullable() && !showsNullDefault(column)) {
+      return column.withDefault(ColumnDefault.NULL);
+    }
     return column.withDefault(
         spec == null ? ColumnDefault.NONE : resolveDefault(column, spec, false));
+  }
+
+  /** Whether {@code SHOW CREATE TABLE} distinguishes {@code DEFAULT NULL} from no default. */
+  static boolean showsNullDefault(Column column) {
+    return !column.type().kind().isLargeObject() && column.generation() == null;
   }
 
   private ColumnDefault resolveDefault(Column column, DefaultSpec spec, boolean isExpression) {
@@ -187,7 +195,10 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
       return column.nullable() ? ColumnDefault.NULL : ColumnDefault.NONE;
     }
     if (column.autoIncrement()) {
-      throw DdlErrors.createInvalidDefault(column.name());
+      if (rules.session() == null) {
+        throw DdlErrors.createInvalidDefault(column.name());
+      }
+      return column.defaultValue();
     }
     ColumnType type = column.type();
     // Dumps and older applications turn strict mode off. MySQL then ignores an empty default

@@ -34,6 +34,9 @@ public record LoggedSession(
     /** Returns whether the session's time zone is UTC, or did not affect the statement. */
     boolean isUtc();
 
+    /** Returns {@code text} with a question mark for each character that {@code charset} lacks. */
+    String storeText(String text, String charset);
+
     /** Returns whether the index exists now, which is after the statement. */
     boolean hasIndex(String table, String index);
   }

@@ -1,5 +1,7 @@
 package io.schemalog.sql.ddl;
 
+import io.schemalog.catalog.value.CharacterSets;
+import java.util.Arrays;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
@@ -97,11 +99,22 @@ final class StringTypes {
       return type;
     }
     if (type.family() != TypeKind.Family.STRING) {
+      if (rules.session() != null && !keepsLabels(type, type.collation().charset(), collation.charset())) {
+        throw DdlErrors.create(SqlError.NOT_SUPPORTED, "MySQL reads the bytes of the labels of column '%s' in the new character set, which changes them", column);
+      }
       return createLabeledType(type.kind(), type.labels(), collation, column, rules);
     }
     return type.kind().isLargeObject()
         ? createLargeObjectType(countCharacters(type), collation)
         : createStringType(type.kind(), type.length(), collation, column, rules);
+  }
+
+  private static boolean keepsLabels(ColumnType type, String from, String to) {
+    String text = String.join("", type.labels());
+    return from.equals(to)
+        || (from.startsWith("utf8") && to.startsWith("utf8"))
+        || (text.chars().allMatch(unit -> unit < 0x80)
+            && Arrays.equals(CharacterSets.encode(text, from), CharacterSets.encode(text, to)));
   }
 
   static long countCharacters(ColumnType type) {

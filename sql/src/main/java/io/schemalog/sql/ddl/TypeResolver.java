@@ -78,7 +78,9 @@ final class TypeResolver {
             column,
             charset);
       }
-      labels.add(text);
+      LoggedSession session = rules.session();
+      boolean isStorable = charset.startsWith("utf") || text.matches("[\\w ]*");
+      labels.add(session == null || isStorable ? text : session.server().storeText(text, charset));
     }
     return labels;
   }

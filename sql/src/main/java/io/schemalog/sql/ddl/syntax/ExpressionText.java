@@ -1,5 +1,8 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.sql.parser.SqlLexer;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
@@ -27,22 +30,15 @@ public final class ExpressionText {
           List.of("*", "/", "%", "DIV", "MOD"),
           List.of("^"));
 
-  /** Words whose operands the levels do not describe. Text that has one keeps its own brackets. */
-  private static final List<String> OTHER_SYNTAX =
-      List.of("CASE", "BETWEEN", "NOT", "IS", "IN", "LIKE", "REGEXP", "AS", "USING", "FROM");
+  /** The levels before this one bind more loosely than a predicate. */
+  private static final int LOGICAL_LEVEL_COUNT = 3;
 
-  private static final Map<String, String> FUNCTION_SYNONYMS =
-      Map.of(
-          "current_timestamp", "now",
-          "localtime", "now",
-          "localtimestamp", "now",
-          "current_date", "curdate",
-          "current_time", "curtime",
-          "utc_timestamp", "utc_timestamp",
-          "utc_date", "utc_date",
-          "utc_time", "utc_time",
-          "lcase", "lower",
-          "ucase", "upper");
+  private static final List<String> PREDICATES = List.of("BETWEEN", "CASE", "IN", "IS", "LIKE");
+
+  /** Words whose operands the levels do not describe. Text that has one keeps its own brackets. */
+  private static final List<String> OTHER_SYNTAX = List.of("NOT", "REGEXP", "AS", "USING", "FROM");
+
+  private static final Map<String, String> FUNCTION_SYNONYMS = Map.ofEntries(Map.entry("current_timestamp", "now"),Map.entry("localtime", "now"),Map.entry("localtimestamp", "now"),Map.entry("current_date", "curdate"),Map.entry("current_time", "curtime"),Map.entry("utc_timestamp", "utc_timestamp"),Map.entry("utc_date", "utc_date"),Map.entry("utc_time", "utc_time"),Map.entry("substring", "substr"),Map.entry("lcase", "lower"),Map.entry("ucase", "upper"));
 
   private ExpressionText() {}
 
@@ -79,7 +75,7 @@ public final class ExpressionText {
       }
       tokens.add(token);
     }
-    return formatExpression(joinOperators(tokens));
+    return formatExpression(expandJsonPaths(joinOperators(tokens)));
   }
 
   /** Reads an expression in parentheses, and spells it as {@code SHOW CREATE TABLE} does. */
@@ -111,15 +107,35 @@ public final class ExpressionText {
     return tokens;
   }
 
+  /** Replaces {@code column->_charset'path'} and its unquoting form with function calls. */
+  private static List<Token> expandJsonPaths(List<Token> tokens) {
+    for (int index = tokens.size() - 3; index > 0; index--) {
+      boolean unquotes = tokens.get(index).matches("->>");
+      if (unquotes || tokens.get(index).matches("->")) {
+        tokens.addAll(index + 3, tokenize(unquotes ? "))" : ")"));
+        tokens.set(index, tokenize(",").getFirst());
+        tokens.addAll(index - 1, tokenize(unquotes ? "json_unquote(json_extract(" : "json_extract("));
+      }
+    }
+    return tokens;
+  }
+
+  private static List<Token> tokenize(String text) {
+    return Stream.generate(new SqlLexer(text)::readToken).takeWhile(token -> token.kind() != Token.Kind.END).toList();
+  }
+
   private static String formatExpression(List<Token> tokens) {
     List<Integer> outer = listOuterIndexes(tokens);
-    if (tokens.isEmpty()
-        || outer.stream()
-            .map(tokens::get)
-            .anyMatch(token -> OTHER_SYNTAX.stream().anyMatch(token::matches))) {
-      return formatSequence(tokens);
-    }
-    for (List<String> level : OPERATOR_LEVELS) {
+    Predicate<List<String>> hasAny =
+        words -> outer.stream().map(tokens::get).anyMatch(token -> words.stream().anyMatch(token::matches));
+    boolean hasOwnAnd = hasAny.test(List.of("BETWEEN", "CASE"));
+    for (int levelIndex = 0; levelIndex < OPERATOR_LEVELS.size(); levelIndex++) {
+      if (levelIndex == LOGICAL_LEVEL_COUNT || hasOwnAnd) {
+        if (tokens.isEmpty() || hasAny.test(PREDICATES) || hasAny.test(OTHER_SYNTAX)) {
+          return hasAny.test(PREDICATES) ? "(" + formatSequence(tokens) + ")" : formatSequence(tokens);
+        }
+      }
+      List<String> level = OPERATOR_LEVELS.get(levelIndex);
       List<Integer> operators =
           outer.stream()
               .filter(index -> index > 0 && endsOperand(tokens.get(index - 1)))
@@ -202,21 +218,25 @@ public final class ExpressionText {
 
   private static String formatSequence(List<Token> tokens) {
     StringBuilder text = new StringBuilder();
+    boolean isInType = false;
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
+      isInType |= token.matches("AS") || token.matches("USING");
       Token previous = tokens.get(Math.max(index - 1, 0));
       boolean followsOperand =
           index > 0 && (previous.kind() != Token.Kind.SYMBOL || previous.matches(")"));
       boolean followsIntroducer = followsOperand && isIntroducer(previous);
       if (token.kind() == Token.Kind.SYMBOL) {
         boolean isInfix = followsOperand && !"(),.".contains(token.value());
-        text.append(isInfix ? " " + token.value() + " " : token.value());
+        boolean isList = token.matches("(") && previous.matches("IN");
+        text.append(isInfix ? " " + token.value() + " " : (isList ? " " : "") + token.value());
       } else {
         boolean isCall = index + 1 < tokens.size() && tokens.get(index + 1).matches("(");
         text.append(followsOperand && !followsIntroducer ? " " : "");
-        boolean isIntervalUnit = index >= 2 && tokens.get(index - 2).matches("INTERVAL");
+        boolean isKeyword = token.kind() == Token.Kind.WORD && (isInType || token.matches("END") || previous.matches("COLLATE") || (token.matches("NULL") && (previous.matches("IS") || previous.matches("NOT")))
+            || (index >= 2 && tokens.get(index - 2).matches("INTERVAL")));
         text.append(
-            isIntervalUnit
+            isKeyword
                 ? token.value().toLowerCase(Locale.ROOT)
                 : formatOperand(token, isCall, followsIntroducer));
       }

@@ -1,0 +1,255 @@
+package io.schemalog.binlog.translate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.binlog.event.EventReader;
+import io.schemalog.binlog.event.EventTypes;
+import io.schemalog.binlog.event.GtidEvent;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.schema.FirstDefinitions;
+import io.schemalog.binlog.snapshot.MysqlSnapshot;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.SourceState;
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.change.RowImages;
+import io.schemalog.protocol.change.SourceRecord;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The database {@code orders} of a real server, with the history and the mirror of its rows that a
+ * translator gives for the server's binary log file.
+ */
+final class FollowedDatabase implements AutoCloseable {
+  private static final int MAGIC_LENGTH = 4;
+  private static final int CHECKSUM_LENGTH = 4;
+
+  final LocalMysql mysql;
+  final List<SourceRecord> records = new ArrayList<>();
+  final Map<String, List<byte[]>> mirror = new HashMap<>();
+  final List<String> unloggedCauses = new ArrayList<>();
+  SchemaHistory history;
+  SourceState state;
+  MysqlSession session;
+
+  private final Path directory;
+  private BinlogTranslator translator;
+  private GtidSet resumeSet;
+  private long fileOffset;
+  private boolean isSkipping;
+
+  FollowedDatabase(LocalMysql mysql, Path directory) {
+    this.mysql = mysql;
+    this.directory = directory;
+    try {
+      reset();
+    } catch (Exception failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  /** Empties the server and its binary log, and attaches to the empty database. */
+  void reset() throws Exception {
+    close();
+    session = new MysqlSession(mysql);
+    for (String sql :
+        List.of(
+            "SET foreign_key_checks = 0", "DROP DATABASE IF EXISTS orders", "DROP DATABASE IF EXISTS other",
+            "CREATE DATABASE orders CHARSET utf8mb4", "CREATE DATABASE other", "RESET BINARY LOGS AND GTIDS", "USE orders",
+            "SET sql_mode = DEFAULT, foreign_key_checks = 1")) {
+      session.execute(sql);
+    }
+    history = SchemaHistory.empty(0);
+    records.clear();
+    attach();
+  }
+
+  /** Starts from the current definitions and a snapshot. */
+  void attach() throws Exception {
+    FirstDefinitions first = FirstDefinitions.read(mysql, "orders", history);
+    history = history.apply(first.change(), getNextPosition());
+    state = first.state();
+    mirror.clear();
+    mirror.putAll(readSnapshot());
+    resume();
+  }
+
+  /** Replaces the translator, as a new leader does with the state from a checkpoint. */
+  void resume() throws Exception {
+    if (translator != null) {
+      translator.close();
+    }
+    ByteWriter writer = new ByteWriter();
+    state.encode(writer);
+    state = SourceState.decode(new ByteReader(writer.toByteArray()));
+    translator = new BinlogTranslator("orders", mysql, () -> history, state, directory.resolve("spool"));
+    resumeSet = state.getResumeSet();
+    fileOffset = MAGIC_LENGTH;
+  }
+
+  void execute(String... statements) throws SQLException {
+    for (String sql : statements) {
+      session.execute(sql);
+    }
+  }
+
+  /** Executes {@code statements}, and checks the history and the mirror after each. */
+  void executeAndCheck(String... statements) throws Exception {
+    for (String sql : statements) {
+      session.execute(sql);
+      check();
+    }
+  }
+
+  void check() throws Exception {
+    follow(Integer.MAX_VALUE);
+    SchemaOracle.checkHistory(mysql, history);
+    checkMirror();
+  }
+
+  void checkMirror() throws Exception {
+    follow(Integer.MAX_VALUE);
+    Map<String, List<byte[]>> tables = readSnapshot();
+    assertThat(mirror.keySet()).isEqualTo(tables.keySet());
+    tables.forEach((table, rows) ->
+        assertThat(formatRows(table, mirror.get(table))).as(table).isEqualTo(formatRows(table, rows)));
+  }
+
+  /** Applies the unread events, or their first {@code maxRecordCount} records. */
+  void follow(int maxRecordCount) throws Exception {
+    int remainingCount = maxRecordCount;
+    try (RandomAccessFile file = new RandomAccessFile(directory.resolve("data/binlog.000001").toFile(), "r")) {
+      while (fileOffset < file.length()) {
+        file.seek(fileOffset + EventTypes.LENGTH_OFFSET);
+        byte[] event = new byte[Integer.reverseBytes(file.readInt()) - CHECKSUM_LENGTH];
+        file.seek(fileOffset);
+        file.readFully(event);
+        fileOffset += event.length + CHECKSUM_LENGTH;
+        try (SourceTransaction transaction = isSkipped(event) ? null : translator.acceptEvent(event, 0, event.length)) {
+          for (SourceRecord record; transaction != null && (record = transaction.readRecord()) != null; ) {
+            applyRecord(record);
+            if (--remainingCount == 0) {
+              return;
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns the mirror's rows of {@code table} as sorted text. */
+  List<String> formatRows(String table) {
+    return formatRows(table, mirror.get(table));
+  }
+
+  Map<String, List<byte[]>> readSnapshot() throws SQLException {
+    Map<String, List<byte[]>> tables = new HashMap<>();
+    Map<String, TableDefinition> definitions = history.catalog().toSortedMap();
+    try (MysqlSnapshot snapshot = MysqlSnapshot.open(mysql, "orders", definitions)) {
+      for (String table : definitions.keySet()) {
+        tables.put(table, new ArrayList<>());
+        snapshot.scanRows(table).forEachRemaining(tables.get(table)::add);
+      }
+    }
+    return tables;
+  }
+
+  @Override
+  public void close() throws IOException, SQLException {
+    if (session != null) {
+      session.close();
+      translator.close();
+    }
+  }
+
+  List<String> formatRows(String table, List<byte[]> rows) {
+    TableDefinition definition = history.catalog().find(table);
+    return rows.stream().map(row -> Arrays.deepToString(RowCodec.decode(definition.columnTypes(), row))).sorted().toList();
+  }
+
+  /** Omits what the server would not send. */
+  private boolean isSkipped(byte[] event) {
+    EventReader body = new EventReader(event, EventTypes.HEADER_LENGTH, event.length - EventTypes.HEADER_LENGTH);
+    switch (event[EventTypes.TYPE_OFFSET]) {
+      case EventTypes.GTID -> isSkipping = resumeSet.contains(GtidEvent.parse(body).gtid());
+      case EventTypes.TAGGED_GTID -> isSkipping = resumeSet.contains(GtidEvent.parseTagged(body).gtid());
+      default -> {}
+    }
+    return isSkipping;
+  }
+
+  private void applyRecord(SourceRecord original) throws SQLException {
+    ByteWriter writer = new ByteWriter();
+    original.encode(writer);
+    SourceRecord record = SourceRecord.decode(new ByteReader(writer.toByteArray()));
+    records.add(record);
+    state = state.advance(record);
+    if (record.change() != null) {
+      applyChange(record.change());
+    }
+    for (RowBatch batch : record.batches()) {
+      assertThat(batch.versionIndex()).isEqualTo(history.findCurrent(batch.table()).index());
+      List<byte[]> rows = mirror.get(batch.table());
+      for (RowImages images : batch.decodeRows()) {
+        if (images.before() != null) {
+          rows.remove(
+              IntStream.range(0, rows.size())
+                  .filter(index -> Arrays.equals(rows.get(index), images.before()))
+                  .findFirst()
+                  .orElseThrow(() ->
+                      new AssertionError(formatRows(batch.table()) + " lacks " + formatRows(batch.table(), List.of(images.before())))));
+        }
+        if (images.after() != null) {
+          rows.add(images.after());
+        }
+      }
+    }
+  }
+
+  /** After an unlogged change, which must be the last statement, a consumer takes a snapshot. */
+  private void applyChange(SchemaChange change) throws SQLException {
+    Map<String, List<byte[]>> oldRows = new HashMap<>(mirror);
+    SchemaHistory before = history;
+    history = history.apply(change, getNextPosition());
+    for (TableChange table : change.tables()) {
+      switch (table) {
+        case TableChange.Create _ -> mirror.put(table.name(), new ArrayList<>());
+        case TableChange.Drop _ -> mirror.remove(table.name());
+        case TableChange.Alter alter -> {
+          String cause = FillValue.findUnloggedCause(alter.fillValues());
+          if (cause != null) {
+            unloggedCauses.add(table.name() + ": " + cause);
+            mirror.put(table.name(), readSnapshot().get(table.name()));
+          } else {
+            RowConverter converter =
+                RowConverter.between(before.catalog().find(alter.sourceName()), alter.definition(), alter.fillValues());
+            mirror.put(table.name(), new ArrayList<>(oldRows.get(alter.sourceName()).stream().map(converter::convert).toList()));
+          }
+        }
+      }
+    }
+  }
+
+  private LogPosition getNextPosition() {
+    return new LogPosition(0, 1, history.knownIndex() + 1);
+  }
+}

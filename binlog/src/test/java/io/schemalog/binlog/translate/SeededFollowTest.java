@@ -1,0 +1,78 @@
+package io.schemalog.binlog.translate;
+
+import io.schemalog.binlog.source.UnfollowableException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.history.SchemaHistory;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * After each of many seeded statements, the history equals {@code information_schema} and a mirror
+ * equals the tables. {@code -Dbinlog.seeds=N} and {@code -Dbinlog.firstSeed=N} select the seeds.
+ */
+@ExtendWith(MysqlExtension.class)
+final class SeededFollowTest {
+  private static final int STEP_COUNT = 100;
+
+  @Test
+  void historyAndMirrorEqualMysqlAfterEachStatement(FollowedDatabase database) throws Exception {
+    int firstSeed = Integer.getInteger("binlog.firstSeed", 0);
+    int seedCount = Integer.getInteger("binlog.seeds", 6);
+    List<String> failures = new ArrayList<>();
+    int executedCount = 0;
+    for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+      List<String> executed = new ArrayList<>();
+      try {
+        runSeed(seed, database, executed);
+      } catch (Exception | AssertionError failure) {
+        failures.add("Seed %d:\n%s\nFailure: %s\n".formatted(seed, String.join(";\n", executed), failure));
+      }
+      executedCount += executed.size();
+    }
+    System.out.printf("%d statements, %d unlogged changes%n", executedCount, database.unloggedCauses.size());
+    assertThat(String.join("\n", failures)).isEmpty();
+    assertThat(executedCount).isGreaterThan(seedCount * STEP_COUNT / 3);
+  }
+
+  private static void checkStatement(String sql, FollowedDatabase database) throws Exception {
+    try {
+      if (sql.matches("(?s)(SET|INSERT|UPDATE|DELETE) .*")) {
+        database.checkMirror();
+      } else {
+        database.check();
+      }
+    } catch (UnfollowableException stop) {
+      // CONVERT TO garbles the labels of ENUM and SET columns in MySQL itself.
+      assertThat(stop.getMessage()).contains("the bytes of the labels");
+      database.attach();
+    }
+  }
+
+  static void runSeed(int seed, FollowedDatabase database, List<String> executed) throws Exception {
+    database.reset();
+    RandomStatements statements = new RandomStatements(seed);
+    for (int step = 1; step <= STEP_COUNT; step++) {
+      String sql = statements.createStatement(database.history.catalog());
+      try {
+        database.execute(sql);
+      } catch (SQLException _) {
+        // A refused write to MyISAM can have changed rows.
+        database.follow(Integer.MAX_VALUE);
+        continue;
+      }
+      executed.add(sql);
+      checkStatement(sql, database);
+      if (step % 15 == 0) {
+        database.resume();
+      } else if (step == STEP_COUNT / 2 && seed % 2 == 0) {
+        executed.add("-- attached again");
+        database.history = SchemaHistory.empty(0);
+        database.attach();
+      }
+    }
+  }
+}
