@@ -7,6 +7,7 @@ import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.tracker.Heartbeat;
@@ -82,7 +83,13 @@ record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplie
   }
 
   @Override
-  public RowSnapshot takeRowSnapshot() {
-    return backend.openRowSnapshot();
+  public void openRowSnapshot(
+      TableFilter filter, Consumer<RowSnapshot> onOpened, Consumer<String> onFailed) {
+    backend.openRowSnapshot(filter, onOpened, onFailed);
+  }
+
+  @Override
+  public boolean hasForeignKeys() {
+    return backend.hasForeignKeys();
   }
 }

@@ -11,10 +11,11 @@ import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.follow.Tailer;
+import io.schemalog.binlog.snapshot.ReplicaSnapshot;
+import io.schemalog.binlog.snapshot.SnapshotOpener;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.monitoring.MetricRegistry;
@@ -23,12 +24,12 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.LogEntry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class MysqlBackend implements ShardBackend {
   private final AgentContext context;
   private final MysqlShard shard;
   private final Path spoolDirectory;
+  private final SnapshotOpener snapshots;
   private @Nullable Tailer tailer;
 
   // Written by the event loop, and also read by the tailer.
@@ -52,6 +54,7 @@ final class MysqlBackend implements ShardBackend {
     this.spoolDirectory =
         environment.directory().path().resolve("spool").resolve(environment.name().toString());
     this.history = context.state().getHistory();
+    this.snapshots = new SnapshotOpener(shard, captureEntry());
   }
 
   @Override
@@ -63,6 +66,7 @@ final class MysqlBackend implements ShardBackend {
   public void applyEntry(LogEntry entry, LogRecord record) {
     history = context.state().getHistory();
     applied = applied.advance(entry.index(), record);
+    snapshots.recordEntry(captureEntry());
   }
 
   @Override
@@ -112,16 +116,14 @@ final class MysqlBackend implements ShardBackend {
   }
 
   @Override
-  public StreamSource.RowSnapshot openRowSnapshot() {
-    return new StreamSource.RowSnapshot() {
-      @Override
-      public Iterator<byte[]> scanRows(TableVersion version) {
-        throw new SqlException(SqlError.NOT_SUPPORTED, MysqlSources.describeRefusal("Snapshots"));
-      }
+  public void openRowSnapshot(
+      TableFilter filter, Consumer<StreamSource.RowSnapshot> onOpened, Consumer<String> onFailed) {
+    ReplicaSnapshot.open(snapshots, filter, context.loop(), onOpened, onFailed);
+  }
 
-      @Override
-      public void close() {}
-    };
+  @Override
+  public boolean hasForeignKeys() {
+    return true;
   }
 
   @Override
@@ -142,6 +144,7 @@ final class MysqlBackend implements ShardBackend {
     return () -> {
       history = context.state().getHistory();
       applied = restored;
+      snapshots.recordEntry(captureEntry());
     };
   }
 
@@ -165,5 +168,9 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public void close() {
     setLeaderTerm(null);
+  }
+
+  private SnapshotOpener.AppliedEntry captureEntry() {
+    return new SnapshotOpener.AppliedEntry(context.state().appliedPosition(), applied, history);
   }
 }

@@ -109,6 +109,11 @@ public final class TableDefinition {
         : new TableDefinition(named, indexes, constraints, collation, comment, fingerprint);
   }
 
+  /** Returns whether a foreign key changes rows of this table without row events. */
+  public boolean hasCascadingKey() {
+    return constraints.stream().anyMatch(Constraint::cascades);
+  }
+
   public boolean hasAliases() {
     return columns.stream().anyMatch(column -> column.alias() != null);
   }

@@ -6,6 +6,8 @@ import io.schemalog.cli.stream.CheckpointFile;
 import io.schemalog.cli.stream.CommandSink;
 import io.schemalog.cli.stream.EventSink;
 import io.schemalog.cli.stream.StandardOutputSink;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.stream.ChangeEvent;
@@ -16,6 +18,7 @@ import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
+import io.schemalog.stream.UnloggedChangeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -82,6 +85,14 @@ final class StreamCommand implements Callable<Integer> {
   private boolean newNames;
 
   @Option(
+      names = "--accept-unlogged",
+      paramLabel = "GLOB",
+      split = ",",
+      description =
+          "Reads these MySQL tables although cascades or DDL change their rows without events.")
+  private List<String> unloggedTables = List.of();
+
+  @Option(
       names = "--checkpoint",
       paramLabel = "FILE",
       description = "Saves progress here. If the file exists, it wins over --from.")
@@ -123,6 +134,8 @@ final class StreamCommand implements Callable<Integer> {
       return ExitStatus.SUCCESS;
     } catch (PositionPrunedException e) {
       return reportFailure(e.getMessage(), ExitStatus.POSITION_PRUNED);
+    } catch (UnloggedChangeException e) {
+      return reportFailure(e.getMessage(), ExitStatus.FAILURE);
     } catch (StreamRefusedException e) {
       return reportFailure(e.getMessage(), ExitStatus.FOREIGN_POSITION);
     } catch (IOException | IllegalStateException e) {
@@ -140,10 +153,12 @@ final class StreamCommand implements Callable<Integer> {
     Checkpoint start = reader.getCheckpoint();
     String shardsDescription = describeShards(start);
     CheckpointFile file = checkpointFile == null ? null : new CheckpointFile(checkpointFile, start);
+    MysqlSources mysql = ClusterDirectory.open(cluster.getPath()).config().findMysql();
+    String database = mysql == null ? ClusterDirectory.DATABASE : mysql.database();
     EventSink sink =
         command != null && file != null
-            ? new CommandSink(command, file, start)
-            : new StandardOutputSink(file);
+            ? new CommandSink(command, file, start, database)
+            : new StandardOutputSink(file, database);
     CatchUpReporter reporter = new CatchUpReporter();
     int threadCount = Runtime.getRuntime().availableProcessors();
     boolean isComplete = false;
@@ -219,6 +234,7 @@ final class StreamCommand implements Callable<Integer> {
         new ReaderOptions(name)
             .untilNow(until == End.NOW)
             .snapshotDefinitions(true)
+            .acceptUnloggedChanges(unloggedTables)
             .newNames(newNames);
     switch (from) {
       case "earliest" -> options.from(StartPoint.EARLIEST);

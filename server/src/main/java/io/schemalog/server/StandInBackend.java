@@ -17,6 +17,7 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.LogEntry;
@@ -95,8 +96,9 @@ final class StandInBackend implements ShardBackend {
   }
 
   @Override
-  public StreamSource.RowSnapshot openRowSnapshot() {
-    return context.appliedRows().openSnapshot();
+  public void openRowSnapshot(
+      TableFilter filter, Consumer<StreamSource.RowSnapshot> onOpened, Consumer<String> onFailed) {
+    onOpened.accept(context.appliedRows().openSnapshot());
   }
 
   @Override

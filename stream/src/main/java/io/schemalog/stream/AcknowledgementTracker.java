@@ -3,6 +3,7 @@ package io.schemalog.stream;
 import io.schemalog.protocol.stream.LogMark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,10 @@ public final class AcknowledgementTracker {
 
   private final ConsumedState acknowledged;
   private final Deque<Mark> marks = new ArrayDeque<>();
+
+  /** A large transaction of MySQL spans batches. */
+  private final BitSet shardsInTransaction = new BitSet();
+
   private int mergeThreshold = MAX_MARK_COUNT;
   private long addedCount;
   private long acknowledgedCount;
@@ -41,6 +46,9 @@ public final class AcknowledgementTracker {
   public synchronized void add(EventBatch batch) {
     for (ChangeEvent event : batch.events()) {
       addedCount++;
+      if (event instanceof ChangeEvent.RowChanged row && row.gtid() != null) {
+        shardsInTransaction.set(batch.shard(), !row.lastInTransaction());
+      }
       if (event instanceof ChangeEvent.RowChanged row && row.lastInTransaction()) {
         addMark(row, row.timestampMillis(), List.of(), null);
       } else if (event instanceof ChangeEvent.SchemaChanged change && !change.isSnapshot()) {
@@ -49,7 +57,9 @@ public final class AcknowledgementTracker {
         addMark(change, change.timestampMillis(), changeIds, ConsumedState.findSignal(change));
       }
     }
-    marks.add(new Mark(addedCount, batch.shard(), batch.next(), batch.passedChangeIds(), null));
+    if (!shardsInTransaction.get(batch.shard())) {
+      marks.add(new Mark(addedCount, batch.shard(), batch.next(), batch.passedChangeIds(), null));
+    }
     acknowledge(acknowledgedCount);
     if (marks.size() > mergeThreshold) {
       mergeOlderMarks();

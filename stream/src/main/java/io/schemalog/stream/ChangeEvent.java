@@ -2,6 +2,7 @@ package io.schemalog.stream;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.change.Gtid;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +32,8 @@ public sealed interface ChangeEvent {
    * @param timestampMillis when the primary logged the transaction, or the snapshot was taken
    * @param before null for an insert and a snapshot row
    * @param after null for a delete
+   * @param gtid null unless the row is of a MySQL transaction. One above 1 MiB has several
+   *     positions, and can span polls.
    */
   record RowChanged(
       LogPosition position,
@@ -40,8 +43,32 @@ public sealed interface ChangeEvent {
       String table,
       Operation operation,
       @Nullable Row before,
-      @Nullable Row after)
+      @Nullable Row after,
+      @Nullable String gtid)
       implements ChangeEvent {
+
+    /** Creates an event without a GTID. */
+    public RowChanged(
+        LogPosition position,
+        long rowNumber,
+        boolean lastInTransaction,
+        long timestampMillis,
+        String table,
+        Operation operation,
+        @Nullable Row before,
+        @Nullable Row after) {
+      this(
+          position,
+          rowNumber,
+          lastInTransaction,
+          timestampMillis,
+          table,
+          operation,
+          before,
+          after,
+          null);
+    }
+
     /** Returns the after image, or the before image of a delete. */
     public Row latestImage() {
       return after != null ? after : Objects.requireNonNull(before);
@@ -85,6 +112,11 @@ public sealed interface ChangeEvent {
           rolloutId,
           tables,
           TableOperations.derive(tables, Map.of(), _ -> true));
+    }
+
+    /** Returns the GTID of a statement that MySQL executed, or null. */
+    public @Nullable String gtid() {
+      return Gtid.findInChangeId(changeId);
     }
 
     /**

@@ -112,8 +112,8 @@ public final class ChangeStreamReader implements AutoCloseable {
   }
 
   /**
-   * Returns the next events, always in whole transactions. The result is empty after {@code
-   * timeout}, or sooner if only the checkpoint has advanced.
+   * Returns the next events, in whole transactions except for MySQL's above 1 MiB. The result is
+   * empty after {@code timeout}, or sooner if only the checkpoint has advanced.
    *
    * @throws StreamRefusedException if a shard cannot continue. Its earlier events have all been
    *     returned, and every later call throws again.

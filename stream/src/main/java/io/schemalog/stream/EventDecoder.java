@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns records into events, each with the definition that its record names. Holds the definitions
@@ -46,7 +49,11 @@ final class EventDecoder {
    * Returns the function that decodes the concatenated {@code records}. It must be discarded if a
    * fingerprint is added to {@code unknown}.
    */
-  Supplier<List<ChangeEvent>> prepare(byte[] records, boolean snapshot, Set<Fingerprint> unknown) {
+  Supplier<List<ChangeEvent>> prepare(
+      byte[] records,
+      boolean snapshot,
+      Set<Fingerprint> unknown,
+      Consumer<StreamRecord.Ddl> ddlVisitor) {
     List<TableDefinition> definitions = new ArrayList<>();
     StreamRecord.forEachFingerprint(
         records,
@@ -57,13 +64,18 @@ final class EventDecoder {
           } else {
             definitions.add(definition);
           }
-        });
+        },
+        ddlVisitor);
     return () -> {
       List<ChangeEvent> events = new ArrayList<>(definitions.size());
       Iterator<TableDefinition> remaining = definitions.iterator();
       for (ByteReader reader = new ByteReader(records); reader.remaining() > 0; ) {
         switch (StreamRecord.CODEC.decode(reader)) {
-          case StreamRecord.Rows rows -> decodeRows(rows, snapshot, events, remaining);
+          case StreamRecord.Rows rows ->
+              decodeRows(rows, snapshot, null, !snapshot, events, remaining);
+          case StreamRecord.MysqlRows part ->
+              decodeRows(
+                  part.rows(), false, part.gtid(), part.laterTables().isEmpty(), events, remaining);
           case StreamRecord.Ddl ddl -> events.add(decodeDdl(ddl, remaining));
         }
       }
@@ -71,9 +83,34 @@ final class EventDecoder {
     };
   }
 
+  /**
+   * Returns the refusal of {@code ddl} for a reader that accepts unlogged changes only of the
+   * tables {@code accepted}, or null. Null means nothing if a fingerprint is added to {@code
+   * unknown}.
+   */
+  @Nullable UnloggedChangeException findRefusal(
+      StreamRecord.Ddl ddl, Predicate<String> accepted, Set<Fingerprint> unknown) {
+    for (StreamRecord.TableEffect table : ddl.tables()) {
+      if (table.after() != null && filter.matches(table.name()) && !accepted.test(table.name())) {
+        String cause = FillValue.findUnloggedCause(table.fillValues());
+        TableDefinition after = cache.get(table.after());
+        if (cause != null) {
+          return UnloggedChangeException.forStatement(table.name(), cause, ddl.position());
+        } else if (after == null) {
+          unknown.add(table.after());
+        } else if (after.hasCascadingKey()) {
+          return UnloggedChangeException.forCascade(table.name());
+        }
+      }
+    }
+    return null;
+  }
+
   private static void decodeRows(
       StreamRecord.Rows record,
       boolean snapshot,
+      @Nullable String gtid,
+      boolean endsTransaction,
       List<ChangeEvent> events,
       Iterator<TableDefinition> definitions) {
     List<StreamRecord.TableRows> tables = record.tables();
@@ -94,12 +131,13 @@ final class EventDecoder {
             new ChangeEvent.RowChanged(
                 record.position(),
                 table.firstRowNumber() + index,
-                !snapshot && tableIndex == tables.size() - 1 && index == rowCount - 1,
+                endsTransaction && tableIndex == tables.size() - 1 && index == rowCount - 1,
                 record.timestampMillis(),
                 table.rows().table(),
                 operation,
                 before == null ? null : new Row(definition, before),
-                after == null ? null : new Row(definition, after)));
+                after == null ? null : new Row(definition, after),
+                gtid));
       }
       images.requireEnd();
     }

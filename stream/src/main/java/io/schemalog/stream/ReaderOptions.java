@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class ReaderOptions {
   private @Nullable Checkpoint checkpoint;
   private @Nullable SortedSet<Integer> shards;
   private TableFilter filter = TableFilter.ALL;
+  private Predicate<String> acceptsUnlogged = _ -> false;
   private boolean newNames;
   private boolean untilNow;
   private boolean snapshotDefinitions;
@@ -88,6 +90,15 @@ public final class ReaderOptions {
     return this;
   }
 
+  /**
+   * Reads the tables that match one of {@code globs} although MySQL changes their rows without
+   * events. Otherwise that is an {@link UnloggedChangeException}.
+   */
+  public ReaderOptions acceptUnloggedChanges(List<String> globs) {
+    this.acceptsUnlogged = globs.isEmpty() ? _ -> false : new TableFilter(globs)::matches;
+    return this;
+  }
+
   /** Finishes at the end that each shard's log has when the reader first reaches its primary. */
   public ReaderOptions untilNow(boolean untilNow) {
     this.untilNow = untilNow;
@@ -120,6 +131,7 @@ public final class ReaderOptions {
   record Subscription(
       String readerName,
       TableFilter filter,
+      Predicate<String> acceptsUnlogged,
       boolean untilNow,
       boolean snapshotDefinitions,
       int windowBytes,
@@ -129,6 +141,7 @@ public final class ReaderOptions {
     return new Subscription(
         name,
         filter.withNewNames(newNames),
+        acceptsUnlogged,
         untilNow,
         snapshotDefinitions,
         Math.max(1, bufferBytes / shardCount),

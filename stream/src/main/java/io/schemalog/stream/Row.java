@@ -11,6 +11,7 @@ import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.ValueCoercion;
+import io.schemalog.catalog.value.ZeroDates;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,12 +52,26 @@ public final class Row {
         throw new IllegalArgumentException("values has no entry for column " + column.name());
       }
       try {
-        fields[ordinal] = ValueCoercion.coerce(values.get(column.name()), column);
+        fields[ordinal] = coerceValue(values.get(column.name()), column);
       } catch (SqlException e) {
         throw new IllegalArgumentException(e.getMessage(), e);
       }
     }
     return new Row(definition, RowCodec.encode(definition.columnTypes(), fields));
+  }
+
+  /**
+   * Also accepts the text that only MySQL stores: zero dates, invalid labels, any character set.
+   */
+  private static @Nullable Object coerceValue(@Nullable Object value, Column column) {
+    ColumnType type = column.type();
+    if (value instanceof String text
+        && (text.equals(ZeroDates.findValue(text, type))
+            || (type.kind() == TypeKind.ENUM && text.isEmpty())
+            || (type.family() == TypeKind.Family.STRING && type.findCollator() == null))) {
+      return text;
+    }
+    return ValueCoercion.coerce(value, column);
   }
 
   public TableDefinition definition() {

@@ -49,6 +49,7 @@ final class ShardCursor {
   private @Nullable StartLocator locator;
   private @Nullable Subscribed subscription;
   private boolean listsPassedChanges;
+  private @Nullable UnloggedChangeException refusal;
   private boolean fetching;
   private boolean advanced;
 
@@ -157,6 +158,20 @@ final class ShardCursor {
     return next instanceof StartPoint.After after && accepted.mark().contradicts(after.checksum());
   }
 
+  /** Returns why the reader cannot continue after the events that it has been given, or null. */
+  @Nullable UnloggedChangeException findRefusal() {
+    return refusal;
+  }
+
+  void onCascadingTables(List<String> tables) {
+    refusal =
+        tables.stream()
+            .filter(options.acceptsUnlogged().negate())
+            .findFirst()
+            .map(UnloggedChangeException::forCascade)
+            .orElse(null);
+  }
+
   void onSubscribed(Subscribed accepted) {
     subscription = accepted;
     LogPosition position = accepted.mark().position();
@@ -192,7 +207,7 @@ final class ShardCursor {
   }
 
   private void deliverWaiting(Connection<StreamMessage> connection) {
-    while (!fetching && !waiting.isEmpty() && !isAtEnd()) {
+    while (refusal == null && !fetching && !waiting.isEmpty() && !isAtEnd()) {
       if (waiting.element() instanceof Batch batch) {
         Set<Fingerprint> unknown = deliverBatch(batch);
         if (!unknown.isEmpty()) {
@@ -239,7 +254,16 @@ final class ShardCursor {
       records = skipBefore(notBefore, records, passedChangeIds);
     }
     Set<Fingerprint> unknown = new HashSet<>();
-    Supplier<List<ChangeEvent>> events = decoder.prepare(records, isInSnapshot(), unknown);
+    List<StreamRecord.Ddl> changes = new ArrayList<>();
+    Supplier<List<ChangeEvent>> events =
+        decoder.prepare(records, isInSnapshot(), unknown, changes::add);
+    for (StreamRecord.Ddl change : changes) {
+      UnloggedChangeException found =
+          decoder.findRefusal(change, options.acceptsUnlogged(), unknown);
+      if (found != null && unknown.isEmpty()) {
+        return deliverAndRefuse(batch, change.position().index(), found);
+      }
+    }
     if (unknown.isEmpty()) {
       advanced = true;
       window.acquire(batch.cost(), records);
@@ -251,6 +275,24 @@ final class ShardCursor {
                   mark.position(), mark.checksum(), records.length == 0 ? notBefore : null);
       deliver(events, newNext, passedChangeIds, batch.cost());
     }
+    return unknown;
+  }
+
+  /** Like {@link #deliverBatch} for the records before {@code index}, which is then refused. */
+  private Set<Fingerprint> deliverAndRefuse(
+      Batch batch, long index, UnloggedChangeException cause) {
+    List<StreamRecord> earlier = new ArrayList<>();
+    byte[] records =
+        StreamRecord.filterAll(
+            batch.records(), record -> record.position().index() < index && earlier.add(record));
+    Set<Fingerprint> unknown = Set.of();
+    if (!earlier.isEmpty()) {
+      StreamRecord last = earlier.getLast();
+      LogMark mark =
+          new LogMark(last.position(), LogMark.computePartialChecksum(last.timestampMillis()));
+      unknown = deliverBatch(new Batch(batch.previousIndex(), mark, records));
+    }
+    refusal = unknown.isEmpty() ? cause : null;
     return unknown;
   }
 

@@ -147,6 +147,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
           cursor.onSubscribed(accepted);
           group.onSubscribed(shard);
         }
+        case StreamMessage.CascadingTables tables -> cursor.onCascadingTables(tables.names());
         case Batch batch -> cursor.onBatch(batch, source);
         case CompressedBatch batch -> cursor.onBatch(batch.decompress(), source);
         case SnapshotEnd _ -> cursor.onSnapshotEnd(source);
@@ -165,7 +166,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     } catch (MalformedDataException e) {
       moveToNextServer(e.toString());
     }
-    if (!stopped && subscribed && cursor.isAtEnd()) {
+    StreamRefusedException refusal = cursor.findRefusal();
+    if (!stopped && refusal != null) {
+      onRefusal(refusal);
+    } else if (!stopped && subscribed && cursor.isAtEnd()) {
       finish(new Delivery.Finished());
     }
   }

@@ -31,6 +31,14 @@ public record TableOperation(
     fillValues = List.copyOf(fillValues);
   }
 
+  /**
+   * Returns what changed rows without events, such as {@code DROP PARTITION}, or null. After such a
+   * statement of MySQL, {@link #createRowConverter} does not give the table's rows.
+   */
+  public @Nullable String findUnloggedCause() {
+    return FillValue.findUnloggedCause(fillValues);
+  }
+
   public boolean isRename() {
     return !previousName.equals(name);
   }

@@ -11,6 +11,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.replication.LogCursor;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReadException;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -124,13 +126,18 @@ final class ScriptedServer implements StreamSource, LogReader {
   }
 
   @Override
-  public RowSnapshot takeRowSnapshot() {
+  public void openRowSnapshot(
+      TableFilter filter, Consumer<RowSnapshot> onOpened, Consumer<String> onFailed) {
+    onOpened.accept(takeRowSnapshot());
+  }
+
+  private RowSnapshot takeRowSnapshot() {
     ScriptedShard.Step step = shard.getStep(appliedIndex);
     openSnapshotCount++;
     abortsOpenSnapshots = false;
     return new RowSnapshot() {
       @Override
-      public Iterator<byte[]> scanRows(TableVersion version) {
+      public Iterator<byte[]> scanRows(String name, TableVersion version) {
         return step.keysByTable().entrySet().stream()
             .filter(
                 table -> step.history().findCurrent(table.getKey()).tableId() == version.tableId())

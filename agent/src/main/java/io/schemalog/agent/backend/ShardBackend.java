@@ -15,6 +15,7 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.LogEntry;
@@ -75,8 +76,14 @@ public interface ShardBackend {
   /** Returns whether {@link #executeChanges} may still log the change in this term. */
   boolean isChangePending(String changeId);
 
-  /** Returns the rows at the applied position. */
-  StreamSource.RowSnapshot openRowSnapshot();
+  /** See {@link StreamSource#openRowSnapshot}. */
+  void openRowSnapshot(
+      TableFilter filter, Consumer<StreamSource.RowSnapshot> onOpened, Consumer<String> onFailed);
+
+  /** Returns whether a table can have a foreign key. */
+  default boolean hasForeignKeys() {
+    return false;
+  }
 
   /** Captures the backend's part of a checkpoint at the applied position, to be written later. */
   CheckpointWriter.Content captureCheckpoint();

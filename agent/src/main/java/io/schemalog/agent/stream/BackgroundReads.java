@@ -3,6 +3,7 @@ package io.schemalog.agent.stream;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.LogReadException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -54,6 +55,19 @@ final class BackgroundReads {
     }
   }
 
+  /** Like {@link #submit}, but at once and on {@code executor}, for a task that mostly waits. */
+  <T> void submitUnpaced(
+      Executor executor, ReaderChannel channel, Supplier<T> task, Consumer<T> callback) {
+    executor.execute(() -> {
+      Runnable completion = runTask(new Read<>(channel, task, callback));
+      loop.execute(() -> {
+        if (!channel.isClosed()) {
+          completion.run();
+        }
+      });
+    });
+  }
+
   /** Returns whether reads are well below their share of the time. */
   boolean hasSpareTime() {
     return loop.nanoTime() - nextStartNanos > BURST_NANOS / 2;
@@ -99,7 +113,9 @@ final class BackgroundReads {
       return () -> read.callback().accept(result);
     } catch (RuntimeException e) {
       // A SqlException means that the store has aborted the snapshot to free memory.
-      if (!(e instanceof LogReadException || e instanceof SqlException)) {
+      if (!(e instanceof LogReadException
+          || e instanceof SqlException
+          || e instanceof UncheckedIOException)) {
         LOG.error("a stream read failed", e);
       }
       return () -> read.channel().decline(e.toString());

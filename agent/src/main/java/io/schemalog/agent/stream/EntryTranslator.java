@@ -10,6 +10,7 @@ import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.change.RowBatch;
+import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.stream.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,9 @@ final class EntryTranslator {
       ByteReader payload,
       SchemaHistory history,
       ByteWriter writer) {
+    boolean isFollowed =
+        payload.remaining() > 0 && payload.array()[payload.position()] == LogRecord.FOLLOWED_TAG;
+    // This also consumes the tag of any other record.
     if (LogRecord.Transaction.skipToBatches(payload)) {
       int batchCount = payload.readLength();
       StreamRecord.Rows.encodePrefix(position, timestampMillis, batchCount, writer);
@@ -47,11 +51,36 @@ final class EntryTranslator {
         rowNumber += batch.rowCount();
       }
       payload.requireEnd();
-    } else {
-      SavedChange change = history.findChange(position.index());
-      if (change != null) {
-        StreamRecord.CODEC.encode(translateChange(change, timestampMillis), writer);
-      }
+      return;
+    }
+    SavedChange change = history.findChange(position.index());
+    if (change != null) {
+      StreamRecord.CODEC.encode(translateChange(change, timestampMillis), writer);
+    } else if (isFollowed) {
+      translateMysqlRows(position, timestampMillis, SourceRecord.decode(payload), history, writer);
+    }
+  }
+
+  private void translateMysqlRows(
+      LogPosition position,
+      long timestampMillis,
+      SourceRecord source,
+      SchemaHistory history,
+      ByteWriter writer) {
+    List<StreamRecord.TableRows> tables = new ArrayList<>(source.batches().size());
+    long rowNumber = source.firstRowNumber();
+    for (RowBatch batch : source.batches()) {
+      RowBatch.Header header =
+          new RowBatch.Header(batch.table(), batch.versionIndex(), batch.rowCount());
+      tables.add(
+          new StreamRecord.TableRows(
+              versions.getVersion(header, position, history).fingerprint(), rowNumber, batch));
+      rowNumber += batch.rowCount();
+    }
+    if (!tables.isEmpty()) {
+      StreamRecord.Rows rows = new StreamRecord.Rows(position, timestampMillis, tables);
+      StreamRecord.CODEC.encode(
+          new StreamRecord.MysqlRows(rows, source.gtid().toString(), source.laterTables()), writer);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,10 @@ final class SnapshotScan {
     this.position = position;
     this.filter = filter;
     this.timestampMillis = timestampMillis;
+  }
+
+  @Nullable Executor findExecutor() {
+    return snapshot.findExecutor();
   }
 
   boolean isComplete() {
@@ -89,7 +94,7 @@ final class SnapshotScan {
     while (tables.hasNext()) {
       table = tables.next();
       if (filter.matches(table.getKey())) {
-        rows = snapshot.scanRows(table.getValue());
+        rows = snapshot.scanRows(table.getKey(), table.getValue());
         StreamRecord.CODEC.encode(
             StreamRecord.Ddl.createSnapshotDefinition(
                 position, timestampMillis, table.getKey(), table.getValue().fingerprint()),

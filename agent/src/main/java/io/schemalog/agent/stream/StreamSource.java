@@ -4,8 +4,11 @@ import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.stream.TableFilter;
 import java.time.Instant;
 import java.util.Iterator;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state of the hosting server that streams are served from. Called on its event loop. */
@@ -13,9 +16,19 @@ public interface StreamSource {
   /** All rows at one position. Read by one thread at a time, which is not the event loop. */
   interface RowSnapshot {
     /** Returns the rows of {@code version}, which is current in the snapshot, in its definition. */
-    Iterator<byte[]> scanRows(TableVersion version);
+    Iterator<byte[]> scanRows(String name, TableVersion version);
 
-    /** Called once, after the last read. */
+    /** Returns the position of the rows, given the applied one at which they were handed over. */
+    default LogPosition getPosition(LogPosition applied) {
+      return applied;
+    }
+
+    /** Returns the executor for reads that wait for another machine, or null if they do not. */
+    default @Nullable Executor findExecutor() {
+      return null;
+    }
+
+    /** Called once. With an executor of its own, a read may still be running. */
     void close();
   }
 
@@ -39,6 +52,15 @@ public interface StreamSource {
   /** Returns the time of the clock by which this server, as the primary, stamps entries. */
   Instant getTime();
 
-  /** Returns the rows at {@link #getAppliedPosition}, without copying them. */
-  RowSnapshot takeRowSnapshot();
+  /**
+   * Opens the rows of at least the tables that {@code filter} selects, at or after the applied
+   * position. Calls one of the callbacks on the loop, now or later.
+   */
+  void openRowSnapshot(
+      TableFilter filter, Consumer<RowSnapshot> onOpened, Consumer<String> onFailed);
+
+  /** Returns whether a table can have a foreign key. */
+  default boolean hasForeignKeys() {
+    return false;
+  }
 }

@@ -9,6 +9,7 @@ import io.schemalog.protocol.control.ReaderLag;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
+import io.schemalog.protocol.stream.StreamMessage.CascadingTables;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
 import io.schemalog.protocol.stream.StreamMessage.Foreign;
 import io.schemalog.protocol.stream.StreamMessage.LogEnd;
@@ -21,7 +22,9 @@ import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.stream.TableFilter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -95,24 +98,58 @@ final class Subscription {
 
   /** {@code acceptanceListener} is called unless the position turns out to be foreign. */
   void start(Consumer<ReaderRecord> acceptanceListener) {
-    SchemaHistory history = source.getHistory();
-    if (request.origin() == Origin.SNAPSHOT) {
-      snapshot =
-          new SnapshotScan(
-              source.takeRowSnapshot(),
-              history,
-              position,
-              request.filter(),
-              context.getTimeMillis());
+    if (request.origin() != Origin.SNAPSHOT) {
+      readStart(acceptanceListener);
+      return;
     }
+    reading = true;
+    source.openRowSnapshot(
+        request.filter(), rows -> startSnapshot(rows, acceptanceListener), channel::decline);
+  }
+
+  private void startSnapshot(
+      StreamSource.RowSnapshot rows, Consumer<ReaderRecord> acceptanceListener) {
+    if (channel.isClosed()) {
+      context.reads().runCleanup(rows::close);
+      return;
+    }
+    position = rows.getPosition(position);
+    polledIndex = position.index();
+    snapshot =
+        new SnapshotScan(
+            rows, source.getHistory(), position, request.filter(), context.getTimeMillis());
+    if (!refuseIfPruned()) {
+      readStart(acceptanceListener);
+    }
+  }
+
+  private void readStart(Consumer<ReaderRecord> acceptanceListener) {
+    record Start(Subscribed response, List<String> cascadingTables) {}
+    SchemaHistory history = source.getHistory();
     LogPosition start = position;
     LogPosition floor = source.getPruneFloor();
+    boolean hasForeignKeys = source.hasForeignKeys();
     read(
         () ->
-            new Subscribed(
-                context.readMark(start, floor),
-                request.listsPassedChanges() ? listPassedChanges(history, start) : List.of()),
-        response -> acceptOrRefuse(response, acceptanceListener));
+            new Start(
+                new Subscribed(
+                    context.readMark(start, floor),
+                    request.listsPassedChanges() ? listPassedChanges(history, start) : List.of()),
+                hasForeignKeys ? listCascadingTables(history, start) : List.of()),
+        result -> {
+          if (!result.cascadingTables().isEmpty()) {
+            channel.send(new CascadingTables(result.cascadingTables()));
+          }
+          acceptOrRefuse(result.response(), acceptanceListener);
+        });
+  }
+
+  private List<String> listCascadingTables(SchemaHistory history, LogPosition start) {
+    return history.advanceTo(start.index()).getVersionsAt(start.index()).entrySet().stream()
+        .filter(table ->
+            table.getValue().definition().hasCascadingKey() && filter().matches(table.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void acceptOrRefuse(Subscribed response, Consumer<ReaderRecord> acceptanceListener) {
@@ -191,8 +228,9 @@ final class Subscription {
   }
 
   private void closeSnapshot() {
+    context.readerMemory().release(snapshotBytes);
+    snapshotBytes = 0;
     if (snapshot != null) {
-      context.readerMemory().release(snapshotBytes);
       context.reads().runCleanup(snapshot::close);
       snapshot = null;
     }
@@ -299,16 +337,18 @@ final class Subscription {
   private <T> void read(Supplier<T> task, Consumer<T> sender) {
     reading = true;
     ticksSinceProgress = 0;
-    context
-        .reads()
-        .submit(
-            channel,
-            task,
-            result -> {
-              reading = false;
-              sender.accept(result);
-              resume();
-            });
+    Consumer<T> callback =
+        result -> {
+          reading = false;
+          sender.accept(result);
+          resume();
+        };
+    Executor executor = snapshot == null ? null : snapshot.findExecutor();
+    if (executor == null) {
+      context.reads().submit(channel, task, callback);
+    } else {
+      context.reads().submitUnpaced(executor, channel, task, callback);
+    }
   }
 
   private List<String> listPassedChanges(SchemaHistory history, LogPosition start) {

@@ -1,6 +1,5 @@
 package io.schemalog.binlog.row;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.schemalog.binlog.event.EventReader;
@@ -12,6 +11,7 @@ import io.schemalog.codec.MalformedDataException;
 import java.math.BigDecimal;
 import java.util.Base64;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Converts MySQL's binary JSON to the text that MySQL sends its clients. */
 final class BinaryJson {
@@ -88,13 +88,17 @@ final class BinaryJson {
     int length = input.readSize(width);
     EventReader keys = input.readSlice(isObject(type) ? count * (width + 2) : 0);
     for (int index = 0; index < count; index++) {
-      EventReader key = isObject(type) ? new EventReader(input.array(), start + keys.readSize(width), keys.readSize(2)) : null;
+      EventReader key =
+          isObject(type)
+              ? new EventReader(input.array(), start + keys.readSize(width), keys.readSize(2))
+              : null;
       int valueType = input.readByte();
       if (valueType >= LITERAL && valueType <= (width == 4 ? UINT32 : UINT16)) {
         visitor.visit(key, valueType, input.readSlice(width));
       } else {
         int offset = input.readSize(width);
-        visitor.visit(key, valueType, new EventReader(input.array(), start + offset, length - offset));
+        visitor.visit(
+            key, valueType, new EventReader(input.array(), start + offset, length - offset));
       }
     }
   }
@@ -112,10 +116,13 @@ final class BinaryJson {
   private static void writeContainer(int type, EventReader input, ByteWriter output) {
     output.writeByte(isObject(type) ? '{' : '[');
     int start = output.size();
-    forEachChild(type, input, (key, valueType, value) -> {
-      writeChildPrefix(output.size() == start, key, output);
-      writeValue(valueType, value, output);
-    });
+    forEachChild(
+        type,
+        input,
+        (key, valueType, value) -> {
+          writeChildPrefix(output.size() == start, key, output);
+          writeValue(valueType, value, output);
+        });
     output.writeByte(isObject(type) ? '}' : ']');
   }
 

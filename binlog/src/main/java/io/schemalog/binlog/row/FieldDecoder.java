@@ -116,7 +116,8 @@ final class FieldDecoder {
   void writePatchedJson(int oldOffset, EventReader input, ByteWriter output, ByteWriter scratch) {
     EventReader old = new EventReader(input.array(), oldOffset, input.position() - oldOffset);
     scratch.clear();
-    JsonPatch.writeText(old.readSlice(old.readSize(width)), input.readSlice(input.readSize(width)), scratch);
+    JsonPatch.writeText(
+        old.readSlice(old.readSize(width)), input.readSlice(input.readSize(width)), scratch);
     writePayload(scratch.array(), 0, scratch.size(), output);
   }
 

@@ -42,7 +42,12 @@ final class JsonPatch {
       if (children == null) {
         List<Node> read = new ArrayList<>();
         BinaryJson.forEachChild(
-            type, data, (name, childType, value) -> read.add(new Node(name == null ? null : name.readRaw(name.remaining()), childType, value)));
+            type,
+            data,
+            (name, childType, value) ->
+                read.add(
+                    new Node(
+                        name == null ? null : name.readRaw(name.remaining()), childType, value)));
         children = read;
       }
       return children;
@@ -56,7 +61,8 @@ final class JsonPatch {
       output.writeByte(BinaryJson.isObject(type) ? '{' : '[');
       for (int index = 0; index < children.size(); index++) {
         byte[] name = children.get(index).key;
-        BinaryJson.writeChildPrefix(index == 0, name == null ? null : new EventReader(name, 0, name.length), output);
+        BinaryJson.writeChildPrefix(
+            index == 0, name == null ? null : new EventReader(name, 0, name.length), output);
         children.get(index).writeText(output);
       }
       output.writeByte(BinaryJson.isObject(type) ? '}' : ']');
@@ -71,7 +77,8 @@ final class JsonPatch {
     while (operations.remaining() > 0) {
       int operation = operations.readByte();
       String path = operations.readString(operations.readPackedSize());
-      EventReader value = operations.readSlice(operation == REMOVE ? 0 : operations.readPackedSize());
+      EventReader value =
+          operations.readSlice(operation == REMOVE ? 0 : operations.readPackedSize());
       applyOperation(root, operation, path, value);
     }
     root.writeText(output);
@@ -84,7 +91,8 @@ final class JsonPatch {
       byte[] key = readKey(step);
       List<Node> children = parent.getChildren(key != null);
       int index = key == null ? findElement(step, children.size()) : findMember(key, children);
-      boolean exists = index >= 0 && index < children.size() && Arrays.equals(key, children.get(index).key);
+      boolean exists =
+          index >= 0 && index < children.size() && Arrays.equals(key, children.get(index).key);
       if (step.end() < path.length() && exists) {
         parent = children.get(index);
       } else if (step.end() == path.length() && (operation == INSERT || exists)) {
@@ -92,7 +100,8 @@ final class JsonPatch {
           children.remove(index);
         }
         if (operation == INSERT || operation == REPLACE) {
-          children.add(Math.clamp(index, 0, children.size()), new Node(key, value.readByte(), value));
+          children.add(
+              Math.clamp(index, 0, children.size()), new Node(key, value.readByte(), value));
         }
         return;
       } else {
@@ -112,7 +121,10 @@ final class JsonPatch {
     int index = 0;
     for (Node member : members) {
       byte[] other = member.key;
-      if (other != null && (other.length == key.length ? Arrays.compareUnsigned(other, key) < 0 : other.length < key.length)) {
+      if (other != null
+          && (other.length == key.length
+              ? Arrays.compareUnsigned(other, key) < 0
+              : other.length < key.length)) {
         index++;
       }
     }
@@ -127,7 +139,9 @@ final class JsonPatch {
         .matcher(step.group(1))
         .replaceAll(escape ->
             Matcher.quoteReplacement(
-                escape.group(1) == null ? escape.group().translateEscapes() : Character.toString(Integer.parseInt(escape.group(1), 16))))
+                escape.group(1) == null
+                    ? escape.group().translateEscapes()
+                    : Character.toString(Integer.parseInt(escape.group(1), 16))))
         .getBytes(UTF_8);
   }
 }

@@ -84,7 +84,12 @@ public final class TableDecoder {
         writeImage(firstFields, NO_PATCHES, body, output, buffers);
       }
       if (hasAfter) {
-        writeImage(afterFields, eventType == EventTypes.PARTIAL_UPDATE_ROWS ? readPatchBitmap(body) : NO_PATCHES, body, output, buffers);
+        writeImage(
+            afterFields,
+            eventType == EventTypes.PARTIAL_UPDATE_ROWS ? readPatchBitmap(body) : NO_PATCHES,
+            body,
+            output,
+            buffers);
       }
     }
     return rowCount;
@@ -110,18 +115,30 @@ public final class TableDecoder {
 
   /** Returns the offset of a bitmap that says which of the JSON columns have partial updates. */
   private int readPatchBitmap(EventReader body) {
-    int jsonCount = (int) Arrays.stream(fields, 0, visibleCount).filter(FieldDecoder::isJson).count();
-    return (body.readPackedLong() & 1) == 0 ? NO_PATCHES : body.skip(Math.ceilDiv(jsonCount, Byte.SIZE));
+    int jsonCount =
+        (int) Arrays.stream(fields, 0, visibleCount).filter(FieldDecoder::isJson).count();
+    return (body.readPackedLong() & 1) == 0
+        ? NO_PATCHES
+        : body.skip(Math.ceilDiv(jsonCount, Byte.SIZE));
   }
 
-  private void writeImage(FieldDecoder[] present, int patchBitmap, EventReader body, ByteWriter output, Buffers buffers) {
+  private void writeImage(
+      FieldDecoder[] present,
+      int patchBitmap,
+      EventReader body,
+      ByteWriter output,
+      Buffers buffers) {
     ByteWriter image = buffers.image;
     image.clear();
     int nullBitmap = body.skip(Math.ceilDiv(present.length, Byte.SIZE));
     int length = 0;
     int jsonIndex = 0;
     for (int index = 0; index < present.length; index++) {
-      boolean isPatch = patchBitmap != NO_PATCHES && index < visibleCount && present[index].isJson() && isSet(body.array(), patchBitmap, jsonIndex++);
+      boolean isPatch =
+          patchBitmap != NO_PATCHES
+              && index < visibleCount
+              && present[index].isJson()
+              && isSet(body.array(), patchBitmap, jsonIndex++);
       if (isSet(body.array(), nullBitmap, index)) {
         RowCodec.writeNull(image);
       } else if (isPatch) {

@@ -29,6 +29,7 @@ public final class LoggedStatement {
   // Bits of sql_mode.
   private static final long REAL_AS_FLOAT = 1;
   private static final long ANSI_QUOTES = 1 << 2;
+  private static final long ANSI = 1 << 18;
   private static final long NO_BACKSLASH_ESCAPES = 1 << 20;
   private static final long STRICT_MODES = 3 << 21;
 
@@ -74,7 +75,9 @@ public final class LoggedStatement {
                 (mode & ANSI_QUOTES) != 0,
                 !isGenerated && (mode & NO_BACKSLASH_ESCAPES) != 0,
                 (mode & REAL_AS_FLOAT) != 0,
-                isGenerated ? "utf8mb4" : server.getCollation(event.connectionCollation()).charset()),
+                isGenerated
+                    ? "utf8mb4"
+                    : server.getCollation(event.connectionCollation()).charset()),
             (mode & STRICT_MODES) != 0,
             event.hasExplicitTimestampDefaults(),
             server.getCollation(event.utf8mb4Collation()),
@@ -123,6 +126,9 @@ public final class LoggedStatement {
                 ? "it failed with error " + event.errorCode() + " after taking effect in part"
                 : "it has bytes that are invalid in its character set");
       }
+      if ((event.sqlMode() & ANSI) != 0 && isGenerated(sql)) {
+        throw createUnreadable("with sql_mode=ANSI, MySQL logs it without its table options");
+      }
       try {
         changes = ddl.resolve(sql, history);
       } catch (SqlException failure) {
@@ -157,7 +163,9 @@ public final class LoggedStatement {
   private static boolean isGenerated(String text) {
     return text.startsWith("CREATE TABLE ")
         && (text.endsWith(" START TRANSACTION")
-            || text.replace('"', '`').contains("(\n  `my_row_id` bigint unsigned NOT NULL AUTO_INCREMENT /*!80023 INVISIBLE */"));
+            || text.replace('"', '`')
+                .contains(
+                    "(\n  `my_row_id` bigint unsigned NOT NULL AUTO_INCREMENT /*!80023 INVISIBLE */"));
   }
 
   private Subject readSubject() {

@@ -40,7 +40,8 @@ record SessionServer(ServerFacts server, String database, String gtid, @Nullable
 
   @Override
   public String storeText(String text, String charset) {
-    return server.query(session -> session.queryValue("SELECT CONVERT(? USING " + charset + ")", text));
+    return server.query(
+        session -> session.queryValue("SELECT CONVERT(? USING " + charset + ")", text));
   }
 
   @Override

@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NoSuchElementException;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +34,33 @@ public final class MysqlSnapshot implements AutoCloseable {
   /** Tables without transactions are copied to memory under the lock, up to this much in all. */
   private static final long MAX_COPIED_BYTES = 32 << 20;
 
+  /** Tables are locked against DDL in groups of this many, while their rows are read. */
+  private static final int GROUP_SIZE = 50;
+
+  /** Checks that tables which are locked against DDL still have the expected definitions. */
+  @FunctionalInterface
+  public interface DefinitionCheck {
+    /** {@code executed} includes all DDL that the server has executed on {@code tables}. */
+    void checkTables(List<String> tables, GtidSet executed) throws SQLException;
+  }
+
   private final MysqlSession session;
+  private final DefinitionCheck check;
+  private List<String> lockedTables = List.of();
   private final String database;
-  private final Map<String, TableDefinition> tables;
+  private final NavigableMap<String, TableDefinition> tables;
   private final Map<String, List<byte[]>> copiedRows = new HashMap<>();
   private GtidSet executed = GtidSet.EMPTY;
 
   private MysqlSnapshot(
-      MysqlSession session, String database, Map<String, TableDefinition> tables) {
+      MysqlSession session,
+      String database,
+      Map<String, TableDefinition> tables,
+      DefinitionCheck check) {
     this.session = session;
+    this.check = check;
     this.database = database;
-    this.tables = Map.copyOf(tables);
+    this.tables = new TreeMap<>(tables);
   }
 
   /**
@@ -53,9 +71,13 @@ public final class MysqlSnapshot implements AutoCloseable {
    *     #executed}
    */
   public static MysqlSnapshot open(
-      MysqlConnector connector, String database, Map<String, TableDefinition> tables)
+      MysqlConnector connector,
+      String database,
+      Map<String, TableDefinition> tables,
+      DefinitionCheck check)
       throws SQLException {
-    MysqlSnapshot snapshot = new MysqlSnapshot(new MysqlSession(connector), database, tables);
+    MysqlSnapshot snapshot =
+        new MysqlSnapshot(new MysqlSession(connector), database, tables, check);
     try (MysqlSession lockSession = new MysqlSession(connector)) {
       snapshot.startTransaction(lockSession);
       return snapshot;
@@ -71,10 +93,17 @@ public final class MysqlSnapshot implements AutoCloseable {
   }
 
   /**
-   * Returns the rows of one of the tables, in the row codec. The previous table's must have been
-   * read. Failures are {@link UncheckedIOException}s; MySQL refuses a table that DDL has rebuilt.
+   * Returns the rows of one of the tables, in the row codec. Tables are read whole, in name order.
+   * Failures are {@link UncheckedIOException}s; MySQL refuses a table that DDL has rebuilt.
    */
   public Iterator<byte[]> scanRows(String table) {
+    if (!lockedTables.contains(table)) {
+      try {
+        lockTables(tables.tailMap(table).keySet().stream().limit(GROUP_SIZE).toList());
+      } catch (SQLException failure) {
+        throw wrapFailure(table, failure);
+      }
+    }
     List<byte[]> copied = copiedRows.remove(table);
     return copied != null ? copied.iterator() : new RowIterator(session, table);
   }
@@ -108,6 +137,7 @@ public final class MysqlSnapshot implements AutoCloseable {
               .collect(joining(",", "LOCK TABLES ", "")));
     }
     session.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
+    session.execute("SAVEPOINT unlocked");
     executed = lockSession.queryExecutedSet();
     long copiedBytes = 0;
     for (String table : untransactional) {
@@ -125,6 +155,22 @@ public final class MysqlSnapshot implements AutoCloseable {
       copiedRows.put(table, rows);
     }
     lockSession.execute("UNLOCK TABLES");
+  }
+
+  /** Releases the metadata locks of the tables that have been read, and takes those of others. */
+  private void lockTables(List<String> group) throws SQLException {
+    session.execute("ROLLBACK TO SAVEPOINT unlocked");
+    session.execute(
+        group.stream()
+            .map(table -> "(SELECT 1 FROM " + qualify(table) + " LIMIT 0)")
+            .collect(joining(" UNION ALL ")));
+    check.checkTables(group, session.queryExecutedSet());
+    lockedTables = group;
+  }
+
+  private static UncheckedIOException wrapFailure(String table, SQLException failure) {
+    return new UncheckedIOException(
+        new IOException("cannot read table `" + table + "`: " + failure.getMessage(), failure));
   }
 
   private String qualify(String table) {
@@ -149,7 +195,7 @@ public final class MysqlSnapshot implements AutoCloseable {
             statement.executeQuery(
                 "SELECT " + encoder.formatSelectList() + " FROM " + qualify(table));
       } catch (SQLException failure) {
-        throw wrapFailure(failure);
+        throw wrapFailure(table, failure);
       }
       advance();
     }
@@ -176,13 +222,8 @@ public final class MysqlSnapshot implements AutoCloseable {
           result.close();
         }
       } catch (SQLException failure) {
-        throw wrapFailure(failure);
+        throw wrapFailure(table, failure);
       }
-    }
-
-    private UncheckedIOException wrapFailure(SQLException failure) {
-      return new UncheckedIOException(
-          new IOException("cannot read table `" + table + "`: " + failure.getMessage(), failure));
     }
   }
 }

@@ -27,12 +27,14 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
 
   /** Returns a connector whose connections fail if the server is silent for {@code timeout}. */
   public MysqlConnector getConnector(int server, Duration timeout) {
-    return () -> readLogin().createConnector(getAddress(server), timeout).connect();
+    return () -> {
+      directory.reloadConfig();
+      return readLogin().createConnector(getAddress(server), timeout).connect();
+    };
   }
 
   private MysqlSources getSources() {
-    return requireNonNull(
-        directory.reloadConfig().findMysql(), "cluster.yaml has no mysql section");
+    return requireNonNull(directory.config().findMysql(), "cluster.yaml has no mysql section");
   }
 
   private MysqlLogin readLogin() throws SQLException {

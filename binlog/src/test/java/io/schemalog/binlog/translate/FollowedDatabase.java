@@ -73,8 +73,13 @@ final class FollowedDatabase implements AutoCloseable {
     session = new MysqlSession(mysql);
     for (String sql :
         List.of(
-            "SET foreign_key_checks = 0", "DROP DATABASE IF EXISTS orders", "DROP DATABASE IF EXISTS other",
-            "CREATE DATABASE orders CHARSET utf8mb4", "CREATE DATABASE other", "RESET BINARY LOGS AND GTIDS", "USE orders",
+            "SET foreign_key_checks = 0",
+            "DROP DATABASE IF EXISTS orders",
+            "DROP DATABASE IF EXISTS other",
+            "CREATE DATABASE orders CHARSET utf8mb4",
+            "CREATE DATABASE other",
+            "RESET BINARY LOGS AND GTIDS",
+            "USE orders",
             "SET sql_mode = DEFAULT, foreign_key_checks = 1")) {
       session.execute(sql);
     }
@@ -101,7 +106,8 @@ final class FollowedDatabase implements AutoCloseable {
     ByteWriter writer = new ByteWriter();
     state.encode(writer);
     state = SourceState.decode(new ByteReader(writer.toByteArray()));
-    translator = new BinlogTranslator("orders", mysql, () -> history, state, directory.resolve("spool"));
+    translator =
+        new BinlogTranslator("orders", mysql, () -> history, state, directory.resolve("spool"));
     resumeSet = state.getResumeSet();
     fileOffset = MAGIC_LENGTH;
   }
@@ -131,21 +137,26 @@ final class FollowedDatabase implements AutoCloseable {
     Map<String, List<byte[]>> tables = readSnapshot();
     assertThat(mirror.keySet()).isEqualTo(tables.keySet());
     tables.forEach((table, rows) ->
-        assertThat(formatRows(table, mirror.get(table))).as(table).isEqualTo(formatRows(table, rows)));
+        assertThat(formatRows(table, mirror.get(table)))
+            .as(table)
+            .isEqualTo(formatRows(table, rows)));
   }
 
   /** Applies the unread events, or their first {@code maxRecordCount} records. */
   void follow(int maxRecordCount) throws Exception {
     int remainingCount = maxRecordCount;
-    try (RandomAccessFile file = new RandomAccessFile(directory.resolve("data/binlog.000001").toFile(), "r")) {
+    try (RandomAccessFile file =
+        new RandomAccessFile(directory.resolve("data/binlog.000001").toFile(), "r")) {
       while (fileOffset < file.length()) {
         file.seek(fileOffset + EventTypes.LENGTH_OFFSET);
         byte[] event = new byte[Integer.reverseBytes(file.readInt()) - CHECKSUM_LENGTH];
         file.seek(fileOffset);
         file.readFully(event);
         fileOffset += event.length + CHECKSUM_LENGTH;
-        try (SourceTransaction transaction = isSkipped(event) ? null : translator.acceptEvent(event, 0, event.length)) {
-          for (SourceRecord record; transaction != null && (record = transaction.readRecord()) != null; ) {
+        try (SourceTransaction transaction =
+            isSkipped(event) ? null : translator.acceptEvent(event, 0, event.length)) {
+          for (SourceRecord record;
+              transaction != null && (record = transaction.readRecord()) != null; ) {
             applyRecord(record);
             if (--remainingCount == 0) {
               return;
@@ -164,7 +175,7 @@ final class FollowedDatabase implements AutoCloseable {
   Map<String, List<byte[]>> readSnapshot() throws SQLException {
     Map<String, List<byte[]>> tables = new HashMap<>();
     Map<String, TableDefinition> definitions = history.catalog().toSortedMap();
-    try (MysqlSnapshot snapshot = MysqlSnapshot.open(mysql, "orders", definitions)) {
+    try (MysqlSnapshot snapshot = MysqlSnapshot.open(mysql, "orders", definitions, (_, _) -> {})) {
       for (String table : definitions.keySet()) {
         tables.put(table, new ArrayList<>());
         snapshot.scanRows(table).forEachRemaining(tables.get(table)::add);
@@ -183,15 +194,20 @@ final class FollowedDatabase implements AutoCloseable {
 
   List<String> formatRows(String table, List<byte[]> rows) {
     TableDefinition definition = history.catalog().find(table);
-    return rows.stream().map(row -> Arrays.deepToString(RowCodec.decode(definition.columnTypes(), row))).sorted().toList();
+    return rows.stream()
+        .map(row -> Arrays.deepToString(RowCodec.decode(definition.columnTypes(), row)))
+        .sorted()
+        .toList();
   }
 
   /** Omits what the server would not send. */
   private boolean isSkipped(byte[] event) {
-    EventReader body = new EventReader(event, EventTypes.HEADER_LENGTH, event.length - EventTypes.HEADER_LENGTH);
+    EventReader body =
+        new EventReader(event, EventTypes.HEADER_LENGTH, event.length - EventTypes.HEADER_LENGTH);
     switch (event[EventTypes.TYPE_OFFSET]) {
       case EventTypes.GTID -> isSkipping = resumeSet.contains(GtidEvent.parse(body).gtid());
-      case EventTypes.TAGGED_GTID -> isSkipping = resumeSet.contains(GtidEvent.parseTagged(body).gtid());
+      case EventTypes.TAGGED_GTID ->
+          isSkipping = resumeSet.contains(GtidEvent.parseTagged(body).gtid());
       default -> {}
     }
     return isSkipping;
@@ -216,7 +232,10 @@ final class FollowedDatabase implements AutoCloseable {
                   .filter(index -> Arrays.equals(rows.get(index), images.before()))
                   .findFirst()
                   .orElseThrow(() ->
-                      new AssertionError(formatRows(batch.table()) + " lacks " + formatRows(batch.table(), List.of(images.before())))));
+                      new AssertionError(
+                          formatRows(batch.table())
+                              + " lacks "
+                              + formatRows(batch.table(), List.of(images.before())))));
         }
         if (images.after() != null) {
           rows.add(images.after());
@@ -241,8 +260,14 @@ final class FollowedDatabase implements AutoCloseable {
             mirror.put(table.name(), readSnapshot().get(table.name()));
           } else {
             RowConverter converter =
-                RowConverter.between(before.catalog().find(alter.sourceName()), alter.definition(), alter.fillValues());
-            mirror.put(table.name(), new ArrayList<>(oldRows.get(alter.sourceName()).stream().map(converter::convert).toList()));
+                RowConverter.between(
+                    before.catalog().find(alter.sourceName()),
+                    alter.definition(),
+                    alter.fillValues());
+            mirror.put(
+                table.name(),
+                new ArrayList<>(
+                    oldRows.get(alter.sourceName()).stream().map(converter::convert).toList()));
           }
         }
       }

@@ -36,7 +36,8 @@ final class MysqlExtension implements ExecutionCondition, ParameterResolver {
   @Override
   public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
     boolean isInstalled =
-        Stream.of(System.getenv("PATH").split(":")).anyMatch(directory -> Files.isExecutable(Path.of(directory, "mysqld")));
+        Stream.of(System.getenv("PATH").split(":"))
+            .anyMatch(directory -> Files.isExecutable(Path.of(directory, "mysqld")));
     return isInstalled || Boolean.getBoolean("schemalog.requireTools")
         ? enabled("mysqld is installed or required")
         : disabled("mysqld is not on PATH");
@@ -50,8 +51,12 @@ final class MysqlExtension implements ExecutionCondition, ParameterResolver {
   @Override
   public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
     Server server =
-        context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(Server.class, _ -> startServer(), Server.class);
-    FollowedDatabase database = new FollowedDatabase(server.mysql(), server.directory().resolve("server"));
+        context
+            .getRoot()
+            .getStore(ExtensionContext.Namespace.GLOBAL)
+            .computeIfAbsent(Server.class, _ -> startServer(), Server.class);
+    FollowedDatabase database =
+        new FollowedDatabase(server.mysql(), server.directory().resolve("server"));
     context.getStore(ExtensionContext.Namespace.GLOBAL).put(database, database);
     return database;
   }
@@ -61,7 +66,11 @@ final class MysqlExtension implements ExecutionCondition, ParameterResolver {
       Path directory = Files.createTempDirectory("schemalog-binlog");
       LocalMysql mysql =
           LocalMysql.start(
-              directory.resolve("server"), FreePorts.reservePorts(1), "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0", "--innodb-file-per-table=ON");
+              directory.resolve("server"),
+              FreePorts.reservePorts(1),
+              "--sync-binlog=0",
+              "--innodb-flush-log-at-trx-commit=0",
+              "--innodb-file-per-table=ON");
       return new Server(mysql, directory);
     } catch (IOException | InterruptedException failure) {
       throw new IllegalStateException(failure);

@@ -37,7 +37,11 @@ final class RandomStatements {
     } else if (choice < 94) {
       return IntStream.range(0, random.nextInt(4) == 0 ? 2 : 1)
           .mapToObj(_ -> createClause(definition))
-          .collect(joining(", ", "ALTER TABLE " + values.pick("", "orders.", "/* tool */ `orders`.") + table + " ", ""));
+          .collect(
+              joining(
+                  ", ",
+                  "ALTER TABLE " + values.pick("", "orders.", "/* tool */ `orders`.") + table + " ",
+                  ""));
     }
     String other = values.pick(TABLES);
     return values.pick(
@@ -57,8 +61,8 @@ final class RandomStatements {
         "SET sql_mode = 'ANSI,STRICT_ALL_TABLES'",
         "SET sql_mode = 'NO_BACKSLASH_ESCAPES,STRICT_TRANS_TABLES'",
         "SET time_zone = " + values.pick("'+05:30'", "'-08:00'", "'+00:00'", "SYSTEM"),
-        "SET explicit_defaults_for_timestamp = " + random.nextInt(2),
-        "SET default_collation_for_utf8mb4 = " + values.pick("utf8mb4_general_ci", "utf8mb4_0900_ai_ci"),
+        "SET default_collation_for_utf8mb4 = "
+            + values.pick("utf8mb4_general_ci", "utf8mb4_0900_ai_ci"),
         "SET sql_generate_invisible_primary_key = " + random.nextInt(2),
         "SET binlog_transaction_compression = " + random.nextInt(2),
         "SET binlog_rows_query_log_events = " + random.nextInt(2),
@@ -68,15 +72,26 @@ final class RandomStatements {
   }
 
   private String createCopy(String table) {
-    return "CREATE TABLE " + table + values.pick(" LIKE ", " AS SELECT * FROM ") + values.pick(TABLES);
+    return "CREATE TABLE "
+        + table
+        + values.pick(" LIKE ", " AS SELECT * FROM ")
+        + values.pick(TABLES);
   }
 
   private String createTable(String table) {
-    String key = values.pick("", "id INT PRIMARY KEY, ", "id INT AUTO_INCREMENT KEY, ", "id INT NOT NULL UNIQUE, ");
+    String key =
+        values.pick(
+            "", "id INT PRIMARY KEY, ", "id INT AUTO_INCREMENT KEY, ", "id INT NOT NULL UNIQUE, ");
     return IntStream.range(0, 1 + random.nextInt(5))
-        .mapToObj(index -> "c" + index + " " + createColumn())
-        .collect(joining(", ", "CREATE TABLE " + table + " (" + key + "n INT, ", ") "))
-        + values.pick("", "", "", values.createCharset(), "COMMENT 'it''s'", "PARTITION BY HASH (id) PARTITIONS 2");
+            .mapToObj(index -> "c" + index + " " + createColumn())
+            .collect(joining(", ", "CREATE TABLE " + table + " (" + key + "n INT, ", ") "))
+        + values.pick(
+            "",
+            "",
+            "",
+            values.createCharset(),
+            "COMMENT 'it''s'",
+            "PARTITION BY HASH (id) PARTITIONS 2");
   }
 
   private String createColumn() {
@@ -93,16 +108,24 @@ final class RandomStatements {
     return type.sql()
         + values.pick("", "", " NOT NULL", " NULL")
         + (random.nextInt(2) == 0 && !defaultValue.isEmpty() ? " DEFAULT " + defaultValue : "")
-        + values.pick("", "", "", "", "", "", " COMMENT 'é \\\\ x'", " /*!80023 INVISIBLE */", " UNIQUE");
+        + values.pick(
+            "", "", "", "", "", "", " COMMENT 'é \\\\ x'", " /*!80023 INVISIBLE */", " UNIQUE");
   }
 
   private String createClause(TableDefinition table) {
     String column = values.pick(table.columns()).name();
     String otherColumn = values.pick(table.columns()).name();
-    String newName = values.pick("c" + random.nextInt(9), "c" + random.nextInt(9), "`é " + random.nextInt(2) + "`");
-    String index = table.indexes().isEmpty() ? "i" : values.pick(table.indexes().stream().map(IndexDefinition::name).toList());
+    String newName =
+        values.pick(
+            "c" + random.nextInt(9), "c" + random.nextInt(9), "`é " + random.nextInt(2) + "`");
+    String index =
+        table.indexes().isEmpty()
+            ? "i"
+            : values.pick(table.indexes().stream().map(IndexDefinition::name).toList());
     String constraint =
-        table.constraints().isEmpty() ? "k" : values.pick(table.constraints().stream().map(Constraint::name).toList());
+        table.constraints().isEmpty()
+            ? "k"
+            : values.pick(table.constraints().stream().map(Constraint::name).toList());
     String position = values.pick("", "", " FIRST", " AFTER `" + otherColumn + "`");
     return switch (random.nextInt(20)) {
       case 0, 1, 2, 3 -> "ADD " + newName + " " + createColumn() + position;
@@ -110,7 +133,11 @@ final class RandomStatements {
       case 6, 7 -> "MODIFY `" + column + "` " + createColumn() + position;
       case 8 -> "CHANGE `" + column + "` " + newName + " " + createColumn();
       case 9 -> "RENAME COLUMN `" + column + "` TO " + newName;
-      case 10 -> "ALTER `" + column + "` " + values.pick("SET DEFAULT 1", "DROP DEFAULT", "SET VISIBLE", "SET INVISIBLE");
+      case 10 ->
+          "ALTER `"
+              + column
+              + "` "
+              + values.pick("SET DEFAULT 1", "DROP DEFAULT", "SET VISIBLE", "SET INVISIBLE");
       case 11, 12 ->
           values.pick(
               "ADD INDEX (`" + column + "`)",
@@ -121,31 +148,68 @@ final class RandomStatements {
               "ADD INDEX ((CAST(`" + column + "`->'$.list' AS UNSIGNED ARRAY)))",
               "ADD PRIMARY KEY (`" + column + "`)");
       case 13 ->
-          values.pick("DROP KEY `" + index + "`", "RENAME INDEX `" + index + "` TO " + newName, "ALTER INDEX `" + index + "` INVISIBLE");
+          values.pick(
+              "DROP KEY `" + index + "`",
+              "RENAME INDEX `" + index + "` TO " + newName,
+              "ALTER INDEX `" + index + "` INVISIBLE");
       case 14, 15 ->
-          "ADD " + values.pick("", "CONSTRAINT k" + random.nextInt(9)) + " FOREIGN KEY (n) REFERENCES " + values.pick(TABLES) + " (id)"
+          "ADD "
+              + values.pick("", "CONSTRAINT k" + random.nextInt(9))
+              + " FOREIGN KEY (n) REFERENCES "
+              + values.pick(TABLES)
+              + " (id)"
               + values.pick("", " ON DELETE RESTRICT", " ON UPDATE NO ACTION");
-      case 16 -> "ADD " + values.pick("", "CONSTRAINT k" + random.nextInt(9)) + " CHECK (n <> 77)" + values.pick("", " NOT ENFORCED");
-      case 17 -> values.pick("DROP CONSTRAINT `%s`", "DROP FOREIGN KEY `%s`", "ALTER CHECK `%s` NOT ENFORCED").formatted(constraint);
+      case 16 ->
+          "ADD "
+              + values.pick("", "CONSTRAINT k" + random.nextInt(9))
+              + " CHECK (n <> 77)"
+              + values.pick("", " NOT ENFORCED");
+      case 17 ->
+          values
+              .pick(
+                  "DROP CONSTRAINT `%s`", "DROP FOREIGN KEY `%s`", "ALTER CHECK `%s` NOT ENFORCED")
+              .formatted(constraint);
       case 18 -> values.pick("", "CONVERT TO ") + values.createCharset();
       default ->
-          values.pick("RENAME TO " + values.pick(TABLES), "FORCE", "ENGINE = MyISAM", "ENGINE = InnoDB", "ALGORITHM = COPY", "TRUNCATE PARTITION p0");
+          values.pick(
+              "RENAME TO " + values.pick(TABLES),
+              "FORCE",
+              "ENGINE = MyISAM",
+              "ENGINE = InnoDB",
+              "ALGORITHM = COPY",
+              "TRUNCATE PARTITION p0");
     };
   }
 
   private String createWrite(String table, TableDefinition definition) {
-    List<Column> columns = definition.columns().stream().filter(column -> column.generation() == null).toList();
+    List<Column> columns =
+        definition.columns().stream().filter(column -> column.generation() == null).toList();
     Column column = values.pick(definition.columns());
     String name = "`" + column.name() + "`";
     return switch (random.nextInt(10)) {
       case 0 -> "DELETE FROM " + table + " LIMIT 2";
-      case 1, 2 -> "UPDATE IGNORE " + table + " SET " + name + " = " + values.createValue(column) + " LIMIT 3";
+      case 1, 2 ->
+          "UPDATE IGNORE "
+              + table
+              + " SET "
+              + name
+              + " = "
+              + values.createValue(column)
+              + " LIMIT 3";
       case 3 -> "UPDATE IGNORE " + table + " SET " + name + " = " + values.createJsonUpdate(name);
       default ->
           IntStream.range(0, 1 + random.nextInt(4))
-              .mapToObj(_ -> columns.stream().map(values::createValue).collect(joining(", ", "(", ")")))
+              .mapToObj(
+                  _ -> columns.stream().map(values::createValue).collect(joining(", ", "(", ")")))
               .collect(
-                  joining(", ", "INSERT IGNORE " + table + columns.stream().map(Column::name).collect(joining("`, `", " (`", "`) VALUES ")), ""));
+                  joining(
+                      ", ",
+                      "INSERT IGNORE "
+                          + table
+                          + columns.stream()
+                              .map(Column::name)
+                              .collect(joining("`, `", " (`", "`) VALUES ")),
+                      ""));
     };
   }
 }

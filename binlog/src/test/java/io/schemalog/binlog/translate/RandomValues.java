@@ -27,7 +27,8 @@ record RandomValues(Random random) {
   }
 
   String createCharset() {
-    return "CHARACTER SET " + pick(pick(CHARSETS), "latin1", "utf8mb4", "utf8mb4 COLLATE utf8mb4_bin", "utf8");
+    return "CHARACTER SET "
+        + pick(pick(CHARSETS), "latin1", "utf8mb4", "utf8mb4 COLLATE utf8mb4_bin", "utf8");
   }
 
   Type pickType() {
@@ -36,12 +37,33 @@ record RandomValues(Random random) {
     String fraction = "(" + random.nextInt(7) + ")";
     int precision = 1 + random.nextInt(65);
     return switch (random.nextInt(17)) {
-      case 0, 1 -> new Type(pick("TINYINT", "SMALLINT", "MEDIUMINT", "INT", "INT(5)", "BIGINT") + sign, "7", "'3'", "(1 + 2)");
-      case 2 -> new Type("DECIMAL(%d,%d)%s".formatted(precision, random.nextInt(Math.min(precision, 30) + 1), sign), "0", "0.5");
-      case 3 -> new Type(pick("FLOAT", "DOUBLE", "REAL", "FLOAT(7,2)", "FLOAT(30)") + sign, "1.5", "1e2");
+      case 0, 1 ->
+          new Type(
+              pick("TINYINT", "SMALLINT", "MEDIUMINT", "INT", "INT(5)", "BIGINT") + sign,
+              "7",
+              "'3'",
+              "(1 + 2)");
+      case 2 ->
+          new Type(
+              "DECIMAL(%d,%d)%s"
+                  .formatted(precision, random.nextInt(Math.min(precision, 30) + 1), sign),
+              "0",
+              "0.5");
+      case 3 ->
+          new Type(pick("FLOAT", "DOUBLE", "REAL", "FLOAT(7,2)", "FLOAT(30)") + sign, "1.5", "1e2");
       case 4 -> new Type("BIT(" + (1 + random.nextInt(64)) + ")", "b'1'", "0");
-      case 5, 6 -> new Type(pick("CHAR(9)", "CHAR(255)", "VARCHAR(30)", "VARCHAR(300)", "VARCHAR(20000)") + charset, "'a\\\\b'", "''", "\"q\"", "'é'", "12");
-      case 7 -> new Type(pick("TINYTEXT", "TEXT", "MEDIUMTEXT", "LONGTEXT") + charset, "('x')", "''", "NULL");
+      case 5, 6 ->
+          new Type(
+              pick("CHAR(9)", "CHAR(255)", "VARCHAR(30)", "VARCHAR(300)", "VARCHAR(20000)")
+                  + charset,
+              "'a\\\\b'",
+              "''",
+              "\"q\"",
+              "'é'",
+              "12");
+      case 7 ->
+          new Type(
+              pick("TINYTEXT", "TEXT", "MEDIUMTEXT", "LONGTEXT") + charset, "('x')", "''", "NULL");
       case 8 -> new Type(pick("BINARY(6)", "VARBINARY(300)"), "'ab'", "0xFF41");
       case 9 -> new Type(pick("TINYBLOB", "BLOB", "MEDIUMBLOB", "LONGBLOB"), "");
       case 10 -> new Type("DATE", "'2020-02-29'", "'0000-00-00'", "'2020-00-15'", "0");
@@ -49,8 +71,17 @@ record RandomValues(Random random) {
       case 12, 13 ->
           new Type(
               pick("DATETIME", "TIMESTAMP") + fraction,
-              "'2021-03-04 05:06:07'", "0", "CURRENT_TIMESTAMP" + fraction, "NOW" + fraction + " ON UPDATE NOW" + fraction);
-      case 14 -> new Type(pick("ENUM", "SET") + pick("('a','b','c')", "('b','é','a','it''s')", "('A','b ')") + charset, "'a'", "'b'");
+              "'2021-03-04 05:06:07'",
+              "0",
+              "CURRENT_TIMESTAMP" + fraction,
+              "NOW" + fraction + " ON UPDATE NOW" + fraction);
+      case 14 ->
+          new Type(
+              pick("ENUM", "SET")
+                  + pick("('a','b','c')", "('b','é','a','it''s')", "('A','b ')")
+                  + charset,
+              "'a'",
+              "'b'");
       case 15 -> new Type("JSON", "('{}')", "(JSON_ARRAY())");
       default -> new Type(pick("GEOMETRY", "POINT", "POINT SRID 0", "BOOL"), "");
     };
@@ -69,14 +100,31 @@ record RandomValues(Random random) {
       case DECIMAL -> digits + "." + new BigInteger(random.nextInt(100), random);
       case FLOAT, DOUBLE -> pick(digits, "0.1", "-1.2345678912e-30", "3.4e38");
       case YEAR -> pick("0", "1901", "2155", "2024");
-      case STRING -> pick("'12'", "'plain  '", "''", "'Žluťoučký € ß Ж α א 漢字 ｶﾅ 한 😀 ~'", "REPEAT('é', 280)");
+      case STRING ->
+          pick("'12'", "'plain  '", "''", "'Žluťoučký € ß Ж α א 漢字 ｶﾅ 한 😀 ~'", "REPEAT('é', 280)");
       case BYTES ->
-          column.type().labels().isEmpty() ? "x'" + createHex() + pick("", "0000", "2020") + "'" : "POINT(1.5, " + random.nextInt(9) + ")";
+          column.type().labels().isEmpty()
+              ? "x'" + createHex() + pick("", "0000", "2020") + "'"
+              : "POINT(1.5, " + random.nextInt(9) + ")";
       case DATE, DATETIME ->
           pick(
-              "'0000-00-00'", "'2020-00-15 01:02:03.5'", "'2021-02-31'", "'0001-01-01 00:00:00.000001'", "'1582-10-10'", "'1969-12-31 23:59:59.25'",
-              "'2024-02-29 12:34:56.654321'", "'2038-01-18 03:14:07'", "'9999-12-31 23:59:59.4'");
-      case TIME -> pick("'-838:59:59'", "'838:59:59'", "'-00:00:00.01'", "'-12:34:56.789012'", "'01:02:03.000004'", "0");
+              "'0000-00-00'",
+              "'2020-00-15 01:02:03.5'",
+              "'2021-02-31'",
+              "'0001-01-01 00:00:00.000001'",
+              "'1582-10-10'",
+              "'1969-12-31 23:59:59.25'",
+              "'2024-02-29 12:34:56.654321'",
+              "'2038-01-18 03:14:07'",
+              "'9999-12-31 23:59:59.4'");
+      case TIME ->
+          pick(
+              "'-838:59:59'",
+              "'838:59:59'",
+              "'-00:00:00.01'",
+              "'-12:34:56.789012'",
+              "'01:02:03.000004'",
+              "0");
       case ENUM, SET -> Integer.toString(random.nextInt(8));
       case JSON -> createJson(2);
     };
@@ -99,15 +147,15 @@ record RandomValues(Random random) {
               .formatted(pick(200, 200, 70_000), createJson(depth - 1), createJson(0));
     }
     return pick(
-            "JSON_EXTRACT('[null, true, false, -1, 40000, -3000000000, 18446744073709551615, 1.0, 1e20, 1e-7, 0.1]', '$')",
-            "JSON_QUOTE(CONCAT('é\"/😀', CHAR(1, 9, 10, 31, 92, 127 USING utf8mb4)))",
-            "CAST(-12.3400 AS JSON)",
-            "CAST(CAST(4000000000 AS UNSIGNED) AS JSON)",
-            "CAST(DATE '2020-01-02' AS JSON)",
-            "CAST(TIME '-100:02:03.4' AS JSON)",
-            "CAST(TIMESTAMP '2020-01-02 03:04:05.06' AS JSON)",
-            "CAST(x'%s' AS JSON)".formatted(createHex().repeat(12)),
-            "JSON_OBJECT()");
+        "JSON_EXTRACT('[null, true, false, -1, 40000, -3000000000, 18446744073709551615, 1.0, 1e20, 1e-7, 0.1]', '$')",
+        "JSON_QUOTE(CONCAT('é\"/😀', CHAR(1, 9, 10, 31, 92, 127 USING utf8mb4)))",
+        "CAST(-12.3400 AS JSON)",
+        "CAST(CAST(4000000000 AS UNSIGNED) AS JSON)",
+        "CAST(DATE '2020-01-02' AS JSON)",
+        "CAST(TIME '-100:02:03.4' AS JSON)",
+        "CAST(TIMESTAMP '2020-01-02 03:04:05.06' AS JSON)",
+        "CAST(x'%s' AS JSON)".formatted(createHex().repeat(12)),
+        "JSON_OBJECT()");
   }
 
   private String createHex() {

@@ -19,11 +19,15 @@ final class RealHistoriesTest {
   @ValueSource(strings = {"killbill", "sakila", "temporal"})
   void tracksEachMigrationExactly(String name, FollowedDatabase database) throws Exception {
     Path directory =
-        Path.of(System.getProperty("schemalog.schemas", System.getProperty("schemalog.home") + "/../shared/schemas"), name);
+        Path.of(
+            System.getProperty(
+                "schemalog.schemas", System.getProperty("schemalog.home") + "/../shared/schemas"),
+            name);
     assumeTrue(Files.isDirectory(directory), directory + " is absent");
 
     for (String file : Files.readAllLines(directory.resolve("files.txt"))) {
-      String script = Files.readString(directory.resolve(file)).replaceAll("\\bsakila\\b", "orders");
+      String script =
+          Files.readString(directory.resolve(file)).replaceAll("\\bsakila\\b", "orders");
       for (ScriptStatement statement : MigrationScript.parse(script).statements()) {
         database.execute(statement.sql());
         database.follow(Integer.MAX_VALUE);
@@ -31,7 +35,9 @@ final class RealHistoriesTest {
       SchemaOracle.checkHistory(database.mysql, database.history);
     }
 
-    assertThat(ColumnsTable.format(database.history.getVersionsAt(database.history.knownIndex())).lines())
+    assertThat(
+            ColumnsTable.format(database.history.getVersionsAt(database.history.knownIndex()))
+                .lines())
         .containsExactlyElementsOf(Files.readAllLines(directory.resolve("expected-columns.tsv")));
   }
 }

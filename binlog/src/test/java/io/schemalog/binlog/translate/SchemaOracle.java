@@ -64,8 +64,9 @@ final class SchemaOracle {
   private SchemaOracle() {}
 
   /**
-   * Also checks that a shard which attaches now would show no drift. That covers TIMESTAMP defaults,
-   * which {@code information_schema} has in the time zone of the last session that altered the table.
+   * Also checks that a shard which attaches now would show no drift. That covers TIMESTAMP
+   * defaults, which {@code information_schema} has in the time zone of the last session that
+   * altered the table.
    */
   static void checkHistory(MysqlConnector mysql, SchemaHistory history) throws Exception {
     List<String> expected = new ArrayList<>();
@@ -82,7 +83,10 @@ final class SchemaOracle {
       TableDefinition shown = ((TableChange.Create) change).definition();
       TableDefinition tracked = history.catalog().find(change.name());
       assertThat(TableEquivalence.areEquivalent(tracked, shown))
-          .as("tracked %s\nshown %s", CreateTableText.format(change.name(), tracked), CreateTableText.format(change.name(), shown))
+          .as(
+              "tracked %s\nshown %s",
+              CreateTableText.format(change.name(), tracked),
+              CreateTableText.format(change.name(), shown))
           .isTrue();
     }
   }
@@ -93,7 +97,9 @@ final class SchemaOracle {
       switch (constraint.kind()) {
         case ENGINE -> engine = constraint.sql().substring("ENGINE=".length());
         case FOREIGN_KEY -> lines.add(join(table, constraint.name(), constraint.sql()));
-        case CHECK -> lines.add(join(table, constraint.name(), constraint.sql().endsWith(")") ? "YES" : "NO"));
+        case CHECK ->
+            lines.add(
+                join(table, constraint.name(), constraint.sql().endsWith(")") ? "YES" : "NO"));
       }
     }
     lines.add(join(table, definition.collation().name(), definition.comment(), engine));
@@ -103,8 +109,18 @@ final class SchemaOracle {
       boolean hasSrid = column.type().kind() == TypeKind.SPATIAL && column.type().length() > 0;
       lines.add(
           join(
-              table, ++position, shown.field(), shown.type(), shown.collation(), shown.nullable(), column.type().kind() == TypeKind.TIMESTAMP && shown.defaultValue() != null ? shown.defaultValue().substring(0, 4) : shown.defaultValue(),
-              shown.extra(), shown.comment(), hasSrid ? column.type().length() - 1 : null));
+              table,
+              ++position,
+              shown.field(),
+              shown.type(),
+              shown.collation(),
+              shown.nullable(),
+              column.type().kind() == TypeKind.TIMESTAMP && shown.defaultValue() != null
+                  ? shown.defaultValue().substring(0, 4)
+                  : shown.defaultValue(),
+              shown.extra(),
+              shown.comment(),
+              hasSrid ? column.type().length() - 1 : null));
     }
     for (IndexDefinition index : definition.indexes()) {
       position = 0;
@@ -112,15 +128,24 @@ final class SchemaOracle {
         Column column = definition.findColumnById(part.columnId());
         lines.add(
             join(
-                table, index.name(), ++position, column == null ? null : column.name(),
-                part.prefixLength() == 0 ? null : part.prefixLength(), index.isUnique() ? "UNIQUE" : index.kind(),
-                part.descending() ? "DESC" : "", index.visible() ? "YES" : "NO", index.comment()));
+                table,
+                index.name(),
+                ++position,
+                column == null ? null : column.name(),
+                part.prefixLength() == 0 ? null : part.prefixLength(),
+                index.isUnique() ? "UNIQUE" : index.kind(),
+                part.descending() ? "DESC" : "",
+                index.visible() ? "YES" : "NO",
+                index.comment()));
       }
     }
   }
 
   /** {@code information_schema} is in utf8mb3, which has no supplementary characters. */
   private static String join(Object... fields) {
-    return Stream.of(fields).map(field -> Objects.toString(field, "")).collect(Collectors.joining("|")).replaceAll("[^\\x{0}-\\x{FFFF}]", "?");
+    return Stream.of(fields)
+        .map(field -> Objects.toString(field, ""))
+        .collect(Collectors.joining("|"))
+        .replaceAll("[^\\x{0}-\\x{FFFF}]", "?");
   }
 }

@@ -1,8 +1,8 @@
 package io.schemalog.binlog.translate;
 
-import io.schemalog.binlog.source.UnfollowableException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.history.SchemaHistory;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -29,11 +29,13 @@ final class SeededFollowTest {
       try {
         runSeed(seed, database, executed);
       } catch (Exception | AssertionError failure) {
-        failures.add("Seed %d:\n%s\nFailure: %s\n".formatted(seed, String.join(";\n", executed), failure));
+        failures.add(
+            "Seed %d:\n%s\nFailure: %s\n".formatted(seed, String.join(";\n", executed), failure));
       }
       executedCount += executed.size();
     }
-    System.out.printf("%d statements, %d unlogged changes%n", executedCount, database.unloggedCauses.size());
+    System.out.printf(
+        "%d statements, %d unlogged changes%n", executedCount, database.unloggedCauses.size());
     assertThat(String.join("\n", failures)).isEmpty();
     assertThat(executedCount).isGreaterThan(seedCount * STEP_COUNT / 3);
   }
@@ -46,14 +48,20 @@ final class SeededFollowTest {
         database.check();
       }
     } catch (UnfollowableException stop) {
-      // CONVERT TO garbles the labels of ENUM and SET columns in MySQL itself.
-      assertThat(stop.getMessage()).contains("the bytes of the labels");
+      // In these two cases MySQL itself garbles labels, or gives its replicas another table.
+      assertThat(stop.getMessage())
+          .containsAnyOf("the bytes of the labels", "without its table options");
+      database.execute(
+          "SET foreign_key_checks = 0",
+          "DROP TABLE IF EXISTS t0, t1, t2, t3",
+          "SET foreign_key_checks = 1");
       database.attach();
     }
   }
 
   static void runSeed(int seed, FollowedDatabase database, List<String> executed) throws Exception {
     database.reset();
+    database.execute("SET explicit_defaults_for_timestamp = " + (seed % 3 != 0));
     RandomStatements statements = new RandomStatements(seed);
     for (int step = 1; step <= STEP_COUNT; step++) {
       String sql = statements.createStatement(database.history.catalog());

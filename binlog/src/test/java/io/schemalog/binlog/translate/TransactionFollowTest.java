@@ -34,13 +34,20 @@ final class TransactionFollowTest {
 
   @Test
   void decodesEveryCharacterSetAsMysqlDoes(FollowedDatabase database) throws Exception {
-    String columns = RandomValues.CHARSETS.stream().map(name -> "`" + name + "` MEDIUMTEXT CHARSET " + name).collect(Collectors.joining(","));
+    String columns =
+        RandomValues.CHARSETS.stream()
+            .map(name -> "`" + name + "` MEDIUMTEXT CHARSET " + name)
+            .collect(Collectors.joining(","));
     String text =
         "SET @text = (WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + IF(n < 1600, 1, 397) FROM s WHERE n < 70000)"
             + " SELECT GROUP_CONCAT(CONVERT(CHAR(n USING utf32) USING utf8mb4)) FROM s WHERE n NOT BETWEEN 55296 AND 57343)";
 
-    database.execute("SET sql_mode = '', cte_max_recursion_depth = 9999, group_concat_max_len = 999999", text, "CREATE TABLE t (" + columns + ")");
-    database.executeAndCheck("INSERT t VALUES (" + "@text,".repeat(RandomValues.CHARSETS.size() - 1) + "@text)");
+    database.execute(
+        "SET sql_mode = '', cte_max_recursion_depth = 9999, group_concat_max_len = 999999",
+        text,
+        "CREATE TABLE t (" + columns + ")");
+    database.executeAndCheck(
+        "INSERT t VALUES (" + "@text,".repeat(RandomValues.CHARSETS.size() - 1) + "@text)");
 
     assertThat(database.formatRows("t").getFirst()).contains("Ж", "Ա");
   }
@@ -57,7 +64,10 @@ final class TransactionFollowTest {
     database.check();
 
     List<SourceRecord> records = database.records;
-    assertThat(records).hasSizeGreaterThan(6).filteredOn(SourceRecord::isLast).containsExactly(records.getLast());
+    assertThat(records)
+        .hasSizeGreaterThan(6)
+        .filteredOn(SourceRecord::isLast)
+        .containsExactly(records.getLast());
     assertThat(records.getFirst().laterTables()).containsExactlyInAnyOrder("a", "b");
     assertThat(records.get(records.size() - 2).laterTables()).containsExactly("b");
     assertThat(records.getLast().firstRowNumber() + records.getLast().countRows()).isEqualTo(2000);
@@ -78,8 +88,15 @@ final class TransactionFollowTest {
   @Test
   void discardsRowsAfterALoggedRollbackToSavepoint(FollowedDatabase database) throws Exception {
     database.execute(
-        "CREATE TABLE a (n INT, v TEXT)", 
-        "BEGIN", "INSERT a VALUES (0, '')", "SAVEPOINT s", "INSERT a " + NUMBERS, "CREATE TEMPORARY TABLE m (n INT)", "ROLLBACK TO s", "INSERT a VALUES (1, '')", "COMMIT");
+        "CREATE TABLE a (n INT, v TEXT)",
+        "BEGIN",
+        "INSERT a VALUES (0, '')",
+        "SAVEPOINT s",
+        "INSERT a " + NUMBERS,
+        "CREATE TEMPORARY TABLE m (n INT)",
+        "ROLLBACK TO s",
+        "INSERT a VALUES (1, '')",
+        "COMMIT");
 
     database.check();
 
@@ -91,9 +108,14 @@ final class TransactionFollowTest {
   void deliversXaRowsOnlyAtCommitAlsoAfterAResume(FollowedDatabase database) throws Exception {
     database.execute("CREATE TABLE a (n INT)");
     for (String xid : List.of("1", "2")) {
-      database.execute("XA START '" + xid + "'", "INSERT a VALUES (" + xid + ")", "XA END '" + xid + "'", "XA PREPARE '" + xid + "'");
+      database.execute(
+          "XA START '" + xid + "'",
+          "INSERT a VALUES (" + xid + ")",
+          "XA END '" + xid + "'",
+          "XA PREPARE '" + xid + "'");
     }
-    database.execute("XA START '3'", "INSERT a VALUES (3)", "XA END '3'", "XA COMMIT '3' ONE PHASE");
+    database.execute(
+        "XA START '3'", "INSERT a VALUES (3)", "XA END '3'", "XA COMMIT '3' ONE PHASE");
     database.follow(Integer.MAX_VALUE);
     assertThat(database.formatRows("a")).containsExactly("[3]");
 
@@ -121,12 +143,18 @@ final class TransactionFollowTest {
   @Test
   void readsTaggedGtids(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE a (n INT)");
-    database.execute("SET gtid_next = 'ff80aa00-0000-1111-2222-333344445555:job:300000'", "INSERT a VALUES (1)", "SET gtid_next = AUTOMATIC");
+    database.execute(
+        "SET gtid_next = 'ff80aa00-0000-1111-2222-333344445555:job:300000'",
+        "INSERT a VALUES (1)",
+        "SET gtid_next = AUTOMATIC");
     database.check();
 
     GtidSet executed = database.state.executed();
-    assertThat(executed).isEqualTo(database.session.queryExecutedSet()).isEqualTo(GtidSet.parse(executed.toString()));
-    assertThat(database.state.lastCommitMicros() / 1000).isBetween(System.currentTimeMillis() - 600_000, System.currentTimeMillis());
+    assertThat(executed)
+        .isEqualTo(database.session.queryExecutedSet())
+        .isEqualTo(GtidSet.parse(executed.toString()));
+    assertThat(database.state.lastCommitMicros() / 1000)
+        .isBetween(System.currentTimeMillis() - 600_000, System.currentTimeMillis());
   }
 
   @Test
@@ -145,8 +173,12 @@ final class TransactionFollowTest {
         "DROP TABLE _t_old",
         "INSERT t VALUES (3, 3, 3)");
 
-    assertThat(database.history.catalog().find("t").columns()).extracting(Column::id).containsExactly(1, 3, 4);
-    assertThat(database.history.catalog().find("child").constraints()).singleElement().matches(key -> key.cascades());
+    assertThat(database.history.catalog().find("t").columns())
+        .extracting(Column::id)
+        .containsExactly(1, 3, 4);
+    assertThat(database.history.catalog().find("child").constraints())
+        .singleElement()
+        .matches(key -> key.cascades());
   }
 
   @Test
@@ -157,7 +189,8 @@ final class TransactionFollowTest {
         "CREATE TABLE explicit (a INT, b INT, KEY (a), FOREIGN KEY (a) REFERENCES p (id))");
     database.attach();
 
-    database.executeAndCheck("ALTER TABLE implicit ADD KEY ab (a, b)", "ALTER TABLE explicit ADD KEY ab (a, b)");
+    database.executeAndCheck(
+        "ALTER TABLE implicit ADD KEY ab (a, b)", "ALTER TABLE explicit ADD KEY ab (a, b)");
 
     assertThat(database.history.catalog().find("implicit").indexes()).hasSize(1);
     assertThat(database.history.catalog().find("explicit").indexes()).hasSize(2);
@@ -175,16 +208,33 @@ final class TransactionFollowTest {
         "ALTER TABLE u ADD twice INT AS (n * 2)");
 
     assertThat(database.unloggedCauses)
-        .containsExactly("t: EXCHANGE PARTITION", "u: EXCHANGE PARTITION", "t: DROP PARTITION", "u: computing column twice");
+        .containsExactly(
+            "t: EXCHANGE PARTITION",
+            "u: EXCHANGE PARTITION",
+            "t: DROP PARTITION",
+            "u: computing column twice");
   }
 
   @Test
   void ignoresOtherDatabasesAndObjects(FollowedDatabase database) throws Exception {
     database.executeAndCheck(
-        "CREATE TABLE t (n INT)", "CREATE TABLE other.t LIKE t", "INSERT other.t VALUES (1)", "CREATE VIEW v AS SELECT 1", "RENAME TABLE v TO w",
-        "CREATE PROCEDURE p() DROP TABLE t", "CREATE TEMPORARY TABLE x (n INT)", "ANALYZE TABLE t", "USE other", "ALTER TABLE t ADD m INT",
-        "TRUNCATE t", "CREATE DATABASE IF NOT EXISTS orders CHARSET latin1", "CREATE TABLE orders.u (v TEXT)", "RENAME TABLE orders.t TO moved",
-        "DROP DATABASE orders", "CREATE DATABASE orders CHARSET greek", "CREATE TABLE orders.t (v TEXT)");
+        "CREATE TABLE t (n INT)",
+        "CREATE TABLE other.t LIKE t",
+        "INSERT other.t VALUES (1)",
+        "CREATE VIEW v AS SELECT 1",
+        "RENAME TABLE v TO w",
+        "CREATE PROCEDURE p() DROP TABLE t",
+        "CREATE TEMPORARY TABLE x (n INT)",
+        "ANALYZE TABLE t",
+        "USE other",
+        "ALTER TABLE t ADD m INT",
+        "TRUNCATE t",
+        "CREATE DATABASE IF NOT EXISTS orders CHARSET latin1",
+        "CREATE TABLE orders.u (v TEXT)",
+        "RENAME TABLE orders.t TO moved",
+        "DROP DATABASE orders",
+        "CREATE DATABASE orders CHARSET greek",
+        "CREATE TABLE orders.t (v TEXT)");
 
     assertThat(database.state.executed()).isEqualTo(database.session.queryExecutedSet());
   }
@@ -205,14 +255,18 @@ final class TransactionFollowTest {
           SET sql_log_bin = 0; CREATE TABLE u (x INT); SET sql_log_bin = 1; INSERT u VALUES (1) | table `u`: the history lacks it
           SET sql_log_bin = 0; ALTER TABLE t ADD c INT; SET sql_log_bin = 1; ALTER TABLE t DROP c | its DDL is unreadable
           """)
-  void stopsWithTheCauseAndTheGtid(String script, String cause, FollowedDatabase database) throws Exception {
+  void stopsWithTheCauseAndTheGtid(String script, String cause, FollowedDatabase database)
+      throws Exception {
     database.executeAndCheck("CREATE TABLE t (a INT PRIMARY KEY, b INT)", "INSERT t VALUES (1, 1)");
     database.execute(script.split(";", -1));
 
     assertThatThrownBy(() -> database.follow(Integer.MAX_VALUE))
         .isInstanceOfSatisfying(
             UnfollowableException.class,
-            failure -> assertThat(failure).hasMessageContaining(cause).hasMessageContaining(failure.getGtid().toString()));
+            failure ->
+                assertThat(failure)
+                    .hasMessageContaining(cause)
+                    .hasMessageContaining(failure.getGtid().toString()));
     assertThat(database.mirror.get("t")).hasSize(1);
 
     database.attach();

@@ -26,14 +26,15 @@ public final class CommandSink implements EventSink {
   private volatile boolean hasClosedInput;
 
   /** Starts {@code command} in a shell. {@code start} is the reader's first checkpoint. */
-  public CommandSink(String command, CheckpointFile checkpointFile, Checkpoint start)
+  public CommandSink(
+      String command, CheckpointFile checkpointFile, Checkpoint start, String database)
       throws IOException {
     process =
         new ProcessBuilder("sh", "-c", command)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     PipeCapacity.enlargeLater(process.toHandle(), 0);
-    writer = new JsonEventWriter(process.getOutputStream());
+    writer = new JsonEventWriter(process.getOutputStream(), database);
     tracker = new AcknowledgementTracker(start);
     countReader = Thread.ofPlatform().daemon().name("count-reader").start(this::readCounts);
     checkpointSaver =

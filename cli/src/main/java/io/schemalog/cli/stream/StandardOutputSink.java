@@ -28,7 +28,7 @@ public final class StandardOutputSink implements EventSink {
   private static final int SOCKET = 0xC000;
 
   private final OutputStream output = new FileOutputStream(FileDescriptor.out);
-  private final JsonEventWriter writer = new JsonEventWriter(output);
+  private final JsonEventWriter writer;
   private final boolean isRegularFile = Files.isRegularFile(PATH);
   private final @Nullable CheckpointFile checkpointFile;
   private Deadline nextSave = Deadline.after(Duration.ZERO);
@@ -36,7 +36,9 @@ public final class StandardOutputSink implements EventSink {
   /** After a failed write or sync, earlier events may be lost too, so no checkpoint follows. */
   private volatile boolean hasFailed;
 
-  public StandardOutputSink(@Nullable CheckpointFile checkpointFile) throws IOException {
+  public StandardOutputSink(@Nullable CheckpointFile checkpointFile, String database)
+      throws IOException {
+    writer = new JsonEventWriter(output, database);
     this.checkpointFile = checkpointFile;
     if (checkpointFile != null && isRegularFile && Files.isReadable(PATH)) {
       prepareFile();

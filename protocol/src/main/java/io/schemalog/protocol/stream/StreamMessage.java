@@ -39,6 +39,11 @@ public sealed interface StreamMessage {
           .add(15, ReadClock.class, (_, _) -> {}, _ -> new ReadClock())
           .add(16, Clock.class, Clock::encode, Clock::decode)
           .add(17, LogEnd.class, LogEnd::encode, LogEnd::decode)
+          .add(
+              20,
+              CascadingTables.class,
+              (message, writer) -> writer.writeStrings(message.names()),
+              reader -> new CascadingTables(reader.readStrings()))
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -281,6 +286,9 @@ public sealed interface StreamMessage {
       return new LogEnd(reader.readVarLong());
     }
   }
+
+  /** Precedes {@link Subscribed} if selected tables of MySQL have cascading foreign keys there. */
+  record CascadingTables(List<String> names) implements Response {}
 
   /** The snapshot is complete. Further batches come from the log. */
   record SnapshotEnd() implements Response {}

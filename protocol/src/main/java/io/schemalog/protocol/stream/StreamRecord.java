@@ -28,6 +28,7 @@ public sealed interface StreamRecord {
       TaggedCodec.builder(StreamRecord.class)
           .add(ROWS_TAG, Rows.class, Rows::encode, Rows::decode)
           .add(2, Ddl.class, Ddl::encode, Ddl::decode)
+          .add(3, MysqlRows.class, MysqlRows::encode, MysqlRows::decode)
           .build();
 
   LogPosition position();
@@ -66,7 +67,8 @@ public sealed interface StreamRecord {
   }
 
   /** Visits the fingerprints of the concatenated records in order, without decoding their rows. */
-  static void forEachFingerprint(byte[] bytes, Consumer<Fingerprint> visitor) {
+  static void forEachFingerprint(
+      byte[] bytes, Consumer<Fingerprint> visitor, Consumer<Ddl> ddlVisitor) {
     for (ByteReader reader = new ByteReader(bytes); reader.remaining() > 0; ) {
       if (bytes[reader.position()] == ROWS_TAG) {
         reader.skip(1);
@@ -78,7 +80,11 @@ public sealed interface StreamRecord {
           RowBatch.skip(reader);
         }
       } else {
-        CODEC.decode(reader).streamFingerprints().forEach(visitor);
+        StreamRecord record = CODEC.decode(reader);
+        record.streamFingerprints().forEach(visitor);
+        if (record instanceof Ddl ddl) {
+          ddlVisitor.accept(ddl);
+        }
       }
     }
   }
@@ -128,6 +134,46 @@ public sealed interface StreamRecord {
     private static Rows decode(ByteReader reader) {
       return new Rows(
           LogPosition.decode(reader), reader.readVarLong(), reader.readList(TableRows::decode));
+    }
+  }
+
+  /**
+   * A transaction of MySQL, or one of the consecutive parts of a large one.
+   *
+   * @param laterTables the tables that have rows in later parts
+   */
+  record MysqlRows(Rows rows, String gtid, List<String> laterTables) implements StreamRecord {
+    @Override
+    public LogPosition position() {
+      return rows.position;
+    }
+
+    @Override
+    public long timestampMillis() {
+      return rows.timestampMillis;
+    }
+
+    @Override
+    public Stream<Fingerprint> streamFingerprints() {
+      return rows.streamFingerprints();
+    }
+
+    @Override
+    public @Nullable MysqlRows select(TableFilter filter) {
+      Rows selected = rows.select(filter);
+      return selected == null
+          ? null
+          : new MysqlRows(selected, gtid, retainMatching(laterTables, filter::matches));
+    }
+
+    private void encode(ByteWriter writer) {
+      rows.encode(writer);
+      writer.writeString(gtid);
+      writer.writeStrings(laterTables);
+    }
+
+    private static MysqlRows decode(ByteReader reader) {
+      return new MysqlRows(Rows.decode(reader), reader.readString(), reader.readStrings());
     }
   }
 

@@ -102,7 +102,7 @@ public final class AppliedRows {
     Map<Long, TableView> tablesById = new HashMap<>();
     return new RowSnapshot() {
       @Override
-      public Iterator<byte[]> scanRows(TableVersion version) {
+      public Iterator<byte[]> scanRows(String name, TableVersion version) {
         if (tablesById.isEmpty()) {
           tables.forEach(table ->
               tablesById.put(table.getValue().layout().version().tableId(), table.getValue()));

@@ -1,6 +1,7 @@
 package io.schemalog.sql.ddl;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -16,6 +17,7 @@ import io.schemalog.sql.ddl.syntax.TableClause.Position;
 import io.schemalog.sql.ddl.syntax.TableClause.RenameColumn;
 import io.schemalog.sql.ddl.syntax.TableClause.SetColumnVisible;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -55,6 +57,10 @@ final class ColumnListBuilder {
         moveColumn(change);
       }
     }
+    // MySQL keeps a generated primary key first.
+    if (!oldColumns.isEmpty() && isGeneratedKey(oldColumns.getFirst())) {
+      columns.sort(Comparator.comparing(column -> !isGeneratedKey(column)));
+    }
     for (RenameColumn rename : clauses.takeAll(RenameColumn.class)) {
       throw DdlErrors.createUnknownColumn(rename.oldName(), table);
     }
@@ -76,6 +82,13 @@ final class ColumnListBuilder {
   /** The columns whose definition in this statement says {@code NULL} or {@code DEFAULT NULL}. */
   Set<Integer> getExplicitlyNullableIds() {
     return explicitlyNullableIds;
+  }
+
+  private static boolean isGeneratedKey(Column column) {
+    return column.name().equals("my_row_id")
+        && column.invisible()
+        && column.autoIncrement()
+        && column.type().equals(ColumnType.BIGINT.withUnsigned(true));
   }
 
   private void carryOverColumn(Column old) {

@@ -6,6 +6,7 @@ import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.catalog.value.ValueCoercion;
@@ -89,7 +90,7 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
    * Without {@code explicit_defaults_for_timestamp}, a table's first TIMESTAMP column that is NOT
    * NULL and has no default follows the clock, and any other such column defaults to zero.
    */
-  List<Column> promoteFirstTimestamp(List<Column> columns) {
+  List<Column> promoteFirstTimestamp(List<Column> columns, TableDefinition old) {
     if (!rules.hasImplicitTimestampDefaults()) {
       return columns;
     }
@@ -102,6 +103,9 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
           || column.generation() != null
           || !column.defaultValue().equals(ColumnDefault.NONE)) {
         promoted.add(column);
+      } else if (column.equals(old.findColumnById(column.id()))) {
+        // A column that is carried over keeps its lack of a default.
+        promoted.add(isFirst ? column.withOnUpdateCurrentTimestamp() : column);
       } else if (isFirst && !column.onUpdateCurrentTimestamp()) {
         promoted.add(
             column.withDefault(ColumnDefault.CURRENT_TIMESTAMP).withOnUpdateCurrentTimestamp());

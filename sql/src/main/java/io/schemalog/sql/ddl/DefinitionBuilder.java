@@ -51,7 +51,8 @@ final class DefinitionBuilder {
     ColumnResolver columnResolver = createColumnResolver(old);
     ColumnListBuilder columnBuilder =
         new ColumnListBuilder(table, columnResolver, clauses, nextColumnId);
-    List<Column> columns = columnResolver.promoteFirstTimestamp(columnBuilder.buildColumns(old));
+    List<Column> columns =
+        columnResolver.promoteFirstTimestamp(columnBuilder.buildColumns(old), old);
     List<IndexSpec> specs = new IndexListBuilder(table, rules, clauses, old, columns).buildSpecs();
     List<IndexDefinition> indexes =
         new IndexResolver(mapColumnsByName(columns), rules).resolveIndexes(specs);

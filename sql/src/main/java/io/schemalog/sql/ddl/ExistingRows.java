@@ -134,6 +134,12 @@ final class ExistingRows {
               || to.kind() == TypeKind.TIMESTAMP
               || session.server().isUtc());
     }
+    if ((from.kind() == TypeKind.FLOAT || from.kind() == TypeKind.DOUBLE)
+        && to.family() != from.family()
+        && to.kind() != TypeKind.DOUBLE) {
+      // The digits that MySQL keeps depend on the width of the old field.
+      return false;
+    }
     // A generated column is computed again from converted values, and from its own new type.
     return TypeConversion.preservesEncoding(from, to)
         ? column.generation() == null

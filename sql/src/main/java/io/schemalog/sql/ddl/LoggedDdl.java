@@ -1,8 +1,8 @@
 package io.schemalog.sql.ddl;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
-import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableChange;
@@ -71,13 +71,15 @@ public final class LoggedDdl {
   /** Returns the definition in a result of {@code SHOW CREATE TABLE}. */
   public TableDefinition resolveShownTable(String sql) {
     CreateTable create = (CreateTable) DdlParser.parseStatement(createCursor(sql));
-    TableDefinition definition = new DefinitionBuilder(create.table().name(), create.clauses(), rules)
+    TableDefinition definition =
+        new DefinitionBuilder(create.table().name(), create.clauses(), rules)
             .buildDefinition(DefinitionBuilder.createEmptyDefinition(rules), 1);
     List<Column> columns = new ArrayList<>();
     for (TableClause clause : create.clauses()) {
       if (clause instanceof TableClause.AddColumn add) {
         Column column = definition.columns().get(columns.size());
-        boolean hasDroppedDefault = add.column().defaultValue() == null && ColumnResolver.showsNullDefault(column);
+        boolean hasDroppedDefault =
+            add.column().defaultValue() == null && ColumnResolver.showsNullDefault(column);
         columns.add(hasDroppedDefault ? column.withDefault(ColumnDefault.NONE) : column);
       }
     }

@@ -1,13 +1,13 @@
 package io.schemalog.sql.ddl;
 
-import io.schemalog.catalog.value.CharacterSets;
-import java.util.Arrays;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.catalog.value.ValueText;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,8 +99,12 @@ final class StringTypes {
       return type;
     }
     if (type.family() != TypeKind.Family.STRING) {
-      if (rules.session() != null && !keepsLabels(type, type.collation().charset(), collation.charset())) {
-        throw DdlErrors.create(SqlError.NOT_SUPPORTED, "MySQL reads the bytes of the labels of column '%s' in the new character set, which changes them", column);
+      if (rules.session() != null
+          && !keepsLabels(type, type.collation().charset(), collation.charset())) {
+        throw DdlErrors.create(
+            SqlError.NOT_SUPPORTED,
+            "MySQL reads the bytes of the labels of column '%s' in the new character set, which changes them",
+            column);
       }
       return createLabeledType(type.kind(), type.labels(), collation, column, rules);
     }

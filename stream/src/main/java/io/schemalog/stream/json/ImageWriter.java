@@ -66,6 +66,10 @@ final class ImageWriter {
   }
 
   void writeKey(Row row, RowTemplate template) {
+    if (template.keyOrdinals.length == 0) {
+      output.writeRaw(JsonText.NULL);
+      return;
+    }
     int start = output.size();
     row.open(cursor);
     for (int ordinal : template.keyOrdinals) {

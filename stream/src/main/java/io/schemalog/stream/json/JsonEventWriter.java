@@ -2,6 +2,7 @@ package io.schemalog.stream.json;
 
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.stream.ChangeEvent;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,10 +23,17 @@ public final class JsonEventWriter {
   /** Guarded by this object. */
   private final OutputStream destination;
 
+  private final String database;
   private final Map<TableDefinition, RowTemplate> templates = new ConcurrentHashMap<>();
 
   public JsonEventWriter(OutputStream destination) {
+    this(destination, ClusterDirectory.DATABASE);
+  }
+
+  /** {@code database} is the name that events give, which for MySQL is that of its database. */
+  public JsonEventWriter(OutputStream destination, String database) {
     this.destination = destination;
+    this.database = database;
   }
 
   /** Writes {@code events} and flushes. Every write to the destination ends with a whole line. */
@@ -36,7 +44,7 @@ public final class JsonEventWriter {
   /** Also runs {@code orderListener} just before the first line, so in the order of the output. */
   public void write(List<ChangeEvent> events, Runnable orderListener) throws IOException {
     ByteWriter buffer = BUFFER.get();
-    JsonLines lines = new JsonLines(buffer, templates);
+    JsonLines lines = new JsonLines(buffer, database, templates);
     Iterator<ChangeEvent> remaining = events.iterator();
     fillBuffer(buffer, lines, remaining);
     synchronized (this) {

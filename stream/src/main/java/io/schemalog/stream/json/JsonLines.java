@@ -7,7 +7,6 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.value.TextWriter;
 import io.schemalog.codec.ByteWriter;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeEvent.RowChanged;
 import io.schemalog.stream.Row;
@@ -25,14 +24,17 @@ final class JsonLines {
   private static final byte[] TRANSACTION = toBytes(",\"transaction\":{\"id\":");
   private static final byte[] LAST = toBytes(",\"last\":true}");
   private static final byte[] NOT_LAST = toBytes(",\"last\":false}");
-  private static final byte[] SOURCE =
-      toBytes(",\"source\":{\"db\":\"" + ClusterDirectory.DATABASE + "\",\"table\":");
+  private static final byte[] GTID = toBytes(",\"gtid\":");
   private static final byte[] SHARD = toBytes(",\"shard\":");
   private static final byte[] POSITION = toBytes(",\"position\":");
   private static final byte[] ROW = toBytes(",\"row\":");
   private static final byte[] END = toBytes("}}\n");
 
   private final ByteWriter output;
+  private final String database;
+  private final byte[] sourcePrefix;
+  private final ByteWriter gtidText = new ByteWriter();
+  private @Nullable String formattedGtid;
   private final Map<TableDefinition, RowTemplate> templates;
   private final ImageWriter images;
   private final ByteWriter positionText = new ByteWriter();
@@ -40,15 +42,18 @@ final class JsonLines {
       toBytes("\",\"ts_ms\":" + System.currentTimeMillis() + ",\"key\":");
 
   /** {@code templates} is a thread-safe cache. */
-  JsonLines(ByteWriter output, Map<TableDefinition, RowTemplate> templates) {
+  JsonLines(ByteWriter output, String database, Map<TableDefinition, RowTemplate> templates) {
     this.output = output;
+    this.database = database;
+    this.sourcePrefix =
+        (",\"source\":{\"db\":" + JsonText.quote(database) + ",\"table\":").getBytes(UTF_8);
     this.images = new ImageWriter(output);
     this.templates = templates;
   }
 
   void append(ChangeEvent event) {
     switch (event) {
-      case ChangeEvent.SchemaChanged change -> writeLine(SchemaEventJson.format(change));
+      case ChangeEvent.SchemaChanged change -> writeLine(SchemaEventJson.format(change, database));
       case ChangeEvent.SnapshotStarted started ->
           writeSnapshotMarker("\"started\",\"restarted\":" + started.restarted(), started);
       case ChangeEvent.SnapshotCompleted completed ->
@@ -63,7 +68,7 @@ final class JsonLines {
         "{\"snapshot\":"
             + members
             + ",\"source\":{\"db\":"
-            + JsonText.quote(ClusterDirectory.DATABASE)
+            + JsonText.quote(database)
             + ",\"shard\":"
             + event.position().shard()
             + ",\"position\":\""
@@ -99,8 +104,9 @@ final class JsonLines {
     if (event.operation() == ChangeEvent.Operation.SNAPSHOT) {
       output.writeRaw(NO_TRANSACTION);
     } else {
+      ByteWriter id = event.gtid() == null ? positionText : formatGtid(event.gtid());
       output.writeRaw(TRANSACTION);
-      output.writeRaw(positionText.array(), 0, positionText.size());
+      output.writeRaw(id.array(), 0, id.size());
       output.writeRaw(event.lastInTransaction() ? LAST : NOT_LAST);
     }
     writeSource(event, template);
@@ -124,17 +130,30 @@ final class JsonLines {
   }
 
   private void writeSource(RowChanged event, RowTemplate template) {
-    output.writeRaw(SOURCE);
+    output.writeRaw(sourcePrefix);
     JsonText.writeString(event.table(), output);
     output.writeRaw(SHARD);
     TextWriter.writeLong(event.position().shard(), output);
     output.writeRaw(POSITION);
     output.writeRaw(positionText.array(), 0, positionText.size());
+    if (event.gtid() != null) {
+      output.writeRaw(GTID);
+      output.writeRaw(gtidText.array(), 0, gtidText.size());
+    }
     output.writeRaw(ROW);
     TextWriter.writeLong(event.rowNumber(), output);
     output.writeRaw(template.fingerprintMember);
     TextWriter.writeLong(event.timestampMillis(), output);
     output.writeRaw(END);
+  }
+
+  private ByteWriter formatGtid(String gtid) {
+    if (!gtid.equals(formattedGtid)) {
+      formattedGtid = gtid;
+      gtidText.clear();
+      JsonText.writeString(gtid, gtidText);
+    }
+    return gtidText;
   }
 
   private void formatPosition(LogPosition position) {

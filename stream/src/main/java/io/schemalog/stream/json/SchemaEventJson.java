@@ -8,7 +8,6 @@ import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.stream.ChangeEvent.ChangedTable;
 import io.schemalog.stream.ChangeEvent.SchemaChanged;
 import io.schemalog.stream.TableOperation;
@@ -23,37 +22,38 @@ import org.jspecify.annotations.Nullable;
 final class SchemaEventJson {
   private SchemaEventJson() {}
 
-  static String format(SchemaChanged change) {
+  static String format(SchemaChanged change, String database) {
     return (change.isSnapshot() ? "{\"snapshot\":\"definition\"," : "{")
         + "\"ddl\":"
         + quote(change.isSnapshot() ? null : change.ddl())
         + ",\"databaseName\":"
-        + quote(ClusterDirectory.DATABASE)
+        + quote(database)
         + ",\"tableChanges\":"
-        + formatArray(change.operations().stream().map(SchemaEventJson::formatOperation))
+        + formatArray(change.operations().stream().map(table -> formatOperation(table, database)))
         + ",\"rollout\":"
         + quote(change.rolloutId())
         + ",\"changeId\":"
         + quote(change.isSnapshot() ? null : change.changeId())
         + ",\"source\":{\"db\":"
-        + quote(ClusterDirectory.DATABASE)
+        + quote(database)
         + ",\"table\":"
         + quote(change.tables().stream().map(ChangedTable::name).collect(Collectors.joining(",")))
         + ",\"shard\":"
         + change.position().shard()
         + ",\"position\":\""
         + change.position()
+        + (change.gtid() == null ? "" : "\",\"gtid\":\"" + change.gtid())
         + "\",\"ts_ms\":"
         + change.timestampMillis()
         + "}}";
   }
 
-  private static String formatOperation(TableOperation table) {
+  private static String formatOperation(TableOperation table, String database) {
     String type = table.before() == null ? "CREATE" : table.after() == null ? "DROP" : "ALTER";
     return "{\"type\":\""
         + type
         + "\",\"id\":"
-        + quote(formatId(table.name()))
+        + quote(formatId(database, table.name()))
         + ",\"name\":"
         + quote(table.name())
         + ",\"table\":"
@@ -62,12 +62,15 @@ final class SchemaEventJson {
         + formatDefinition(table.before(), _ -> "")
         + ",\"rowSource\":"
         + quote(table.keepsRows() ? table.previousName() : null)
+        + (table.findUnloggedCause() == null
+            ? ""
+            : ",\"unlogged\":" + quote(table.findUnloggedCause()))
         + (table.previouslySelected() ? "" : ",\"previouslySelected\":false")
         + "}";
   }
 
-  private static String formatId(String table) {
-    return "\"" + ClusterDirectory.DATABASE + "\".\"" + table.replace("\"", "\"\"") + "\"";
+  private static String formatId(String database, String table) {
+    return "\"" + database + "\".\"" + table.replace("\"", "\"\"") + "\"";
   }
 
   private static String formatDefinition(
@@ -116,6 +119,7 @@ final class SchemaEventJson {
         + column.autoIncrement()
         + ",\"defaultValueExpression\":"
         + formatDefault(column)
+        + (column.generation() == null ? "" : ",\"generated\":true")
         + (alias == null ? "" : ",\"alias\":" + quote(alias.name()))
         + extraMembers.apply(column)
         + "}";
@@ -148,7 +152,9 @@ final class SchemaEventJson {
             .map(FillValue::value)
             .findFirst()
             .orElse(null);
-    return ",\"fillValue\":" + JsonText.formatValue(value, column.type());
+    return value == null && table.findUnloggedCause() != null
+        ? ""
+        : ",\"fillValue\":" + JsonText.formatValue(value, column.type());
   }
 
   private static String formatArray(Stream<String> elements) {

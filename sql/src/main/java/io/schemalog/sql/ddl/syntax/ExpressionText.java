@@ -1,15 +1,15 @@
 package io.schemalog.sql.ddl.syntax;
 
-import io.schemalog.sql.parser.SqlLexer;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import io.schemalog.sql.parser.ReservedWords;
+import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Spells a default expression as {@code information_schema.columns} does: each operation in
@@ -38,7 +38,19 @@ public final class ExpressionText {
   /** Words whose operands the levels do not describe. Text that has one keeps its own brackets. */
   private static final List<String> OTHER_SYNTAX = List.of("NOT", "REGEXP", "AS", "USING", "FROM");
 
-  private static final Map<String, String> FUNCTION_SYNONYMS = Map.ofEntries(Map.entry("current_timestamp", "now"),Map.entry("localtime", "now"),Map.entry("localtimestamp", "now"),Map.entry("current_date", "curdate"),Map.entry("current_time", "curtime"),Map.entry("utc_timestamp", "utc_timestamp"),Map.entry("utc_date", "utc_date"),Map.entry("utc_time", "utc_time"),Map.entry("substring", "substr"),Map.entry("lcase", "lower"),Map.entry("ucase", "upper"));
+  private static final Map<String, String> FUNCTION_SYNONYMS =
+      Map.ofEntries(
+          Map.entry("current_timestamp", "now"),
+          Map.entry("localtime", "now"),
+          Map.entry("localtimestamp", "now"),
+          Map.entry("current_date", "curdate"),
+          Map.entry("current_time", "curtime"),
+          Map.entry("utc_timestamp", "utc_timestamp"),
+          Map.entry("utc_date", "utc_date"),
+          Map.entry("utc_time", "utc_time"),
+          Map.entry("substring", "substr"),
+          Map.entry("lcase", "lower"),
+          Map.entry("ucase", "upper"));
 
   private ExpressionText() {}
 
@@ -114,25 +126,33 @@ public final class ExpressionText {
       if (unquotes || tokens.get(index).matches("->")) {
         tokens.addAll(index + 3, tokenize(unquotes ? "))" : ")"));
         tokens.set(index, tokenize(",").getFirst());
-        tokens.addAll(index - 1, tokenize(unquotes ? "json_unquote(json_extract(" : "json_extract("));
+        tokens.addAll(
+            index - 1, tokenize(unquotes ? "json_unquote(json_extract(" : "json_extract("));
       }
     }
     return tokens;
   }
 
   private static List<Token> tokenize(String text) {
-    return Stream.generate(new SqlLexer(text)::readToken).takeWhile(token -> token.kind() != Token.Kind.END).toList();
+    return Stream.generate(new SqlLexer(text)::readToken)
+        .takeWhile(token -> token.kind() != Token.Kind.END)
+        .toList();
   }
 
   private static String formatExpression(List<Token> tokens) {
     List<Integer> outer = listOuterIndexes(tokens);
     Predicate<List<String>> hasAny =
-        words -> outer.stream().map(tokens::get).anyMatch(token -> words.stream().anyMatch(token::matches));
+        words ->
+            outer.stream()
+                .map(tokens::get)
+                .anyMatch(token -> words.stream().anyMatch(token::matches));
     boolean hasOwnAnd = hasAny.test(List.of("BETWEEN", "CASE"));
     for (int levelIndex = 0; levelIndex < OPERATOR_LEVELS.size(); levelIndex++) {
       if (levelIndex == LOGICAL_LEVEL_COUNT || hasOwnAnd) {
         if (tokens.isEmpty() || hasAny.test(PREDICATES) || hasAny.test(OTHER_SYNTAX)) {
-          return hasAny.test(PREDICATES) ? "(" + formatSequence(tokens) + ")" : formatSequence(tokens);
+          return hasAny.test(PREDICATES)
+              ? "(" + formatSequence(tokens) + ")"
+              : formatSequence(tokens);
         }
       }
       List<String> level = OPERATOR_LEVELS.get(levelIndex);
@@ -233,8 +253,14 @@ public final class ExpressionText {
       } else {
         boolean isCall = index + 1 < tokens.size() && tokens.get(index + 1).matches("(");
         text.append(followsOperand && !followsIntroducer ? " " : "");
-        boolean isKeyword = token.kind() == Token.Kind.WORD && (isInType || token.matches("END") || previous.matches("COLLATE") || (token.matches("NULL") && (previous.matches("IS") || previous.matches("NOT")))
-            || (index >= 2 && tokens.get(index - 2).matches("INTERVAL")));
+        boolean isKeyword =
+            token.kind() == Token.Kind.WORD
+                && (isInType
+                    || token.matches("END")
+                    || previous.matches("COLLATE")
+                    || (token.matches("NULL")
+                        && (previous.matches("IS") || previous.matches("NOT")))
+                    || (index >= 2 && tokens.get(index - 2).matches("INTERVAL")));
         text.append(
             isKeyword
                 ? token.value().toLowerCase(Locale.ROOT)

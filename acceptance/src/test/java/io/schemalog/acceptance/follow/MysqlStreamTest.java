@@ -1,0 +1,266 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Change streams and snapshots of a MySQL shard. Each test has tables of its own. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+@Timeout(600)
+final class MysqlStreamTest {
+  private static final String LARGE_ROWS =
+      " WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT n, REPEAT('x', %d) FROM s";
+
+  @TempDir static Path directory;
+  private static FollowedShard shard;
+
+  @BeforeAll
+  static void startShard() throws Exception {
+    shard = new FollowedShard(directory);
+    shard.startCluster();
+  }
+
+  @AfterAll
+  static void stopShard() {
+    shard.close();
+  }
+
+  @Test
+  void eventsAndSnapshotsHaveValuesThatOnlyMysqlStores() throws Exception {
+    String gtid =
+        shard.execute(
+            "SET sql_mode = ''",
+            "CREATE TABLE odd (d DATE, t TIMESTAMP NULL, k VARCHAR(9) CHARSET sjis, p POINT, n INT INVISIBLE, g INT AS (n + 1))",
+            "INSERT odd (d, t, k, p, n) VALUES ('2020-00-15', 0, '漢字', POINT(0, 0), 1)");
+    shard.waitUntilSaved();
+
+    JsonNode insert = readRows("earliest", "odd").getFirst();
+    assertThat(insert.get("after"))
+        .hasToString(
+            "{\"d\":\"2020-00-15\",\"t\":\"0000-00-00T00:00:00Z\",\"k\":\"漢字\",\"p\":\"AAAAAAEBAAAAAAAAAAAAAAAAAAAAAAAAAA==\",\"n\":1,\"g\":2}")
+        .isEqualTo(readRows("snapshot", "odd").getFirst().get("after"));
+    assertThat(insert.get("key").isNull()).isTrue();
+    assertThat(List.of(insert.at("/source/gtid").asText(), insert.at("/transaction/id").asText()))
+        .containsOnly(gtid);
+    assertThat(insert.at("/source/db").asText()).isEqualTo("shop");
+  }
+
+  @Test
+  void transactionLargerThanALogEntryHasOneLastRowForEachFilter() throws Exception {
+    shard.execute(
+        "CREATE TABLE large_a (n INT, v MEDIUMTEXT)",
+        "CREATE TABLE large_b LIKE large_a",
+        "BEGIN",
+        "INSERT large_a" + LARGE_ROWS.formatted(3_000),
+        "INSERT large_b" + LARGE_ROWS.formatted(60_000),
+        "COMMIT");
+    shard.waitUntilSaved();
+
+    for (String glob : List.of("large_a", "large_*")) {
+      List<JsonNode> rows = readRows("earliest", glob);
+      assertThat(rows.size()).isEqualTo(glob.equals("large_a") ? 1_000 : 2_000);
+      assertThat(
+              rows.stream()
+                  .filter(row -> row.at("/transaction/last").asBoolean())
+                  .map(row -> row.at("/source/row").asInt()))
+          .containsExactly(rows.size() - 1);
+      assertThat(rows.stream().map(row -> row.at("/transaction/id")).distinct()).hasSize(1);
+    }
+  }
+
+  @Test
+  void cascadingTableIsRefusedByNameUnlessAccepted() throws Exception {
+    shard.execute(
+        "CREATE TABLE parent (id INT PRIMARY KEY)",
+        "CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES parent (id) ON DELETE CASCADE)",
+        "INSERT parent VALUES (1)",
+        "INSERT child VALUES (1)");
+    shard.waitUntilSaved();
+
+    for (String start : List.of("earliest", "now", "snapshot")) {
+      CommandResult result =
+          shard.run("stream", "--from", start, "--until", "now", "--tables", "parent,child");
+      assertThat(result.exitStatus()).isOne();
+      assertThat(result.errors())
+          .contains("table `child` is refused: it has a cascading foreign key");
+    }
+    assertThat(readRows("earliest", "parent")).hasSize(1);
+    assertThat(readRows("earliest", "child", "--accept-unlogged", "child")).hasSize(1);
+  }
+
+  @Test
+  void readerStopsJustBeforeADroppedPartitionAndContinuesIfItAccepts() throws Exception {
+    shard.execute(
+        "CREATE TABLE parted (n INT) PARTITION BY LIST (n) (PARTITION p1 VALUES IN (1), PARTITION p2 VALUES IN (2))",
+        "INSERT parted VALUES (1)",
+        "ALTER TABLE parted DROP PARTITION p1",
+        "INSERT parted VALUES (2)");
+    shard.waitUntilSaved();
+    String checkpoint = directory.resolve("parted.json").toString();
+
+    CommandResult refused =
+        shard.run(
+            "stream",
+            "--from",
+            "earliest",
+            "--until",
+            "now",
+            "--tables",
+            "parted",
+            "--checkpoint",
+            checkpoint,
+            "--ack-on-write");
+    List<JsonNode> rest =
+        shard.runForJson(
+            "stream",
+            "--until",
+            "now",
+            "--tables",
+            "parted",
+            "--checkpoint",
+            checkpoint,
+            "--ack-on-write",
+            "--accept-unlogged",
+            "*");
+
+    assertThat(refused.errors()).contains("table `parted` is refused: DROP PARTITION at position");
+    assertThat(refused.output()).contains("\"after\":{\"n\":1}").doesNotContain("DROP PARTITION");
+    assertThat(rest).hasSize(2);
+    assertThat(rest.getFirst().at("/tableChanges/0/unlogged").asText()).isEqualTo("DROP PARTITION");
+  }
+
+  /** {@code -Dbinlog.snapshots=N} takes more snapshots. */
+  @Test
+  void snapshotUnderLoadJoinsTheStreamWithNoGapOrRepeat() throws Exception {
+    shard.execute(
+        "CREATE TABLE counter (id INT PRIMARY KEY, n INT)",
+        "INSERT counter VALUES (0, 0), (1, 0), (2, 0), (3, 0)");
+    shard.waitUntilSaved();
+    AtomicBoolean isDone = new AtomicBoolean();
+    try (ExecutorService writers = Executors.newCachedThreadPool()) {
+      List<Future<Void>> results =
+          Stream.generate(() -> writers.submit(() -> incrementCounters(isDone))).limit(4).toList();
+      try {
+        for (int count = Integer.getInteger("binlog.snapshots", 10); count > 0; count--) {
+          checkCountersContinueFromSnapshot();
+        }
+      } finally {
+        isDone.set(true);
+      }
+      for (Future<Void> result : results) {
+        result.get();
+      }
+    }
+  }
+
+  @Test
+  void snapshotRestartsIfAnUnreadTableSwapsItsColumnNames() throws Exception {
+    shard.execute(
+        "CREATE TABLE swap_00 (n INT, v MEDIUMTEXT)",
+        "INSERT swap_00" + LARGE_ROWS.formatted(20_000));
+    for (int number = 1; number <= 50; number++) {
+      shard.execute("CREATE TABLE swap_%02d (a INT, b INT)".formatted(number));
+    }
+    shard.execute("INSERT swap_50 VALUES (1, 2)");
+    shard.waitUntilSaved();
+    ReaderOptions options =
+        new ReaderOptions("swap")
+            .from(StartPoint.SNAPSHOT)
+            .tables(List.of("swap_*"))
+            .bufferBytes(1)
+            .untilNow(true);
+
+    List<ChangeEvent> events = new ArrayList<>();
+    try (ChangeStreamReader reader = ChangeStreamReader.open(shard.cluster, options)) {
+      while (events.size() < 2) {
+        events.addAll(reader.poll(Duration.ofSeconds(1)));
+      }
+      shard.execute("ALTER TABLE swap_50 RENAME COLUMN a TO b, RENAME COLUMN b TO a");
+      shard.mysql.waitForReplicas();
+      while (!reader.isFinished()) {
+        events.addAll(reader.poll(Duration.ofSeconds(1)));
+      }
+    }
+
+    assertThat(
+            events.stream()
+                .filter(event ->
+                    event instanceof ChangeEvent.SnapshotStarted started && started.restarted()))
+        .isNotEmpty();
+    assertThat(
+            events.stream()
+                .filter(event ->
+                    event instanceof ChangeEvent.RowChanged row && row.table().equals("swap_50")))
+        .map(event -> ((ChangeEvent.RowChanged) event).after().toMap())
+        .containsExactly(Map.of("b", 1L, "a", 2L));
+  }
+
+  private static void checkCountersContinueFromSnapshot() throws Exception {
+    Map<Long, Long> counters = new HashMap<>();
+    ReaderOptions options =
+        new ReaderOptions("counters").from(StartPoint.SNAPSHOT).tables(List.of("counter"));
+    try (ChangeStreamReader reader = ChangeStreamReader.open(shard.cluster, options)) {
+      for (int updateCount = 0; updateCount < 40; ) {
+        for (ChangeEvent event : reader.poll(Duration.ofSeconds(1))) {
+          if (event instanceof ChangeEvent.RowChanged row) {
+            Long previous = counters.put(row.after().getLong("id"), row.after().getLong("n"));
+            if (row.before() != null) {
+              assertThat(row.before().getLong("n")).isEqualTo(previous);
+              updateCount++;
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static Void incrementCounters(AtomicBoolean isDone) throws SQLException {
+    try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
+      while (!isDone.get()) {
+        session.execute(
+            "UPDATE shop.counter SET n = n + 1 WHERE id = "
+                + ThreadLocalRandom.current().nextInt(4));
+        session.execute("DO SLEEP(0.002)");
+      }
+    }
+    return null;
+  }
+
+  private static List<JsonNode> readRows(String start, String tables, String... options) {
+    return shard
+        .runForJson(
+            Stream.concat(
+                    Stream.of("stream", "--from", start, "--until", "now", "--tables", tables),
+                    Stream.of(options))
+                .toArray(String[]::new))
+        .stream()
+        .filter(event -> event.has("op"))
+        .toList();
+  }
+}

@@ -1,0 +1,185 @@
+package io.schemalog.binlog.snapshot;
+
+import io.schemalog.binlog.follow.AppliedSource;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.SourceState;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerState;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.TableFilter;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Opens snapshots on a shard's MySQL replicas, and finds the log position that each one equals.
+ * Thread-safe.
+ */
+public final class SnapshotOpener {
+  /** A reader leaves a member that has sent it nothing for 15 s. */
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
+  private static final long POLL_INTERVAL_MILLIS = 2;
+
+  /** The member's state after the entry at {@code position}. */
+  public record AppliedEntry(LogPosition position, AppliedSource source, SchemaHistory history) {}
+
+  private final MysqlShard shard;
+  private final Set<BlockingQueue<AppliedEntry>> observers = new CopyOnWriteArraySet<>();
+  private volatile AppliedEntry latest;
+
+  public SnapshotOpener(MysqlShard shard, AppliedEntry initial) {
+    this.shard = shard;
+    this.latest = initial;
+  }
+
+  /** Called for every applied entry and installed checkpoint, in order. */
+  public void recordEntry(AppliedEntry entry) {
+    latest = entry;
+    for (BlockingQueue<AppliedEntry> observer : observers) {
+      observer.add(entry);
+    }
+  }
+
+  /** Tries each server that is not the primary. Blocks. */
+  ReplicaSnapshot openSnapshot(TableFilter filter) throws SQLException, InterruptedException {
+    List<String> problems = new ArrayList<>();
+    int first = ThreadLocalRandom.current().nextInt(NodeName.MEMBER_COUNT);
+    for (int count = 0; count < NodeName.MEMBER_COUNT; count++) {
+      int server = (first + count) % NodeName.MEMBER_COUNT;
+      BlockingQueue<AppliedEntry> entries = new LinkedBlockingQueue<>();
+      observers.add(entries);
+      try {
+        return openOnServer(shard.getConnector(server, QUERY_TIMEOUT), filter, entries);
+      } catch (SQLException failure) {
+        problems.add(shard.getAddress(server) + ": " + failure.getMessage());
+      } finally {
+        observers.remove(entries);
+      }
+    }
+    throw new SQLException(
+        "no MySQL replica can give a snapshot (" + String.join("; ", problems) + ")");
+  }
+
+  private ReplicaSnapshot openOnServer(
+      MysqlConnector connector, TableFilter filter, BlockingQueue<AppliedEntry> entries)
+      throws SQLException, InterruptedException {
+    AppliedEntry start = latest;
+    waitForReplica(connector, start.source());
+    Map<String, TableDefinition> tables = selectTables(start.history(), filter);
+    MysqlSnapshot rows =
+        MysqlSnapshot.open(
+            connector,
+            shard.getDatabase(),
+            tables,
+            (names, executed) -> checkUnchanged(names, executed, start));
+    boolean isOpened = false;
+    try {
+      AppliedEntry entry = findEntry(rows.executed(), start, entries);
+      if (!selectTables(entry.history(), filter).equals(tables)) {
+        throw new SQLException("a selected table has just changed");
+      }
+      isOpened = true;
+      return new ReplicaSnapshot(entry.position(), rows);
+    } finally {
+      if (!isOpened) {
+        rows.close();
+      }
+    }
+  }
+
+  /**
+   * Afterwards the server is at or after the log's position, so the log will reach the server's.
+   */
+  private static void waitForReplica(MysqlConnector connector, AppliedSource source)
+      throws SQLException {
+    SourceState state = source.state();
+    if (state == null || source.stopReason() != null) {
+      throw new SQLException("the shard does not follow MySQL now");
+    }
+    GtidSet logged =
+        state.lastGtid() == null ? state.executed() : state.executed().add(state.lastGtid());
+    try (MysqlSession session = new MysqlSession(connector)) {
+      if (ServerState.query(session).actsAsPrimary()) {
+        throw new SQLException("it is the primary");
+      }
+      if (!session
+          .queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 1)", logged.toString())
+          .equals("0")) {
+        throw new SQLException("it lags behind");
+      }
+    }
+  }
+
+  private static AppliedEntry findEntry(
+      GtidSet executed, AppliedEntry start, BlockingQueue<AppliedEntry> entries)
+      throws SQLException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + LOG_TIMEOUT.toNanos();
+    AppliedEntry entry = start;
+    while (!entry.source().getSavedSet().equals(executed)) {
+      GtidSet saved = entry.source().getSavedSet();
+      AppliedEntry next =
+          executed.containsAll(saved)
+              ? entries.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+              : null;
+      if (next == null) {
+        throw createMissingError(executed, saved);
+      }
+      entry = next.position().index() > entry.position().index() ? next : entry;
+    }
+    return entry;
+  }
+
+  /**
+   * A read view does not cover definitions: after a rename it would return another table's or
+   * column's values. So once {@code tables} are locked against DDL, the log must show none on them.
+   */
+  private void checkUnchanged(Collection<String> tables, GtidSet executed, AppliedEntry start)
+      throws SQLException {
+    long deadlineNanos = System.nanoTime() + LOG_TIMEOUT.toNanos();
+    while (!latest.source().getSavedSet().containsAll(executed)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw createMissingError(executed, latest.source().getSavedSet());
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS));
+    }
+    AppliedEntry now = latest;
+    for (String table : tables) {
+      if (now.source().attachedIndex() != start.source().attachedIndex()
+          || !Objects.equals(
+              now.history().findCurrent(table), start.history().findCurrent(table))) {
+        throw new SQLException("table `" + table + "` has changed since the snapshot began");
+      }
+    }
+  }
+
+  private static SQLException createMissingError(GtidSet executed, GtidSet saved) {
+    return new SQLException(
+        "the log does not reach the server's transactions " + executed.subtract(saved));
+  }
+
+  private static Map<String, TableDefinition> selectTables(
+      SchemaHistory history, TableFilter filter) {
+    Map<String, TableDefinition> tables = new TreeMap<>(history.catalog().toSortedMap());
+    tables.keySet().removeIf(table -> !filter.matches(table));
+    return tables;
+  }
+}
