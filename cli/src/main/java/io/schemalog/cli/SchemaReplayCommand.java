@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -52,10 +53,18 @@ public final class SchemaReplayCommand implements Runnable {
 
   /** Applies {@code file} to {@code replay}, and returns its statements. */
   public static MigrationScript replayFile(SchemaReplay replay, Path file) {
+    return processFile(
+        file,
+        script -> {
+          replay.applyScript(script);
+          return script;
+        });
+  }
+
+  /** Passes the statements of {@code file} to {@code action}, and names the file in any error. */
+  public static <T> T processFile(Path file, Function<MigrationScript, T> action) {
     try {
-      MigrationScript script = MigrationScript.readFile(file);
-      replay.applyScript(script);
-      return script;
+      return action.apply(MigrationScript.readFile(file));
     } catch (NoSuchFileException e) {
       throw new CommandException(ExitStatus.FAILURE, file + ": no such file");
     } catch (IOException | SqlException e) {

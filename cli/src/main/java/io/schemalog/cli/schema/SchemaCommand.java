@@ -22,12 +22,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code schema show}, {@code diff} and {@code replay}. */
+/** {@code schema show}, {@code check}, {@code diff} and {@code replay}. */
 @Command(
     name = "schema",
     description = "Shows and compares table definitions.",
     footer = "%nExample:%n  schemalog schema show --table invoice --shard 0",
-    subcommands = {SchemaDiffCommand.class, SchemaReplayCommand.class})
+    subcommands = {SchemaCheckCommand.class, SchemaDiffCommand.class, SchemaReplayCommand.class})
 public final class SchemaCommand {
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 

@@ -1,29 +1,17 @@
 package io.schemalog.router.rollout;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableChange;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnAlignment;
-import io.schemalog.catalog.row.AlterEffects;
-import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.UsageSubject;
-import io.schemalog.sql.ddl.AliasChange;
-import io.schemalog.sql.ddl.BreakingChange;
-import io.schemalog.sql.ddl.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The check before a rollout starts: its statements resolve on every shard, and it breaks nothing
@@ -110,30 +98,24 @@ record RolloutCheck(
                 alignment.addShard(tables);
               }
             });
-    Set<String> breakingChanges = new LinkedHashSet<>();
-    Set<String> rollbacks = new LinkedHashSet<>();
-    Set<UsageSubject> affected = new LinkedHashSet<>();
-    groups.forEach(group ->
-        resolveScript(group, context.scheduler().now(), breakingChanges, rollbacks, affected));
-    List<String> notes = new ArrayList<>();
-    addNotes("breaking", breakingChanges, notes);
-    addNotes("incompatible", rollbacks, notes);
+    ScriptAnalysis analysis = new ScriptAnalysis();
+    for (Group group : groups) {
+      try {
+        analysis.addScript(
+            group.script(), new InMemorySchema(group.tables()), context.scheduler().now());
+      } catch (SqlException e) {
+        throw RolloutPlan.addShard(Collections.min(group.shards()), e);
+      }
+    }
     // Aligning only some shards could set their columns apart from those of the others.
     boolean coversCluster =
         plan.scriptsByShard().size() == context.shardCount()
             || plan.spec().origin() == RolloutSpec.Origin.REVERT;
     return new RolloutCheck(
-        notes,
-        !breakingChanges.isEmpty(),
+        analysis.listNotes(MAX_LISTED_CHANGES),
+        analysis.isBreaking(),
         coversCluster ? alignment.build() : ColumnAlignment.NONE,
-        List.copyOf(affected));
-  }
-
-  private static void addNotes(String label, Set<String> changes, List<String> notes) {
-    changes.stream().limit(MAX_LISTED_CHANGES).forEach(change -> notes.add(label + ": " + change));
-    if (changes.size() > MAX_LISTED_CHANGES) {
-      notes.add("and " + (changes.size() - MAX_LISTED_CHANGES) + " more " + label + " changes");
-    }
+        analysis.listAffected());
   }
 
   private static Map<String, TableVersion> inspectShard(
@@ -150,52 +132,6 @@ record RolloutCheck(
       throw RolloutPlan.addShard(shard, e);
     } catch (UncheckedIOException e) {
       throw new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
-    }
-  }
-
-  private static void resolveScript(
-      Group group,
-      Instant now,
-      Set<String> breakingChanges,
-      Set<String> rollbacks,
-      Set<UsageSubject> affected) {
-    ParsedScript script = group.script();
-    InMemorySchema schema = new InMemorySchema(group.tables());
-    for (ParsedScript.Step step : script.steps()) {
-      try {
-        List<TableChange> changes = step.resolve(schema.getTables(), now);
-        List<BreakingChange> found = BreakingChanges.find(schema.getTables(), changes);
-        found.forEach(change -> breakingChanges.add(change.description()));
-        if (found.isEmpty()) {
-          findRollbacks(schema.getTables(), changes, rollbacks);
-        }
-        BreakingChanges.forEachAffected(
-            schema.getTables(),
-            changes,
-            (table, column) -> affected.add(new UsageSubject(table, column)));
-        if (script.aliasStepCount() > 0) {
-          step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
-        }
-        schema.applyChanges(changes);
-      } catch (SqlException e) {
-        throw RolloutPlan.addShard(Collections.min(group.shards()), step.addLineTo(e));
-      }
-    }
-  }
-
-  private static void findRollbacks(
-      Map<String, TableVersion> tables, List<TableChange> changes, Set<String> rollbacks) {
-    for (TableChange change : changes) {
-      if (change instanceof TableChange.Alter alter) {
-        TableDefinition source = requireNonNull(tables.get(alter.sourceName())).definition();
-        TableDefinition target = alter.definition();
-        RowConverter converter = RowConverter.between(source, target, alter.fillValues());
-        if (!new AlterEffects(source, target, converter).preservesTransactions()) {
-          rollbacks.add(
-              "rolls back the open transactions that have used table %s, with error 9001"
-                  .formatted(alter.name()));
-        }
-      }
     }
   }
 }

@@ -1,0 +1,57 @@
+package io.schemalog.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.launcher.JavaCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code schema check}, through the command. */
+final class SchemaCheckTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE invoice (id BIGINT PRIMARY KEY, state VARCHAR(9) DEFAULT 'new');
+      CREATE TABLE line (invoice_id BIGINT, FOREIGN KEY (invoice_id) REFERENCES invoice (id));
+      INSERT INTO invoice VALUES (1, 'paid');
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          ALTER TABLE line ADD note TEXT                     |                  | 0 | no breaking change
+          ALTER TABLE invoice MODIFY state VARCHAR(20)       |                  | 1 | breaking: changes the default of column invoice.state from 'new' to NULL
+          ALTER TABLE invoice RENAME COLUMN state TO status  |                  | 1 | breaking: renames column
+          ALTER TABLE invoice RENAME COLUMN state TO status  | --keep-old-names | 0 | no breaking change
+          ALTER TABLE invoice ADD UNIQUE (state)             |                  | 0 | incompatible: rolls back
+          ALTER TABLE invoice ADD UNIQUE (state)             | --shards=4       | 1 | line 2:
+          ALTER TABLE invoice DROP missing                   |                  | 1 | line 2:
+          """)
+  void checksTheUpSection(
+      String sql, @Nullable String option, int exitStatus, String message, @TempDir Path directory)
+      throws IOException {
+    Path schema = Files.writeString(directory.resolve("schema.sql"), SCHEMA);
+    Path migration =
+        Files.writeString(
+            directory.resolve("042.sql"),
+            "-- +goose Up\n" + sql + ";\n-- +goose Down\nDROP TABLE line;\n");
+    List<String> command = new ArrayList<>(JavaCommand.createSchemalogCommand());
+    command.addAll(List.of("schema", "check", "--schema", schema.toString(), migration.toString()));
+    Stream.ofNullable(option).forEach(command::add);
+
+    CommandResult result = CommandResult.run(command);
+
+    assertThat(result.output() + result.errors()).contains(migration + ": " + message);
+    assertThat(result.exitStatus()).isEqualTo(exitStatus);
+  }
+}
