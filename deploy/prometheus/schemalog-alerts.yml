@@ -64,6 +64,16 @@ groups:
           summary: "{{ $value | humanizePercentage }} of queries fail for a reason in the cluster"
           description: "The dashboard shows the errors by name. Run 'schemalog status'."
 
+      # A count, since one broken table among thousands is a tiny share of the queries.
+      - alert: SchemalogQueriesDoNotFitSchema
+        expr: >-
+          sum by (error) (increase(schemalog_router_errors_total{error=~"no_such_table|unknown_column|no_default_for_column|wrong_value_count"}[5m])) >= 10
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value | humanize }} statements failed with {{ $labels.error }} in 5 minutes"
+          description: "An application expects another schema. See 'schemalog rollout list', and revert the change or deploy the application that fits it."
+
       - alert: SchemalogServerRecovering
         expr: >-
           schemalog_server_role{role="recovering"} == 1
@@ -135,7 +145,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $value }} table(s) differ between shards with no rollout"
-          description: "Run 'schemalog schema diff --repair'."
+          description: "'schemalog schema diff' names the shards. With --repair it prints a script: read it before you run it."
 
       - alert: SchemalogReaderLagging
         expr: >-
@@ -155,7 +165,7 @@ groups:
           severity: warning
         annotations:
           summary: "Stream reader {{ $labels.reader }} is not reading {{ $value }} shard(s)"
-          description: "Start it, or run 'schemalog reader forget {{ $labels.reader }}' if it is retired."
+          description: "Start it, or remove it with 'schemalog reader forget' if it is retired."
 
       - alert: SchemalogReaderPositionPruned
         expr: >-

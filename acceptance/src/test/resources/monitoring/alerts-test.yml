@@ -1,4 +1,4 @@
-# The alerts whose expressions are more than a threshold. MonitoringTest runs these with promtool.
+# Each alert, with series that fire it and series that must not. MonitoringTest runs these with promtool.
 rule_files: [schemalog-alerts.yml]
 tests:
   - interval: 1m
@@ -78,3 +78,80 @@ tests:
       - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogReaderPositionPruned", alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{reader="billing"}', value: 1}]
+  # A first burst and a slow trickle; one typing error is no incident.
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_router_errors_total{error="no_such_table"}', values: '0x9 40x50'}
+      - {series: 'schemalog_router_errors_total{error="unknown_column"}', values: '0+3x60'}
+      - {series: 'schemalog_router_errors_total{error="wrong_value_count"}', values: '0x9 1x50'}
+      - {series: 'schemalog_router_errors_total{error="duplicate_key"}', values: '0+100x60'}
+    promql_expr_test:
+      - expr: count by (error) (ALERTS{alertname="SchemalogQueriesDoNotFitSchema", alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{error="no_such_table"}', value: 1}, {labels: '{error="unknown_column"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_router_unavailable_shards{node="1"}', values: '1x60'}
+      - {series: 'schemalog_router_unavailable_shards{node="2"}', values: '0x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogRouterCannotServe", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{node="1"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_server_role{node="1",role="recovering"}', values: '1x60'}
+      - {series: 'schemalog_server_role{node="2",role="recovering"}', values: '_x10 1x50'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogServerRecovering", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{node="1"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_server_lag_seconds{node="1"}', values: '121x60'}
+      - {series: 'schemalog_server_lag_seconds{node="2"}', values: '90x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogReplicaLagging", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{node="1"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_server_stored_bytes{shard="1"}', values: '86x60'}
+      - {series: 'schemalog_server_stored_bytes{shard="2"}', values: '84x60'}
+      - {series: 'schemalog_server_storage_limit_bytes{shard="1"}', values: '100x60'}
+      - {series: 'schemalog_server_storage_limit_bytes{shard="2"}', values: '100x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogStorageNearlyFull", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{shard="1"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_rollout_status{rollout="r1",status="failed"}', values: '1x60'}
+      - {series: 'schemalog_rollout_status{rollout="r2",status="paused"}', values: '1x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogRolloutFailed", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{rollout="r1"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_rollout_status{rollout="r1",status="paused"}', values: '1x1500'}
+      - {series: 'schemalog_rollout_status{rollout="r2",status="paused"}', values: '_x100 1x1400'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogRolloutLeftPaused", alertstate="firing"})
+        eval_time: 1450m
+        exp_samples: [{labels: '{rollout="r1"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_router_drifted_tables{node="1"}', values: '1x60'}
+      - {series: 'schemalog_router_drifted_tables{node="2"}', values: '0x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogSchemaDrift", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_stream_reader_lag_seconds{reader="1"}', values: '301x60'}
+      - {series: 'schemalog_stream_reader_lag_seconds{reader="2"}', values: '299x60'}
+    promql_expr_test:
+      - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogReaderLagging", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{reader="1"}', value: 1}]

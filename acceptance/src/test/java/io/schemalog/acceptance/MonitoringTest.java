@@ -20,12 +20,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -59,15 +61,31 @@ final class MonitoringTest {
     cluster.execute(
         "orders",
         "CREATE TABLE item (id INT PRIMARY KEY, code INT)",
-        "CREATE TABLE other (id INT PRIMARY KEY)",
+        "CREATE TABLE other (id INT PRIMARY KEY, amount INT NOT NULL)",
         "INSERT INTO item VALUES (1, 1)",
         "INSERT INTO item VALUES (3, NULL)");
     assertThat(scrapeCluster())
         .contains(
             "schemalog_router_query_duration_seconds_bucket{kind=\"insert\",le=\"+Inf\"} 2",
             "schemalog_router_queries_total{kind=\"insert\"} 2.0");
-    assertThatThrownBy(() -> cluster.execute("orders", "INSERT INTO item VALUES (1, 1)"))
-        .isInstanceOf(SQLException.class);
+    Map<String, String> failingStatements =
+        Map.of(
+            "no_such_table", "SELECT id FROM missing",
+            "unknown_column", "SELECT missing FROM item WHERE id = 1",
+            "no_default_for_column", "INSERT INTO other (id) VALUES (1)",
+            "wrong_value_count", "INSERT INTO item VALUES (9)");
+    for (Map.Entry<String, String> statement : failingStatements.entrySet()) {
+      String series = "schemalog_router_errors_total{error=\"" + statement.getKey() + "\"} ";
+      assertThat(scrapeCluster()).contains(series + "0.0");
+      try (Connection connection =
+          cluster.connect("orders", "useServerPrepStmts=true", "emulateUnsupportedPstmts=false")) {
+        assertThatThrownBy(() -> connection.createStatement().execute(statement.getValue()))
+            .isInstanceOf(SQLException.class);
+        assertThatThrownBy(() -> connection.prepareStatement(statement.getValue()).execute())
+            .isInstanceOf(SQLException.class);
+      }
+      assertThat(scrapeCluster()).contains(series + "2.0");
+    }
 
     cluster.execute("orders:0", "ALTER TABLE other ADD note TEXT");
     cluster.runCommand(
@@ -110,14 +128,12 @@ final class MonitoringTest {
 
   @Test
   void alertsNameOnlyErrorsThatExist() throws IOException {
-    String names =
-        Pattern.compile("error=~\"([^\"]+)\"")
-            .matcher(Files.readString(ALERTS))
-            .results()
-            .findFirst()
-            .orElseThrow()
-            .group(1);
-    assertThat(names.split("\\|", -1))
+    assertThat(
+            Pattern.compile("error=~\"([^\"]+)\"")
+                .matcher(Files.readString(ALERTS))
+                .results()
+                .flatMap(match -> Arrays.stream(match.group(1).split("\\|", -1))))
+        .isNotEmpty()
         .isSubsetOf(
             Arrays.stream(SqlError.values())
                 .map(error -> error.name().toLowerCase(Locale.ROOT))
@@ -135,6 +151,8 @@ final class MonitoringTest {
         directory.resolve("monitor.secret"));
     runPromtool("check", "config", directory.resolve("prometheus.yml"));
     Path cases = Path.of("src/test/resources/monitoring/alerts-test.yml");
+    assertThat(Pattern.compile("alert: (\\w+)").matcher(Files.readString(ALERTS)).results())
+        .allSatisfy(alert -> assertThat(cases).content().contains('"' + alert.group(1) + '"'));
     runPromtool("test", "rules", Files.copy(cases, directory.resolve("alerts-test.yml")));
 
     StringBuilder rules = new StringBuilder("groups:\n- name: dashboard\n  rules:\n");

@@ -29,6 +29,7 @@ import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.usage.RouterUsage;
 import io.schemalog.router.usage.UsageRecorder;
+import io.schemalog.router.web.DriftMonitor;
 import io.schemalog.router.web.ShardMonitor;
 import io.schemalog.router.web.StatusPage;
 import io.schemalog.sql.query.PlanCache;
@@ -76,7 +77,8 @@ final class Router {
     NettyEventLoop controlLoop = createLoop(directory, name, "control");
     SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.shardCount());
     SchemaTimestamps timestamps = recordTimestamps(tracker.view());
-    ShardMonitor shardMonitor = new ShardMonitor(tracker.view(), InstantSource.system());
+    ShardMonitor shardMonitor =
+        new ShardMonitor(tracker.view(), controlLoop, InstantSource.system());
     tracker.start();
     RouterUsage usage =
         new RouterUsage(
@@ -165,14 +167,17 @@ final class Router {
     registry.addGauge("router_cached_plans", "Plans in the cache.", plans::countPlans);
     health.register(registry);
     rollouts.getMetrics().register(registry);
-    new DriftMetrics(tracker.view(), rollouts.getMetrics()::listChangingTables).start(registry);
+    DriftMonitor driftMonitor =
+        new DriftMonitor(
+            tracker.view(), rollouts.getMetrics()::getUnfinished, InstantSource.system());
+    driftMonitor.start(registry);
     MonitoringServer monitoring =
         new MonitoringServer(
             registry,
             () ->
                 acceptor.isListening() ? findProblem.get() : Optional.of("the router is stopping"));
     monitoring.addTextRoute(SchemaTimestamps.HTTP_PATH, timestamps::formatLines);
-    new StatusPage(name, controlLoop, shardMonitor, rollouts).register(monitoring);
+    new StatusPage(name, controlLoop, shardMonitor, driftMonitor, rollouts).register(monitoring);
     monitoring.listen(controlLoop, name);
 
     ServiceRegistry services = new ServiceRegistry();

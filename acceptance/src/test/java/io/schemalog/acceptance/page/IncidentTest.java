@@ -174,10 +174,10 @@ final class IncidentTest extends PageFixture {
           "is held by replica lag",
           "On shard 2: no replica is within");
       browser.waitForText(
-          selectProblem("servers-lagging"), "2 replicas lag: " + replicas.getFirst());
+          selectProblem("servers-lagging"), "2 replicas lag: " + replicas.getFirst(), "since");
       assertThat(browser.listTexts("#servers li"))
           .hasSize(2)
-          .allMatch(row -> row.contains("replica lag"));
+          .allMatch(row -> row.contains("replica lag") && row.contains("since"));
       assertFitsPhone();
       runSuggestedCommand("rollout-" + id, "rollout resume");
       browser.waitForCount(selectProblem("rollout-" + id), 0);

@@ -27,8 +27,12 @@ abstract class PageFixture {
 
   @BeforeAll
   void startClusterAndBrowser() {
-    cluster = TestCluster.start(SHARD_COUNT, 2, "tls=always");
+    cluster = startCluster();
     browser = new Browser();
+  }
+
+  TestCluster startCluster() {
+    return TestCluster.start(SHARD_COUNT, 2, "tls=always");
   }
 
   @AfterAll
@@ -88,7 +92,7 @@ abstract class PageFixture {
         """
         directory=$1
         program=("${@:2}")
-        schemalog() { "${program[@]}" "$1" "$2" --cluster "$directory" "${@:3}"; }
+        schemalog() { "${program[@]}" "$@" --cluster "$directory"; }
         """;
     List<String> shell =
         new ArrayList<>(

@@ -18,8 +18,10 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code reader list} and {@code forget}. */
@@ -49,13 +51,23 @@ public final class ReaderCommand {
     }
   }
 
+  static final class ReaderName {
+    @Parameters(paramLabel = "NAME", description = "The reader.")
+    String parameter = "";
+
+    @Option(
+        names = "--name",
+        paramLabel = "NAME",
+        description = "A name that starts with a hyphen.")
+    String option = "";
+  }
+
   @Command(
       name = "forget",
       description = "Forgets a retired reader. Its own checkpoint stays valid.",
       footer = "%nExample:%n  schemalog reader forget old-search")
-  void forget(
-      @Mixin ClusterOption cluster,
-      @Parameters(paramLabel = "NAME", description = "The reader.") String name) {
+  void forget(@Mixin ClusterOption cluster, @ArgGroup(multiplicity = "1") ReaderName readerName) {
+    String name = readerName.option.isEmpty() ? readerName.parameter : readerName.option;
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ControlClient control = new ControlClient(loop);
       ClusterConfig config = loop.getDirectory().config();

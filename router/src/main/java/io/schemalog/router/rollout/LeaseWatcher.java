@@ -1,5 +1,6 @@
 package io.schemalog.router.rollout;
 
+import io.schemalog.protocol.admin.Rollout;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ final class LeaseWatcher implements Runnable {
   private final RolloutMetrics metrics;
   private final Consumer<RolloutStore.Stored> expiryHandler;
   private final Map<String, Observation> observations = new HashMap<>();
+  private final Map<String, List<String>> tablesById = new HashMap<>();
 
   LeaseWatcher(
       Scheduler scheduler,
@@ -51,8 +53,23 @@ final class LeaseWatcher implements Runnable {
     for (String id : activeIds) {
       runLoggingFailure("rollout " + id, () -> store.find(id).ifPresent(this::checkLease));
     }
-    metrics.setUnfinished(
-        queue, observations.values().stream().map(last -> last.stored().rollout()).toList());
+    tablesById.keySet().retainAll(activeIds);
+    Map<Rollout, List<String>> unfinished = new HashMap<>();
+    for (RolloutStore.QueueEntry entry : queue) {
+      Observation last = observations.get(entry.id());
+      if (last != null) {
+        unfinished.put(
+            last.stored().rollout(),
+            tablesById.computeIfAbsent(entry.id(), _ -> readTables(entry)));
+      }
+    }
+    metrics.setUnfinished(unfinished);
+  }
+
+  private List<String> readTables(RolloutStore.QueueEntry entry) {
+    return entry.tables().isEmpty()
+        ? store.findSpec(entry.id()).map(RolloutSpec::tables).orElse(List.of())
+        : entry.tables();
   }
 
   private void checkLease(RolloutStore.Stored stored) {

@@ -6,7 +6,6 @@ import io.schemalog.protocol.admin.ShardProgress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -14,8 +13,7 @@ import java.util.stream.Collectors;
  * request, and keeps the last values while shard 0 is down. Thread-safe.
  */
 public final class RolloutMetrics {
-  private volatile List<Rollout> rollouts = List.of();
-  private volatile List<RolloutStore.QueueEntry> queue = List.of();
+  private volatile Map<Rollout, List<String>> rollouts = Map.of();
 
   RolloutMetrics() {}
 
@@ -27,7 +25,7 @@ public final class RolloutMetrics {
         "1 for the status of each unfinished rollout.",
         List.of("rollout", "status"),
         () ->
-            rollouts.stream()
+            rollouts.keySet().stream()
                 .collect(
                     Collectors.toMap(
                         rollout -> List.of(rollout.id(), rollout.status().getLabel()), _ -> 1)));
@@ -38,19 +36,18 @@ public final class RolloutMetrics {
         this::countShards);
   }
 
-  /** Returns the tables that the unfinished rollouts change. */
-  public Set<String> listChangingTables() {
-    return queue.stream().flatMap(entry -> entry.tables().stream()).collect(Collectors.toSet());
+  /** Returns the unfinished rollouts, with the tables that each one changes. */
+  public Map<Rollout, List<String>> getUnfinished() {
+    return rollouts;
   }
 
-  void setUnfinished(List<RolloutStore.QueueEntry> newQueue, List<Rollout> newRollouts) {
-    queue = newQueue;
-    rollouts = newRollouts;
+  void setUnfinished(Map<Rollout, List<String>> tablesByRollout) {
+    rollouts = tablesByRollout;
   }
 
   private Map<List<String>, Integer> countShards() {
     Map<List<String>, Integer> counts = new HashMap<>();
-    for (Rollout rollout : rollouts) {
+    for (Rollout rollout : rollouts.keySet()) {
       for (ShardProgress.State state : ShardProgress.State.values()) {
         counts.put(List.of(rollout.id(), state.getLabel()), (int) rollout.countShards(state));
       }

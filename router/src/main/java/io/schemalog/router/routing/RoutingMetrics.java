@@ -54,8 +54,12 @@ public final class RoutingMetrics {
         "Attempts repeated inside the router.",
         "reason",
         () -> mapByLabel(retries, LongAdder::sum));
+    // Includes the zeros, since Prometheus sees no increase in a series' first sample.
     registry.addCounter(
-        "router_errors", "Queries and commits that failed.", "error", this::listErrorCounts);
+        "router_errors",
+        "Queries and commits that failed.",
+        "error",
+        () -> mapByLabel(errors, LongAdder::sum));
   }
 
   void countQuery(PlanKind kind, long nanos) {
@@ -68,13 +72,6 @@ public final class RoutingMetrics {
 
   void countError(SqlError error) {
     requireNonNull(errors.get(error)).increment();
-  }
-
-  /** Omits the errors that have not occurred, which are most. */
-  private Map<String, Long> listErrorCounts() {
-    Map<String, Long> counts = mapByLabel(errors, LongAdder::sum);
-    counts.values().removeIf(count -> count == 0);
-    return counts;
   }
 
   private static <E extends Enum<E>, V> Map<E, V> createAll(Class<E> type, Supplier<V> factory) {

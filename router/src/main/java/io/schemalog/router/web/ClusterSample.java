@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 
 /** What router {@code observer} knows about the cluster at {@code timeMillis}. */
 record ClusterSample(
@@ -17,6 +18,7 @@ record ClusterSample(
     List<ShardMonitor.Shard> shards,
     Sample<List<RouterMonitor.Router>> routers,
     Sample<SchemaMonitor.Schemas> schemas,
+    NavigableMap<String, DriftMonitor.Drift> drifts,
     Sample<RolloutMonitor.Rollouts> rollouts,
     Sample<ReaderMonitor.Readers> readers,
     Sample<Map<Integer, SourceStatus>> sources) {
@@ -31,13 +33,11 @@ record ClusterSample(
               currentRouters, shards.stream().allMatch(ShardMonitor.Shard::hasPrimary)));
     }
     RolloutMonitor.Rollouts currentRollouts = rollouts.findCurrentValue();
-    SchemaMonitor.Schemas currentSchemas = schemas.findCurrentValue();
     if (currentRollouts != null) {
       problems.addAll(RolloutProblems.findRolloutProblems(currentRollouts));
-      if (currentSchemas != null) {
-        problems.addAll(
-            RolloutProblems.findSchemaProblems(currentSchemas, currentRollouts, timeMillis));
-      }
+    }
+    if (!drifts.isEmpty()) {
+      problems.add(DriftProblem.describeDrifts(drifts, currentRollouts != null));
     }
     ReaderMonitor.Readers currentReaders = readers.findCurrentValue();
     if (currentReaders != null) {

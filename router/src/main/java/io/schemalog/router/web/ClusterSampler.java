@@ -24,6 +24,7 @@ final class ClusterSampler {
   private final ClusterDirectory directory;
   private final InstantSource clock;
   private final ShardMonitor shardMonitor;
+  private final DriftMonitor driftMonitor;
   private final Sampler<List<RouterMonitor.Router>> routers;
   private final Sampler<SchemaMonitor.Schemas> schemas;
   private final Sampler<RolloutMonitor.Rollouts> rollouts;
@@ -35,12 +36,14 @@ final class ClusterSampler {
       NettyEventLoop loop,
       ControlClient control,
       ShardMonitor shardMonitor,
+      DriftMonitor driftMonitor,
       RolloutMonitor rolloutMonitor,
       InstantSource clock) {
     this.observer = observer;
     this.directory = loop.getDirectory();
     this.clock = clock;
     this.shardMonitor = shardMonitor;
+    this.driftMonitor = driftMonitor;
     RouterMonitor routerMonitor =
         new RouterMonitor(new RolloutClient(loop, directory.config()), clock);
     SchemaMonitor schemaMonitor = new SchemaMonitor();
@@ -52,10 +55,9 @@ final class ClusterSampler {
             System::nanoTime);
     schemas =
         new Sampler<>(
-            () -> schemaMonitor.compareShards(shardMonitor.listShards(), clock.millis()),
+            () -> schemaMonitor.compareShards(shardMonitor.listShards()),
             SCHEMA_INTERVAL,
             System::nanoTime);
-    rollouts = new Sampler<>(rolloutMonitor::readRollouts, ROLLOUT_INTERVAL, System::nanoTime);
     sources =
         new Sampler<>(
             () ->
@@ -64,11 +66,19 @@ final class ClusterSampler {
                     : control.getSourceStatuses(listReachableServers(shardMonitor.listShards())),
             ROUTER_INTERVAL,
             System::nanoTime);
-    readers =
+    rollouts =
         new Sampler<>(
             () ->
-                readerMonitor.classifyReaders(
-                    surveyReaders(control, shardMonitor.listShards()), clock.millis()),
+                rolloutMonitor.readRollouts(
+                    schemaMonitor
+                        .compareShards(shardMonitor.listShards())
+                        .comparison()
+                        .aliasRollouts()),
+            ROLLOUT_INTERVAL,
+            System::nanoTime);
+    readers =
+        new Sampler<>(
+            () -> surveyReaders(control, readerMonitor),
             getReaderInterval(directory.config().shardCount()),
             System::nanoTime);
   }
@@ -89,6 +99,7 @@ final class ClusterSampler {
         shards,
         routerSample,
         schemaSample,
+        driftMonitor.getDrifts(),
         shards.getFirst().hasPrimary()
             ? rolloutSample
             : rolloutSample.withError("shard 0, which stores them, has no primary"),
@@ -105,14 +116,16 @@ final class ClusterSampler {
   }
 
   /** Skips the servers that send no heartbeats, each of which would cost a timeout. */
-  private static ReaderSurvey surveyReaders(
-      ControlClient control, List<ShardMonitor.Shard> shards) {
-    ReaderSurvey survey =
-        ReaderSurvey.collect(control, shards.size(), listReachableServers(shards));
-    if (survey.unknownShards().size() == shards.size()) {
+  private ReaderMonitor.Readers surveyReaders(ControlClient control, ReaderMonitor monitor) {
+    List<ShardMonitor.Shard> shards = shardMonitor.listShards();
+    ReaderMonitor.Readers result =
+        monitor.classifyReaders(
+            ReaderSurvey.collect(control, shards.size(), listReachableServers(shards)),
+            clock.millis());
+    if (result.unknownShards().size() == shards.size()) {
       throw new IllegalStateException("no server answers");
     }
-    return survey;
+    return result;
   }
 
   private static List<NodeName> listReachableServers(List<ShardMonitor.Shard> shards) {

@@ -24,8 +24,6 @@ import java.util.stream.Collectors;
 
 /** Finds the problems of shards, servers and routers, as router {@code observer} sees them. */
 record NodeProblems(ClusterConfig config, NodeName observer) {
-  static final long LAGGING_MILLIS = 5_000;
-
   private static final int MAX_NAMED_NODES = 6;
   private static final Step CHECK_STATUS =
       Step.of(
@@ -73,7 +71,8 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
               "A server votes and answers only once it has caught up. Stop no other server of its shard.",
               List.of(Step.of("Follow the applied positions", "status"))));
     }
-    List<Server> lagging = listServers(available, server -> server.lagsBy(LAGGING_MILLIS));
+    List<Server> lagging =
+        listServers(available, server -> server.lagsBy(ShardMonitor.LAGGING_MILLIS));
     if (!lagging.isEmpty()) {
       problems.add(describeLagging(lagging));
     }
@@ -172,7 +171,7 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
         formatCount(lagging.size(), "replica lags", "replicas lag")
             + ": "
             + formatNames(lagging.stream().map(Server::name).toList()),
-        null,
+        Since.findEarliest(lagging.stream().map(server -> requireNonNull(server.laggingSince()))),
         List.of(
             "The largest lag is "
                 + requireNonNull(slowest.lagMillis()) / 1000

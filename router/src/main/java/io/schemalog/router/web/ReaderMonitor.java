@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Classifies stream readers by comparing successive surveys. */
+/** Classifies stream readers by comparing successive surveys. Used by one thread at a time. */
 final class ReaderMonitor {
   /**
    * A reader is stalled once it has left events this old unpolled, and has not moved for as long.
@@ -34,7 +34,7 @@ final class ReaderMonitor {
   /**
    * One reader. Sets of shards are in the notation of {@link ShardRanges}, and may be empty.
    *
-   * @param since null unless it is stalled or has exited
+   * @param since null if it is reading
    * @param lagMillis the largest of the shards that answered
    * @param unpassedChanges the shards by the first schema change that it has not passed there
    */
@@ -52,44 +52,91 @@ final class ReaderMonitor {
   /** The readers, worst first. Nothing is known about them on {@code unknownShards}. */
   record Readers(List<Reader> readers, List<Integer> unknownShards) {}
 
-  private record Subscription(String reader, int shard) {}
+  /**
+   * What the surveys have shown of one reader.
+   *
+   * @param shards its last known progress on each shard
+   * @param activeMillis when it was first surveyed, or last seen to have taken waiting events
+   */
+  private record Observation(
+      Map<Integer, ReaderProgress> shards, long activeMillis, boolean hasProgressed) {}
 
-  private final StateTimes<Subscription, Long> indexTimes = new StateTimes<>();
+  private final Map<String, Observation> observations = new HashMap<>();
+  private final Map<String, Since> stallTimes = new HashMap<>();
+  private final StateTimes<String, Boolean> lagTimes = new StateTimes<>();
 
   Readers classifyReaders(ReaderSurvey survey, long nowMillis) {
-    Map<Subscription, Long> laggingIndexes = new HashMap<>();
-    for (ReaderSurvey.Reader reader : survey.readers()) {
-      reader
-          .shards()
-          .forEach((shard, progress) -> {
-            if (progress.lagMillis() > 0) {
-              laggingIndexes.put(new Subscription(reader.name(), shard), progress.record().index());
-            }
-          });
+    boolean isPartial = !survey.unknownShards().isEmpty();
+    if (!isPartial) {
+      observations
+          .keySet()
+          .retainAll(survey.readers().stream().map(ReaderSurvey.Reader::name).toList());
+      stallTimes.keySet().retainAll(observations.keySet());
     }
-    Map<Subscription, Since> times = indexTimes.observeStates(laggingIndexes, nowMillis);
+    Map<String, Boolean> lagging = new HashMap<>();
+    for (ReaderSurvey.Reader reader : survey.readers()) {
+      observations.put(reader.name(), observeReader(reader, survey.unknownShards(), nowMillis));
+      if (reader.getMaxLagMillis() >= LAGGING_MILLIS) {
+        lagging.put(reader.name(), true);
+      }
+    }
+    Map<String, Since> times = lagTimes.observeStates(lagging, isPartial, nowMillis);
     return new Readers(
         survey.readers().stream()
-            .map(reader -> classifyReader(reader, times, nowMillis))
+            .map(reader -> classifyReader(reader, times.get(reader.name()), nowMillis))
             .sorted(Comparator.comparing(Reader::state))
             .toList(),
         survey.unknownShards());
   }
 
-  private static Reader classifyReader(
-      ReaderSurvey.Reader reader, Map<Subscription, Since> indexTimes, long nowMillis) {
+  /** An index also advances on a shard with nothing to take, which is no sign of progress. */
+  private Observation observeReader(
+      ReaderSurvey.Reader reader, List<Integer> unknownShards, long nowMillis) {
+    Observation last =
+        observations.getOrDefault(reader.name(), new Observation(Map.of(), nowMillis, false));
+    Map<Integer, ReaderProgress> shards = new HashMap<>(last.shards());
+    shards.keySet().retainAll(unknownShards);
+    shards.putAll(reader.shards());
+    boolean hasProgressed =
+        reader.shards().entrySet().stream()
+            .anyMatch(entry -> {
+              ReaderProgress before = last.shards().get(entry.getKey());
+              return before != null
+                  && before.lagMillis() > 0
+                  && before.record().index() != entry.getValue().record().index();
+            });
+    return new Observation(
+        shards,
+        hasProgressed ? nowMillis : last.activeMillis(),
+        hasProgressed || last.hasProgressed());
+  }
+
+  private Reader classifyReader(
+      ReaderSurvey.Reader reader, @Nullable Since laggingSince, long nowMillis) {
     long lagMillis = reader.getMaxLagMillis();
+    Observation observation = requireNonNull(observations.get(reader.name()));
+    long waitMillis =
+        reader.shards().values().stream()
+            .filter(progress -> progress.record().isConnected())
+            .mapToLong(ReaderProgress::lagMillis)
+            .max()
+            .orElse(0);
     ReaderState state = lagMillis >= LAGGING_MILLIS ? ReaderState.LAGGING : ReaderState.READING;
-    Since since = null;
+    Since since = state == ReaderState.LAGGING ? laggingSince : null;
+    Since earlierStall = stallTimes.get(reader.name());
     if (!reader.isConnected()) {
       state = ReaderState.EXITED;
       since = new Since(reader.getLastSeenMillis(), true);
-    } else {
-      Since lastProgress = findLastProgress(reader, indexTimes);
-      if (lastProgress != null && nowMillis - lastProgress.timeMillis() >= STALL_MILLIS) {
-        state = ReaderState.STALLED;
-        since = lastProgress;
-      }
+    } else if (waitMillis >= STALL_MILLIS
+        && nowMillis - observation.activeMillis() >= STALL_MILLIS) {
+      state = ReaderState.STALLED;
+      long progressMillis = observation.hasProgressed() ? observation.activeMillis() : 0;
+      // The shard of the oldest waiting event may have stopped answering.
+      since =
+          earlierStall != null && earlierStall.timeMillis() >= progressMillis
+              ? earlierStall
+              : new Since(Math.max(progressMillis, nowMillis - waitMillis), true);
+      stallTimes.put(reader.name(), since);
     }
     Map<String, String> unpassedChanges = new LinkedHashMap<>();
     reader
@@ -105,18 +152,6 @@ final class ReaderMonitor {
         ShardRanges.format(reader.listShards(ReaderProgress.Retention.AT_RISK)),
         ShardRanges.format(reader.listShards(ReaderProgress.Retention.PRUNED)),
         unpassedChanges);
-  }
-
-  /** Returns when the reader last advanced on a shard where it lags, or null if it lags on none. */
-  private static @Nullable Since findLastProgress(
-      ReaderSurvey.Reader reader, Map<Subscription, Since> indexTimes) {
-    return reader.shards().entrySet().stream()
-        .filter(entry ->
-            entry.getValue().record().isConnected() && entry.getValue().lagMillis() >= STALL_MILLIS)
-        .map(entry ->
-            requireNonNull(indexTimes.get(new Subscription(reader.name(), entry.getKey()))))
-        .max(Comparator.comparingLong(Since::timeMillis))
-        .orElse(null);
   }
 
   private static String formatShards(ReaderSurvey.Reader reader, Predicate<ReaderProgress> filter) {

@@ -25,6 +25,7 @@ final class ReaderProblems {
   }
 
   private static Problem describeReader(Reader reader) {
+    boolean isPruned = !reader.prunedShards().isEmpty();
     List<String> details = new ArrayList<>();
     List<Step> steps =
         new ArrayList<>(
@@ -38,8 +39,12 @@ final class ReaderProblems {
             yield "is stalled";
           }
           case EXITED -> {
-            details.add("Start its consumer again; it resumes from its own checkpoint.");
-            steps.add(Step.of("If it is retired", "reader", "forget", "--", reader.name()));
+            if (!isPruned) {
+              details.add("Start its consumer again; it resumes from its own checkpoint.");
+            }
+            // After "--", an appended --cluster would be taken as another name.
+            String name = reader.name().startsWith("-") ? "--name=" + reader.name() : reader.name();
+            steps.add(Step.of("If it is retired", "reader", "forget", name));
             yield "has exited";
           }
           case LAGGING -> {
@@ -52,12 +57,11 @@ final class ReaderProblems {
       details.add(
           "Its position is about to be pruned on " + formatShards(reader.atRiskShards()) + ".");
     }
-    boolean isPruned = !reader.prunedShards().isEmpty();
     if (isPruned) {
       details.add(
           "Its position is pruned on "
               + formatShards(reader.prunedShards())
-              + ": it cannot resume there, and needs a snapshot.");
+              + ": it cannot resume there. Rebuild its consumer with --from snapshot and a new checkpoint.");
     }
     return new Problem(
         "reader-" + reader.name(),

@@ -5,6 +5,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.drift.TableDrift;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -51,7 +52,10 @@ record SchemaComparison(
         .toList();
   }
 
-  /** Returns the tables with {@code part} in their names, in any case; those that differ first. */
+  /**
+   * Returns the tables with {@code part} in their names, in any case: the exact name first, then
+   * those that differ.
+   */
   List<Table> searchTables(String part) {
     String lowerCasePart = part.strip().toLowerCase(Locale.ROOT);
     List<Table> differing = new ArrayList<>();
@@ -62,6 +66,9 @@ record SchemaComparison(
       }
     });
     differing.addAll(uniform);
+    differing.sort(
+        Comparator.comparing((Table table) -> !table.name().equalsIgnoreCase(part.strip()))
+            .thenComparing(table -> !table.name().equals(part.strip())));
     return differing;
   }
 

@@ -1,27 +1,19 @@
 package io.schemalog.router.web;
 
 import io.schemalog.catalog.Catalog;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the catalogs in the router's own views, again only after one of them has changed. */
 final class SchemaMonitor {
-  /**
-   * The tables of the shards whose views are current.
-   *
-   * @param differingTables since when each has differed between those shards
-   */
-  record Schemas(
-      int comparedShardCount, SchemaComparison comparison, Map<String, Since> differingTables) {}
+  /** The tables of the shards whose views are current. */
+  record Schemas(int comparedShardCount, SchemaComparison comparison) {}
 
-  private final StateTimes<String, Boolean> differenceTimes = new StateTimes<>();
   private @Nullable SchemaComparison comparison;
 
-  synchronized Schemas compareShards(List<ShardMonitor.Shard> shards, long nowMillis) {
+  synchronized Schemas compareShards(List<ShardMonitor.Shard> shards) {
     Set<Catalog> catalogs = new LinkedHashSet<>();
     int comparedShardCount = 0;
     for (ShardMonitor.Shard shard : shards) {
@@ -33,9 +25,6 @@ final class SchemaMonitor {
     if (comparison == null || !comparison.catalogs().equals(catalogs)) {
       comparison = SchemaComparison.compareCatalogs(catalogs);
     }
-    Map<String, Boolean> differing = new HashMap<>();
-    comparison.listDifferingTables().forEach(table -> differing.put(table, true));
-    return new Schemas(
-        comparedShardCount, comparison, differenceTimes.observeStates(differing, nowMillis));
+    return new Schemas(comparedShardCount, comparison);
   }
 }

@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a browser asks to see: the parameters of the page's address.
  *
+ * @param shownTable a table that the page has shown as differing, which stays until another is
+ *     selected
  * @param search a part of a table name, or empty for all tables
  * @param expandedLists the names of the lists to send in full
  */
 record Selection(
     @Nullable String table,
+    @Nullable String shownTable,
     int shard,
     @Nullable String rollout,
     String search,
@@ -33,6 +36,7 @@ record Selection(
     }
     return new Selection(
         parameters.get("table"),
+        parameters.get("shown"),
         Integer.parseInt(shard),
         parameters.get("rollout"),
         parameters.getOrDefault("search", ""),

@@ -1,10 +1,12 @@
 package io.schemalog.router.web;
 
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.ServerStatus;
 import io.schemalog.tracker.ShardStatus;
 import io.schemalog.tracker.ShardView;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * knows when that began. Written by the control loop; read by any thread.
  */
 public final class ShardMonitor {
+  static final long LAGGING_MILLIS = 5_000;
+
+  /** The view announces no change of a lag. */
+  private static final Duration LAG_INTERVAL = Duration.ofSeconds(1);
+
   enum ServerState {
     DOWN,
     RECOVERING,
@@ -25,8 +32,18 @@ public final class ShardMonitor {
     PRIMARY
   }
 
-  /** {@code lagMillis} is null unless the server is a replica. */
-  record Server(NodeName name, ServerState state, Since since, @Nullable Long lagMillis) {
+  /**
+   * One server at one moment.
+   *
+   * @param lagMillis null unless it is a replica
+   * @param laggingSince when its lag reached {@link #LAGGING_MILLIS}; null once it has caught up
+   */
+  record Server(
+      NodeName name,
+      ServerState state,
+      Since since,
+      @Nullable Long lagMillis,
+      @Nullable Since laggingSince) {
     boolean isServing() {
       return state == ServerState.REPLICA || state == ServerState.PRIMARY;
     }
@@ -56,11 +73,11 @@ public final class ShardMonitor {
   private final AtomicReferenceArray<@Nullable Shard> transitions;
 
   /** Must be called before the view's subscriber starts. */
-  public ShardMonitor(ClusterView view, InstantSource clock) {
+  public ShardMonitor(ClusterView view, EventLoop controlLoop, InstantSource clock) {
     this.view = view;
     this.clock = clock;
     transitions = new AtomicReferenceArray<>(view.getShardCount());
-    IntStream.range(0, view.getShardCount()).forEach(this::recordTransition);
+    recordPeriodically(controlLoop);
     view.addListener(this::recordTransition);
   }
 
@@ -69,6 +86,11 @@ public final class ShardMonitor {
         .mapToObj(number ->
             describeShard(number, view.isConnected(number) ? view.getShardView(number) : null))
         .toList();
+  }
+
+  private void recordPeriodically(EventLoop loop) {
+    IntStream.range(0, view.getShardCount()).forEach(this::recordTransition);
+    var _ = loop.schedule(LAG_INTERVAL, () -> recordPeriodically(loop));
   }
 
   private void recordTransition(int number) {
@@ -86,6 +108,13 @@ public final class ShardMonitor {
       // A server's first heartbeat does not tell for how long it has had its role.
       boolean isFirstContact =
           before == null || (before.state() == ServerState.DOWN && !before.since().isExact());
+      Since laggingSince = before == null ? null : before.laggingSince();
+      if (state == ServerState.REPLICA && server.lagMillis() >= LAGGING_MILLIS) {
+        boolean wasServing = before != null && before.isServing();
+        laggingSince = laggingSince != null ? laggingSince : new Since(nowMillis, wasServing);
+      } else if (state != ServerState.DOWN) {
+        laggingSince = null;
+      }
       servers.add(
           new Server(
               server.node(),
@@ -93,7 +122,8 @@ public final class ShardMonitor {
               before != null && before.state() == state
                   ? before.since()
                   : new Since(nowMillis, !isFirstContact),
-              state == ServerState.REPLICA ? server.lagMillis() : null));
+              state == ServerState.REPLICA ? server.lagMillis() : null,
+              laggingSince));
     }
     boolean hasPrimary = status.primary() != null;
     Since since =

@@ -38,7 +38,7 @@ final class SourceProblems {
                 "has no connection to a MySQL primary",
                 List.of("Cause: " + status.problem() + "."),
                 CHECK_STATUS));
-      } else if (status.pendingMillis() >= NodeProblems.LAGGING_MILLIS) {
+      } else if (status.pendingMillis() >= ShardMonitor.LAGGING_MILLIS) {
         problems.add(
             createProblem(
                 shard,

@@ -15,16 +15,23 @@ final class StateTimes<K, V> {
   private long observedMillis;
 
   /** Replaces all states with {@code newStates}, and returns since when each of them has held. */
-  synchronized Map<K, Since> observeStates(Map<K, V> newStates, long nowMillis) {
+  Map<K, Since> observeStates(Map<K, V> newStates, long nowMillis) {
+    return observeStates(newStates, false, nowMillis);
+  }
+
+  /** With {@code isPartial}, a key that {@code newStates} lacks is unknown, and keeps its time. */
+  synchronized Map<K, Since> observeStates(Map<K, V> newStates, boolean isPartial, long nowMillis) {
     boolean isContinuous = nowMillis - observedMillis <= MAX_GAP.toMillis();
-    Map<K, Since> newTimes = new HashMap<>();
+    boolean keepsOthers = isPartial && isContinuous;
+    Map<K, Since> newTimes = new HashMap<>(keepsOthers ? times : Map.of());
     newStates.forEach((key, state) ->
         newTimes.put(
             key,
             isContinuous && state.equals(states.get(key))
                 ? Objects.requireNonNull(times.get(key))
                 : new Since(nowMillis, isContinuous)));
-    states = newStates;
+    states = new HashMap<>(keepsOthers ? states : Map.of());
+    states.putAll(newStates);
     times = newTimes;
     observedMillis = nowMillis;
     return newTimes;

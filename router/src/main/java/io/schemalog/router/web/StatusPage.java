@@ -27,17 +27,20 @@ public final class StatusPage {
   private final NettyEventLoop loop;
   private final RolloutService rollouts;
   private final ShardMonitor shardMonitor;
+  private final DriftMonitor driftMonitor;
   private @Nullable StatusReporter reporter;
 
   public StatusPage(
       NodeName router,
       NettyEventLoop controlLoop,
       ShardMonitor shardMonitor,
+      DriftMonitor driftMonitor,
       RolloutService rollouts) {
     this.router = router;
     this.loop = controlLoop;
     this.rollouts = rollouts;
     this.shardMonitor = shardMonitor;
+    this.driftMonitor = driftMonitor;
   }
 
   public void register(MonitoringServer server) {
@@ -59,7 +62,9 @@ public final class StatusPage {
   /** Created on first use, so that a router whose page nobody opens sends nothing for it. */
   private synchronized StatusReporter getReporter() {
     if (reporter == null) {
-      reporter = new StatusReporter(router, loop, shardMonitor, rollouts, InstantSource.system());
+      reporter =
+          new StatusReporter(
+              router, loop, shardMonitor, driftMonitor, rollouts, InstantSource.system());
     }
     return reporter;
   }

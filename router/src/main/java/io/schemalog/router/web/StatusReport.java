@@ -48,6 +48,7 @@ record StatusReport(
       int comparedShardCount,
       int count,
       int differingCount,
+      String search,
       Listing<SchemaComparison.Table> matches) {}
 
   record Rollouts(int unfinishedCount, Listing<RolloutMonitor.Summary> list) {}

@@ -22,10 +22,10 @@ final class StatusReporter {
   private static final long LISTED_LAG_MILLIS = 1_000;
   private static final int MAX_ALTERNATIVE_ROUTERS = 3;
   private static final int MAX_SELECTED_ROLLOUTS = 8;
-  private static final Duration CONTENT_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CONTENT_INTERVAL = Duration.ofSeconds(30);
 
   private final ClusterSampler clusterSampler;
-  private final RolloutMonitor rolloutMonitor;
+  private final RolloutService rollouts;
   private final HistoryReader historyReader;
   private final TableVersions tableVersions;
   private final Cache<String, Sampler<RolloutContent>> contentSamplers =
@@ -35,11 +35,14 @@ final class StatusReporter {
       NodeName router,
       NettyEventLoop loop,
       ShardMonitor shardMonitor,
+      DriftMonitor driftMonitor,
       RolloutService rollouts,
       InstantSource clock) {
     ControlClient control = new ControlClient(loop);
-    rolloutMonitor = new RolloutMonitor(rollouts);
-    clusterSampler = new ClusterSampler(router, loop, control, shardMonitor, rolloutMonitor, clock);
+    this.rollouts = rollouts;
+    clusterSampler =
+        new ClusterSampler(
+            router, loop, control, shardMonitor, driftMonitor, new RolloutMonitor(rollouts), clock);
     historyReader = new HistoryReader(control);
     tableVersions = new TableVersions(shardMonitor, historyReader);
   }
@@ -75,7 +78,7 @@ final class StatusReporter {
         rollout);
   }
 
-  /** Defaults to the first table of the selected rollout, or else to the first that differs. */
+  /** Defaults to the selected rollout's first table, the one shown, or the first that differs. */
   private static @Nullable String selectTable(
       Selection selection, StatusReport.@Nullable SelectedRollout rollout, ClusterSample cluster) {
     if (selection.table() != null) {
@@ -85,6 +88,9 @@ final class StatusReporter {
         rollout == null || rollout.content() == null ? null : rollout.content().value();
     if (content != null && content.tables().count() > 0) {
       return content.tables().items().getFirst();
+    }
+    if (selection.shownTable() != null) {
+      return selection.shownTable();
     }
     SchemaMonitor.Schemas schemas = cluster.schemas().value();
     return schemas == null
@@ -114,7 +120,7 @@ final class StatusReporter {
                 id,
                 _ ->
                     new Sampler<>(
-                        () -> rolloutMonitor.readContent(id), CONTENT_INTERVAL, System::nanoTime))
+                        () -> this.rollouts.getContent(id), CONTENT_INTERVAL, System::nanoTime))
             .getSample();
     return new StatusReport.SelectedRollout(
         id,
@@ -175,7 +181,8 @@ final class StatusReporter {
     return new StatusReport.Tables(
         schemas.comparedShardCount(),
         schemas.comparison().versionCounts().size(),
-        schemas.differingTables().size(),
+        schemas.comparison().listDifferingTables().size(),
+        selection.search(),
         selection.createListing("tables", schemas.comparison().searchTables(selection.search())));
   }
 

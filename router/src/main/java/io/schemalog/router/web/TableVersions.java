@@ -7,29 +7,32 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.cluster.ShardRanges;
-import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import io.schemalog.sql.drift.TableDrift;
+import io.schemalog.tracker.ShardView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Groups the shards whose views are current by their version of a table. Thread-safe. */
 final class TableVersions {
-  private static final int MAX_LABELLED_TABLES = 5_000;
-  private static final int MAX_CONCURRENT_READS = 8;
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_LABELLED_VERSIONS = 64;
+  private static final Duration READ_INTERVAL = Duration.ofSeconds(10);
 
   /**
    * The shards that have equivalent definitions.
    *
    * @param fingerprint null if they lack the table
    * @param label null if they lack the table, or until the history has been read
-   * @param differences from the last version that has the table, which rollouts reach last
+   * @param differences from the version that most shards have
    */
   record Version(
       @Nullable Fingerprint fingerprint,
@@ -41,12 +44,12 @@ final class TableVersions {
   /** {@code definition} is the {@code CREATE TABLE} statement of the selected shard, if known. */
   record Table(String name, List<Version> versions, @Nullable String definition) {}
 
+  private record Source(String table, int shard, Fingerprint fingerprint) {}
+
   private final ShardMonitor shardMonitor;
   private final HistoryReader historyReader;
-  private final Cache<String, VersionLabels> labelsByTable =
-      Caffeine.newBuilder().maximumSize(MAX_LABELLED_TABLES).build();
-  private final Cache<String, Sampler<VersionLabels>> labelSamplers =
-      Caffeine.newBuilder().maximumSize(MAX_LABELLED_TABLES).build();
+  private final Cache<Source, Sampler<String>> originSamplers =
+      Caffeine.newBuilder().maximumSize(16L * MAX_LABELLED_VERSIONS).build();
 
   TableVersions(ShardMonitor shardMonitor, HistoryReader historyReader) {
     this.shardMonitor = shardMonitor;
@@ -55,97 +58,79 @@ final class TableVersions {
 
   /** Blocks for at most {@link Sampler#MAX_WAIT}, to label a new version. */
   Table describeTable(String table, List<ShardMonitor.Shard> shards, int selectedShard) {
-    NavigableMap<Integer, Optional<TableDefinition>> definitions = findDefinitions(table, shards);
-    TableDrift drift = compareShards(table, definitions);
-    List<TableDrift.Variant> variants = drift.variants();
-    VersionLabels labels = labelsByTable.get(table, _ -> new VersionLabels());
-    if (!listUnlabelled(variants, definitions, labels).isEmpty()) {
-      var _ =
-          labelSamplers
-              .get(
-                  table,
-                  _ -> new Sampler<>(() -> assignLabels(table), RETRY_INTERVAL, System::nanoTime))
-              .getSample();
+    NavigableMap<Integer, ShardView> views = new TreeMap<>();
+    for (ShardMonitor.Shard shard : shards) {
+      if (shard.currentView() != null) {
+        views.put(shard.number(), shard.currentView());
+      }
     }
+    TableDrift drift = TableDrift.compareShards(table, views, ShardView::findTable);
+    // Rollouts reach the last shards last, so the older version comes first and keeps its colour.
+    Map<TableDrift.Variant, Sampler<String>> origins = new LinkedHashMap<>();
+    for (TableDrift.Variant variant : drift.variants().reversed()) {
+      if (variant.definition() != null && origins.size() < MAX_LABELLED_VERSIONS) {
+        origins.put(variant, sampleOrigin(chooseSource(table, variant, views)));
+      }
+    }
+    VersionLabels labeller = new VersionLabels();
+    Map<TableDrift.Variant, VersionLabels.Label> labels = new HashMap<>();
+    origins.forEach((variant, sampler) -> {
+      String origin = sampler.getSample().value();
+      if (origin != null) {
+        labels.put(variant, labeller.assignLabel(origin));
+      }
+    });
     List<Version> versions = new ArrayList<>();
-    for (TableDrift.Variant variant : variants) {
+    for (TableDrift.Variant variant : drift.variants()) {
       TableDefinition definition = variant.definition();
       versions.add(
           new Version(
               definition == null ? null : definition.fingerprint(),
-              labels.findLabel(listFingerprints(variant.shards(), definitions)),
+              labels.get(variant),
               variant.shards().size(),
               ShardRanges.format(variant.shards()),
               drift.describeDifferences(variant)));
     }
+    ShardView selectedView = views.get(selectedShard);
+    TableDefinition selected = selectedView == null ? null : selectedView.findTable(table);
     return new Table(
-        table,
-        versions,
-        definitions
-            .getOrDefault(selectedShard, Optional.empty())
-            .map(definition -> CreateTableText.format(table, definition))
-            .orElse(null));
+        table, versions, selected == null ? null : CreateTableText.format(table, selected));
   }
 
-  /**
-   * Labels each new version from its last shard, and the oldest first, so that it gets its colour.
-   */
-  private VersionLabels assignLabels(String table) {
-    List<ShardMonitor.Shard> shards = shardMonitor.listShards();
-    NavigableMap<Integer, Optional<TableDefinition>> definitions = findDefinitions(table, shards);
-    VersionLabels labels = labelsByTable.get(table, _ -> new VersionLabels());
-    List<Integer> sources =
-        listUnlabelled(compareShards(table, definitions).variants(), definitions, labels)
-            .reversed()
-            .stream()
-            .map(variant -> variant.shards().getLast())
-            .toList();
-    List<HistoryReader.History> histories =
-        Futures.mapConcurrently(
-            sources,
-            MAX_CONCURRENT_READS,
-            shard -> historyReader.readHistory(shards.get(shard), table));
-    List<Fingerprint> visible = listFingerprints(List.copyOf(definitions.keySet()), definitions);
-    for (int index = 0; index < sources.size(); index++) {
-      Fingerprint fingerprint =
-          requireNonNull(definitions.get(sources.get(index))).orElseThrow().fingerprint();
-      labels.assignLabel(fingerprint, histories.get(index).items(), visible);
+  /** Returns the last shard with the commonest of the variant's equivalent definitions. */
+  private static Source chooseSource(
+      String table, TableDrift.Variant variant, Map<Integer, ShardView> views) {
+    Map<Fingerprint, List<Integer>> shardsByFingerprint = new LinkedHashMap<>();
+    for (int shard : variant.shards().reversed()) {
+      TableDefinition definition =
+          requireNonNull(requireNonNull(views.get(shard)).findTable(table));
+      shardsByFingerprint
+          .computeIfAbsent(definition.fingerprint(), _ -> new ArrayList<>())
+          .add(shard);
     }
-    return labels;
+    Map.Entry<Fingerprint, List<Integer>> commonest =
+        Collections.max(
+            shardsByFingerprint.entrySet(),
+            Comparator.comparingInt(entry -> entry.getValue().size()));
+    return new Source(table, commonest.getValue().getFirst(), commonest.getKey());
   }
 
-  private static List<TableDrift.Variant> listUnlabelled(
-      List<TableDrift.Variant> variants,
-      NavigableMap<Integer, Optional<TableDefinition>> definitions,
-      VersionLabels labels) {
-    return variants.stream()
-        .filter(variant ->
-            variant.definition() != null
-                && labels.findLabel(listFingerprints(variant.shards(), definitions)) == null)
-        .toList();
-  }
-
-  private static NavigableMap<Integer, Optional<TableDefinition>> findDefinitions(
-      String table, List<ShardMonitor.Shard> shards) {
-    NavigableMap<Integer, Optional<TableDefinition>> definitions = new TreeMap<>();
-    for (ShardMonitor.Shard shard : shards) {
-      if (shard.currentView() != null) {
-        definitions.put(shard.number(), Optional.ofNullable(shard.currentView().findTable(table)));
-      }
-    }
-    return definitions;
-  }
-
-  private static TableDrift compareShards(
-      String table, NavigableMap<Integer, Optional<TableDefinition>> definitions) {
-    return TableDrift.compareShards(table, definitions, (definition, _) -> definition.orElse(null));
-  }
-
-  private static List<Fingerprint> listFingerprints(
-      List<Integer> shards, NavigableMap<Integer, Optional<TableDefinition>> definitions) {
-    return shards.stream()
-        .flatMap(shard -> requireNonNull(definitions.get(shard)).stream())
-        .map(TableDefinition::fingerprint)
-        .toList();
+  private Sampler<String> sampleOrigin(Source source) {
+    Sampler<String> sampler =
+        originSamplers.get(
+            source,
+            _ ->
+                new Sampler<>(
+                    () ->
+                        VersionLabels.describeOrigin(
+                            source.fingerprint(),
+                            historyReader
+                                .readHistory(
+                                    shardMonitor.listShards().get(source.shard()), source.table())
+                                .items()),
+                    READ_INTERVAL,
+                    System::nanoTime));
+    var _ = sampler.startRead();
+    return sampler;
   }
 }

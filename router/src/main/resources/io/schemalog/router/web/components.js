@@ -2,6 +2,7 @@ import { createAddress, isExpanded, toggleExpanded } from "./address.js";
 import { formatDuration, formatNumber, formatRecentTime } from "./format.js";
 import { h } from "./preact.js";
 
+const MAX_UNFOLDED_COUNT = 4;
 const SYMBOLS = { critical: "✕", warning: "▲", notice: "●", good: "✓", unknown: "?" };
 
 /** A titled region. Its heading takes the focus when a {@link SelectionLink} leads to it. */
@@ -98,6 +99,45 @@ export function Listing({ listing, emptyText, getKey, renderItem }) {
       listing.items.map((item, index) => h("li", { key: getKey(item, index) }, renderItem(item))),
     ),
     h(ListingToggle, { listing }),
+  ];
+}
+
+/** The first few of `items`, and the others behind a disclosure. `wrap` contains each part. */
+export function Folded({ items, wrap = (part) => part }) {
+  if (items.length <= MAX_UNFOLDED_COUNT + 1) {
+    return wrap(items);
+  }
+  const others = items.slice(MAX_UNFOLDED_COUNT);
+  return [
+    wrap(items.slice(0, MAX_UNFOLDED_COUNT)),
+    h("details", null, h("summary", null, `${formatNumber(others.length)} more`), wrap(others)),
+  ];
+}
+
+/** Commands to copy, each with its purpose. */
+export function Steps({ steps }) {
+  return h(
+    "div",
+    { class: "steps" },
+    h(Folded, {
+      items: steps.map((step) => [
+        h("dt", null, step.purpose),
+        h("dd", null, h(Command, { command: step.command })),
+      ]),
+      wrap: (part) => h("dl", null, part),
+    }),
+  );
+}
+
+function Command({ command }) {
+  // Without permission for the clipboard, the command is at least selected.
+  const copyCommand = (event) => {
+    document.getSelection().selectAllChildren(event.currentTarget.previousElementSibling);
+    navigator.clipboard?.writeText(command).catch(() => {});
+  };
+  return [
+    h("code", null, command),
+    h("button", { "aria-label": `Copy ${command}`, onClick: copyCommand }, "Copy"),
   ];
 }
 

@@ -1,13 +1,22 @@
 import { h } from "./preact.js";
 
+const MAX_NARROW_LABEL_LENGTH = 5;
+
 /**
  * One button for each shard, and one tab stop in all: the arrow keys move the selection.
  * Each of `cells` has the `text` to show, a `description` and a `className`.
  */
 export function ShardGrid({ cells, selected, onSelect }) {
+  const isWide = cells.some((cell) => cell.text.length > MAX_NARROW_LABEL_LENGTH);
   return h(
     "div",
-    { id: "grid", role: "radiogroup", "aria-label": "Shards", onKeyDown: moveSelection },
+    {
+      id: "grid",
+      class: isWide ? "wide" : "",
+      role: "radiogroup",
+      "aria-label": "Shards",
+      onKeyDown: moveSelection,
+    },
     cells.map((cell, shard) =>
       h(
         "button",

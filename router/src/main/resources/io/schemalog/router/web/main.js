@@ -8,7 +8,7 @@ import { h, render } from "./preact.js";
 import { Problems } from "./problems.js";
 import { Readers } from "./readers.js";
 import { Rollouts, SelectedRollout } from "./rollouts.js";
-import { SelectedShard, TableSearch, TableVersions } from "./tables.js";
+import { SelectedShard, TableSearch, TableVersions, openSubmittedMatch } from "./tables.js";
 
 const AGE_UPDATE_MILLIS = 500;
 
@@ -58,6 +58,7 @@ function renderPage() {
   if (focused.isConnected && focused !== document.activeElement) {
     focused.focus({ preventScroll: true });
   }
+  openSubmittedMatch(poller.report);
 }
 
 addEventListener("hashchange", () => poller.refresh());

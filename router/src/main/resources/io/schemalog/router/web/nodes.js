@@ -30,6 +30,9 @@ export function ServerLine({ server, report }) {
     server.lag_millis === null
       ? h(Since, { since: server.since, report })
       : h("span", null, `lag ${formatLag(server.lag_millis)}`),
+    server.lag_millis !== null &&
+      server.lagging_since &&
+      h(Since, { since: server.lagging_since, report }),
   );
 }
 

@@ -18,6 +18,7 @@ export class Poller {
   #requestTimes = null;
   #controller = null;
   #timer = null;
+  #shownTable = null;
 
   constructor(getSelection, onChange) {
     this.#getSelection = getSelection;
@@ -44,7 +45,12 @@ export class Poller {
     const controller = new AbortController();
     this.#controller = controller;
     const requestTimes = { wall: Date.now(), monotonic: performance.now() };
-    const result = await fetchReport(this.#getSelection(), controller.signal);
+    const selection = this.#getSelection();
+    // Otherwise the page would move on to another table once this one stops differing.
+    if (this.#shownTable !== null) {
+      selection.set("shown", this.#shownTable);
+    }
+    const result = await fetchReport(selection, controller.signal);
     if (controller.signal.aborted) {
       return;
     }
@@ -53,6 +59,10 @@ export class Poller {
     if (result.report) {
       this.report = result.report;
       this.#requestTimes = requestTimes;
+      const { table } = result.report;
+      if (table?.versions.length > 1 || (table && this.#shownTable !== null)) {
+        this.#shownTable = table.name;
+      }
     }
     this.#timer = setTimeout(() => this.refresh(), REFRESH_MILLIS);
     this.#onChange();

@@ -1,4 +1,13 @@
-import { Badge, Line, ListingToggle, Section, SelectionLink, Since } from "./components.js";
+import {
+  Badge,
+  Folded,
+  Line,
+  ListingToggle,
+  Section,
+  SelectionLink,
+  Since,
+  Steps,
+} from "./components.js";
 import { h } from "./preact.js";
 
 export function Problems({ report }) {
@@ -33,7 +42,7 @@ function Problem({ problem, report }) {
         h("h3", null, problem.title),
         problem.since && h(Since, { since: problem.since, report }),
       ),
-      problem.details.map((detail) => h("p", null, detail)),
+      h(Folded, { items: problem.details.map((detail) => h("p", null, detail)) }),
       subject &&
         h(
           SelectionLink,
@@ -44,25 +53,6 @@ function Problem({ problem, report }) {
           `Show ${subject} ${name}`,
         ),
     ),
-    h(
-      "dl",
-      { class: "steps" },
-      problem.steps.map((step) => [
-        h("dt", null, step.purpose),
-        h("dd", null, h(Command, { command: step.command })),
-      ]),
-    ),
+    h(Steps, { steps: problem.steps }),
   );
-}
-
-function Command({ command }) {
-  // Without permission for the clipboard, the command is at least selected.
-  const copyCommand = (event) => {
-    document.getSelection().selectAllChildren(event.currentTarget.previousElementSibling);
-    navigator.clipboard?.writeText(command).catch(() => {});
-  };
-  return [
-    h("code", null, command),
-    h("button", { "aria-label": `Copy ${command}`, onClick: copyCommand }, "Copy"),
-  ];
 }

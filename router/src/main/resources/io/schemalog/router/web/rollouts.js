@@ -1,5 +1,6 @@
 import {
   Badge,
+  Folded,
   Line,
   Listing,
   Note,
@@ -7,13 +8,14 @@ import {
   Section,
   SelectionLink,
   Since,
+  Steps,
 } from "./components.js";
 import { formatShards, parseShards } from "./format.js";
 import { h } from "./preact.js";
 
-const STATUS_TONES = { failed: "critical", rejected: "warning", done: "good" };
+const STATE_TONES = { failed: "critical", rejected: "warning", done: "good" };
 const SHARD_TONES = { failed: "critical", held: "warning", saved: "good" };
-const STOPPED_STATUSES = ["paused", "failed", "cancelled", "rejected", "done"];
+const STOPPED_STATES = ["paused", "failed", "cancelled", "rejected", "done"];
 
 export function Rollouts({ report }) {
   return h(
@@ -28,6 +30,7 @@ export function Rollouts({ report }) {
           getKey: (rollout) => rollout.id,
           renderItem: (rollout) => [
             h(RolloutLine, { rollout, report }),
+            h(Detail, { rollout }),
             h("code", { class: "summary" }, rollout.summary),
           ],
         }),
@@ -48,14 +51,26 @@ function RolloutLine({ rollout, report }) {
       { changes: { rollout: rollout.id, table: null }, target: "rollout", isCurrent },
       rollout.id,
     ),
-    h(Badge, { tone: STATUS_TONES[rollout.status] ?? "notice" }, rollout.status),
+    h(
+      Badge,
+      { tone: (!rollout.keeps_old_names && STATE_TONES[rollout.state]) || "notice" },
+      rollout.state,
+    ),
     rollout.status !== "done" &&
+      rollout.state !== "reverted" &&
       h("progress", { max: shardCount, value: savedCount, "aria-hidden": true }),
-    h("span", null, `saved on ${savedCount} of ${shardCount}`),
+    rollout.state !== "reverted" && h("span", null, `saved on ${savedCount} of ${shardCount}`),
     rollout.updated &&
-      STOPPED_STATUSES.includes(rollout.status) &&
+      STOPPED_STATES.includes(rollout.state) &&
       h(Since, { since: rollout.updated, report }),
   );
+}
+
+/** The reasons of failed shards are listed with the shards. */
+function Detail({ rollout }) {
+  const hasFailedShard =
+    rollout.status === "failed" && rollout.groups.some((group) => group.state === "failed");
+  return rollout.detail && !hasFailedShard && h("p", { class: "detail" }, rollout.detail);
 }
 
 /** Always has its heading, so that a link can move there before the rollout has been fetched. */
@@ -83,17 +98,16 @@ export function SelectedRollout({ report }) {
 
 function RolloutDetails({ rollout, report }) {
   const { summary } = rollout;
-  const hasFailedShard = summary.groups.some((group) => group.state === "failed");
   return [
     h(RolloutLine, { rollout: summary, report }),
-    summary.error && !hasFailedShard && h("p", { class: "error" }, summary.error),
-    h(
-      "ul",
-      { class: "rows" },
-      summary.groups.map((group) =>
+    h(Detail, { rollout: summary }),
+    h(Folded, {
+      items: summary.groups.map((group) =>
         h("li", { key: `${group.state} ${group.reason}` }, h(ShardGroup, { group })),
       ),
-    ),
+      wrap: (part) => h("ul", { class: "rows" }, part),
+    }),
+    h(Steps, { steps: summary.steps }),
     h(Sampled, {
       sample: rollout.content,
       renderValue: (content) => h(Content, { content, report }),

@@ -1,5 +1,14 @@
 import { getSelection, replaceSelection } from "./address.js";
-import { Badge, Line, Listing, Note, Sampled, Section, SelectionLink } from "./components.js";
+import {
+  Badge,
+  Folded,
+  Line,
+  Listing,
+  Note,
+  Sampled,
+  Section,
+  SelectionLink,
+} from "./components.js";
 import { formatCount, formatShards, formatTime, parseShards } from "./format.js";
 import { ShardGrid } from "./grid.js";
 import { ServerLine } from "./nodes.js";
@@ -28,7 +37,7 @@ export function TableVersions({ report }) {
   }
   parseShards(shards.unavailable).forEach((shard) => (cells[shard] = UNAVAILABLE_CELL));
   const unknownCount = cells.filter((cell) => cell === UNKNOWN_CELL).length;
-  // Otherwise the page would move on to another table once this one stops differing.
+  // A shared address must name the table too.
   const onSelect = (shard) => replaceSelection({ shard, table: table?.name ?? null });
   return h(
     Section,
@@ -38,23 +47,30 @@ export function TableVersions({ report }) {
     },
     h(ShardGrid, { cells, selected: shards.selected, onSelect }),
     h(
-      "ul",
+      "div",
       { id: "legend" },
-      table?.versions.map((version) =>
-        h(VersionEntry, { key: version.label?.text ?? version.fingerprint ?? "", version }),
+      h(Folded, {
+        items: (table?.versions ?? []).map((version) =>
+          h(VersionEntry, { key: version.fingerprint ?? "", version }),
+        ),
+        wrap: (part) => h("ul", null, part),
+      }),
+      h(
+        "ul",
+        null,
+        shards.unavailable &&
+          h(
+            LegendEntry,
+            { cell: UNAVAILABLE_CELL },
+            `cannot serve, version unknown: ${formatShards(shards.unavailable)}`,
+          ),
+        unknownCount > 0 &&
+          h(
+            LegendEntry,
+            { cell: UNKNOWN_CELL },
+            `version unknown on ${formatCount(unknownCount, "shard")}`,
+          ),
       ),
-      shards.unavailable &&
-        h(
-          LegendEntry,
-          { cell: UNAVAILABLE_CELL },
-          `cannot serve, version unknown: ${formatShards(shards.unavailable)}`,
-        ),
-      unknownCount > 0 &&
-        h(
-          LegendEntry,
-          { cell: UNKNOWN_CELL },
-          `version unknown on ${formatCount(unknownCount, "shard")}`,
-        ),
     ),
   );
 }
@@ -84,11 +100,25 @@ function LegendEntry({ cell, children }) {
   );
 }
 
+/** The search text at which Enter was pressed, until its matches have arrived. */
+let submittedSearch = null;
+
+/** Opens the first match of a submitted search, once the page shows the matches of that text. */
+export function openSubmittedMatch(report) {
+  if (submittedSearch !== (getSelection().get("search") ?? "")) {
+    submittedSearch = null;
+  } else if (submittedSearch === report?.tables.value?.search) {
+    submittedSearch = null;
+    document.querySelector("#tables li a")?.click();
+  }
+}
+
 export function TableSearch({ report }) {
   const search = getSelection().get("search") ?? "";
   const selectFirstMatch = (event) => {
     event.preventDefault();
-    document.querySelector("#tables li a")?.click();
+    submittedSearch = getSelection().get("search") ?? "";
+    openSubmittedMatch(report);
   };
   return h(
     Section,
@@ -189,7 +219,7 @@ function History({ history }) {
 }
 
 function Change({ change }) {
-  const id = change.rollout_id;
+  const { rollout_id: id, gtid } = change.origin;
   return [
     h(
       Line,
@@ -197,7 +227,7 @@ function Change({ change }) {
       h("span", null, change.time_millis > 0 ? formatTime(change.time_millis) : "time unknown"),
       id
         ? h(SelectionLink, { changes: { rollout: id }, target: "rollout" }, id)
-        : h("span", null, "DDL on this shard"),
+        : h("span", null, gtid ?? "DDL on this shard"),
       h("span", { class: "since" }, `position ${change.position}`),
     ),
     h("pre", null, change.ddl),

@@ -24,7 +24,7 @@ final class ReaderMonitorTest {
         .isEqualTo(ReaderState.READING);
     Reader reader = classifyReader(5_000, createProgress(7, 11_000), createProgress(2, 0));
     assertThat(reader.state()).isEqualTo(ReaderState.STALLED);
-    assertThat(reader.since()).isEqualTo(new Since(START_MILLIS, false));
+    assertThat(reader.since()).isEqualTo(new Since(START_MILLIS - 6_000, true));
   }
 
   @Test
@@ -36,10 +36,29 @@ final class ReaderMonitorTest {
   }
 
   @Test
-  void timeWithoutObservationDoesNotCountAsStall() {
-    classifyReader(0, createProgress(7, 6_000));
-    assertThat(classifyReader(600_000, createProgress(7, 6_000)).state())
-        .isEqualTo(ReaderState.READING);
+  void firstWaitingEventOfQuietShardIsNoProgress() {
+    classifyReader(0, createProgress(7, 6_000), createProgress(1, 0));
+    Reader stalled = classifyReader(5_000, createProgress(7, 11_000), createProgress(1, 0));
+    for (long lagMillis : List.of(1_000L, 6_000L)) {
+      Reader later =
+          classifyReader(
+              9_000 + lagMillis,
+              createProgress(7, 15_000 + lagMillis),
+              createProgress(2, lagMillis));
+      assertThat(later.state()).isEqualTo(ReaderState.STALLED);
+      assertThat(later.since()).isEqualTo(stalled.since());
+    }
+  }
+
+  @Test
+  void outageDoesNotRestartTheTimeOfLag() {
+    classifyReader(0, createProgress(1, 29_000));
+    Since since = classifyReader(5_000, createProgress(2, 31_000)).since();
+    assertThat(since).isEqualTo(new Since(START_MILLIS + 5_000, true));
+    for (long millis = 10_000; millis < 60_000; millis += 5_000) {
+      monitor.classifyReaders(new ReaderSurvey(List.of(), List.of(0)), START_MILLIS + millis);
+    }
+    assertThat(classifyReader(60_000, createProgress(3, 80_000)).since()).isEqualTo(since);
   }
 
   @Test
