@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * class report no tests instead of skipped ones.
  */
 public enum ExternalTool {
+  ALEMBIC("", "python3", "-c", "import alembic, MySQLdb"),
   CHROMEDRIVER("", "chromedriver", "--version"),
   CHROMIUM("", "chromium", "--version"),
   DBD_MARIADB("", "perl", "-MDBD::MariaDB", "-e", "1"),

@@ -66,6 +66,12 @@ class FrameworkTest {
   }
 
   @Test
+  @RequiresTool(ExternalTool.ALEMBIC)
+  void alembicMigratesAsTheManualDescribes() throws URISyntaxException {
+    assertThat(runScript("python3", "migrate_alembic.py")).containsExactly("r8 9", "None 1");
+  }
+
+  @Test
   void jdbcDriversReportNoWrongGeneratedKey() throws SQLException {
     cluster.execute("orders", "CREATE TABLE ticket (id INT AUTO_INCREMENT PRIMARY KEY, n INT)");
     String bulkInsert = "INSERT INTO ticket (n) VALUES (1), (2), (3), (4)";
