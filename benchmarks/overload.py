@@ -44,9 +44,9 @@ CASES = {
     "router": Case(4, "--tables 16 --rows 10000", "steady", range(1), range(1, 5), range(5, 10)),
     "shard": Case(1, "--tables 16 --rows 10000", "steady", range(1, 5), range(1), range(5, 10)),
     "scans": Case(3, "--tables 1 --rows 1000000", "scans", range(2), range(2, 8), range(8, 10)),
-    "hot-row": Case(1, "--tables 16 --rows 10000", "locked_row", range(2), range(2, 6), range(6, 10)),
-    "beside-scans": Case(1, "--tables 4 --rows 1000000", "scans", range(2), range(2, 6), range(6, 10)),
-    "slow-shard": Case(4, "--tables 16 --rows 10000", "multi_shard", range(2), range(2, 6), range(6, 10)),
+    "hot-row": Case(1, "--tables 16 --rows 10000", "locked_row", range(1), range(1, 6), range(6, 9)),
+    "beside-scans": Case(1, "--tables 4 --rows 1000000", "scans", range(1), range(1, 6), range(6, 9)),
+    "slow-shard": Case(4, "--tables 16 --rows 10000", "multi_shard", range(1), range(1, 6), range(6, 9)),
 }
 
 
@@ -102,15 +102,15 @@ class Cluster:
                 command = ["taskset", "-a", "-p", "-c", self.select_cores(cores), str(process_id)]
                 subprocess.run(command, capture_output=True, check=True)
 
-    def run_load(self, options: str, seconds: int, warm_up_seconds: int = 3) -> Result:
-        """The rate omits the first third, whose answers are partly to the warm-up's requests."""
+    def run_load(self, options: str, seconds: int, warm_up_seconds: int = 3, cores: range | None = None) -> Result:
+        """The rate omits the first third, since answers to the warm-up's requests are not recorded."""
         start = int(time.time()) + 4
         with tempfile.TemporaryDirectory() as directory:
             report = self.run_command(
                 SCHEMALOG,
                 f"bench run {options} --no-prepare --no-audit --start-at {start}"
                 f" --warm-up {warm_up_seconds}s --duration {seconds}s --output {directory}/run.json",
-                self.case.generator_cores,
+                cores or self.case.generator_cores,
             )
             self.run_command(SCHEMALOG, f"bench report {directory}/run.json --series {directory}/run.csv")
             with open(f"{directory}/run.csv", encoding="utf-8") as file:
@@ -123,9 +123,11 @@ class Cluster:
 def measure_overload(cluster: Cluster) -> str:
     scans = cluster.case.workload == "scans"
     options = f"--workload {cluster.case.workload} --pool-timeout 1s --threads {1 if scans else 4}"
-    probe = cluster.run_load(f"{options} --rate {200 if scans else 150_000} --connections {2 if scans else 768}", 6)
+    # A scan can be retried for 10 s, so after a warm-up most answers would be to its requests.
+    seconds = (15, 0) if scans else (9, 3)
+    probe = cluster.run_load(f"{options} --rate {200 if scans else 200_000} --connections {2 if scans else 768}", *seconds)
     connection_count = 64 if scans else 3000
-    overload = cluster.run_load(f"{options} --rate {4 * probe.answer_rate} --connections {connection_count}", 9)
+    overload = cluster.run_load(f"{options} --rate {4 * probe.answer_rate} --connections {connection_count}", *seconds)
     attempts = "attempts, without the wait for a connection"
     return (
         f"best {probe.answer_rate:.1f}/s; at 4x {overload.answer_rate:.1f}/s"
@@ -139,13 +141,13 @@ def measure_isolation(cluster: Cluster) -> str:
     slows_shard = cluster.case.workload == "multi_shard"
     light = f"--workload {'hot_shard' if slows_shard else 'steady'} --rate 2000 --connections 64 --no-overload-retry"
     heavy = f"--workload {cluster.case.workload} --rate 2000 --connections 64 --pool-size 64 --pool-timeout 1s"
-    alone = cluster.run_load(light, 6, 4)
+    alone = cluster.run_load(light, 8, 6)
     with ThreadPoolExecutor() as executor:
-        heavy_run = executor.submit(cluster.run_load, heavy, 7, 4)
-        light_run = executor.submit(cluster.run_load, light, 6, 4)
+        heavy_run = executor.submit(cluster.run_load, heavy, 9, 6, range(9, 10))
+        light_run = executor.submit(cluster.run_load, light, 8, 6)
         process_ids = cluster.list_process_ids("shard3-*") if slows_shard else []
         while process_ids and not light_run.done():
-            for action, seconds in ((signal.SIGSTOP, 0.06), (signal.SIGCONT, 0.003)):
+            for action, seconds in ((signal.SIGSTOP, 0.15), (signal.SIGCONT, 0.005)):
                 for process_id in process_ids:
                     os.kill(process_id, action)
                 time.sleep(seconds)

@@ -90,15 +90,23 @@ final class ScanQueue {
       spentNanos += nanos;
     }
 
-    /** Makes what this finished execution has spent the estimate for its plan. */
+    /**
+     * Corrects its plan's estimate by what this finished execution has spent, unless that is close:
+     * a plan that alternates between two classes would run twice at once, and differently on each
+     * shard.
+     */
     void recordCost() {
       int slot = Math.floorMod(planHash, ESTIMATE_SLOT_COUNT);
-      long limitNanos =
-          estimateHashes[slot] == planHash
-              ? MAX_ESTIMATE_GROWTH * Math.max(FIRST_CLASS_NANOS / 2, estimateNanos[slot])
-              : Long.MAX_VALUE;
-      estimateNanos[slot] = Math.min(spentNanos, limitNanos);
-      estimateHashes[slot] = planHash;
+      long previousNanos = estimateNanos[slot];
+      if (estimateHashes[slot] != planHash) {
+        estimateHashes[slot] = planHash;
+        estimateNanos[slot] = spentNanos;
+      } else if (3 * Math.min(spentNanos, previousNanos)
+          < 2 * Math.max(spentNanos, previousNanos)) {
+        estimateNanos[slot] =
+            Math.min(
+                spentNanos, MAX_ESTIMATE_GROWTH * Math.max(FIRST_CLASS_NANOS / 2, previousNanos));
+      }
     }
 
     /** Returns whether a step may run now. If not, one of the two callbacks runs, now or later. */
