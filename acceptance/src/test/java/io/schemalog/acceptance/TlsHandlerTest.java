@@ -122,7 +122,7 @@ final class TlsHandlerTest {
         address, channel -> channel.pipeline().addLast(new TlsHandler(server), new Echo()));
   }
 
-  /** Returns its input in pieces of random size, some with a promise and some past the pipeline. */
+  /** Returns its input in pieces of random size, some of them with a promise. */
   private final class Echo extends ChannelInboundHandlerAdapter {
     private final Random random = new Random(1);
 
@@ -132,12 +132,9 @@ final class TlsHandlerTest {
       ByteBuf input = (ByteBuf) message;
       while (input.isReadable()) {
         int length = Math.min(input.readableBytes(), 1 + random.nextInt(1 << random.nextInt(17)));
-        ByteBuf piece = input.readSlice(length);
-        switch (random.nextInt(10)) {
-          case 0 -> channel.writeAndFlush(piece.retain());
-          case 1, 2, 3 -> channel.pipeline().get(TlsHandler.class).accept(piece.nioBuffer());
-          default -> channel.writeAndFlush(piece.retain(), channel.voidPromise());
-        }
+        channel.writeAndFlush(
+            input.readRetainedSlice(length),
+            random.nextInt(10) == 0 ? channel.newPromise() : channel.voidPromise());
       }
       input.release();
     }

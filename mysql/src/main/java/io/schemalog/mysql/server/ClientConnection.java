@@ -14,11 +14,9 @@ import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,16 +52,12 @@ public final class ClientConnection {
   private CharacterSet statementCharacterSet;
   private CharacterSet resultCharacterSet;
 
-  /** The TLS handler, until a chunked reply may be waiting in the pipeline. */
-  private @Nullable Consumer<ByteBuffer> directWriter;
-
   private long lastAffectedRows;
   private int firstSequence;
   private boolean binaryRows;
   private boolean replyPending;
   private boolean statementTranscoded;
 
-  @SuppressWarnings("unchecked") // See the constructor of MysqlServer.
   ClientConnection(
       Channel channel,
       int id,
@@ -73,8 +67,6 @@ public final class ClientConnection {
     this.budget = server.getBufferBudget();
     this.encodingExecutor = server.getEncodingExecutor();
     this.channel = channel;
-    this.directWriter =
-        channel.pipeline().first() instanceof Consumer<?> tls ? (Consumer<ByteBuffer>) tls : null;
     this.id = id;
     this.handshake = handshake;
     this.commands = commands;
@@ -318,13 +310,7 @@ public final class ClientConnection {
   }
 
   private void finishReply(PacketWriter writer) {
-    if (directWriter == null || writer.size() >= MIN_CHUNKED_BYTES) {
-      finishReply(writer, channel.voidPromise());
-      return;
-    }
-    replyPending = false;
-    writer.drainTo(directWriter);
-    commands.onReplySent();
+    finishReply(writer, channel.voidPromise());
   }
 
   private void finishReply(PacketWriter writer, ChannelPromise written) {
@@ -334,7 +320,6 @@ public final class ClientConnection {
     } else if (writer.size() < MIN_CHUNKED_BYTES) {
       channel.writeAndFlush(writer.drain(channel.alloc()), written);
     } else {
-      directWriter = null;
       ChannelPipeline pipeline = channel.pipeline();
       if (pipeline.get(ChunkedWriteHandler.class) == null) {
         pipeline.addBefore(pipeline.context(commands).name(), null, new ChunkedWriteHandler());

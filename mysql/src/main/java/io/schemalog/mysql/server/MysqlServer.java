@@ -29,8 +29,7 @@ public final class MysqlServer {
    * Creates a server.
    *
    * @param passwordByUser returns null for an unknown user
-   * @param tlsHandlers if present, every client must use TLS. A handler that is also a {@code
-   *     Consumer<ByteBuffer>} gets short replies that way, past the pipeline.
+   * @param tlsHandlers if present, every client must use TLS
    * @param encodingExecutor encodes large results, which would stall an event loop
    */
   public MysqlServer(

@@ -6,9 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.Consumer;
 
 /**
  * A reusable buffer of consecutive packets. Each payload is written between {@link #beginPacket}
@@ -158,13 +156,6 @@ public final class PacketWriter {
     ByteBuf buffer = allocator.ioBuffer(size).writeBytes(array, 0, size);
     clear();
     return buffer;
-  }
-
-  /** Passes the content to {@code sink}, which must not keep it, and leaves this writer empty. */
-  public void drainTo(Consumer<ByteBuffer> sink) {
-    ByteBuffer content = ByteBuffer.wrap(array, 0, size);
-    clear();
-    sink.accept(content);
   }
 
   /** Hands the content over without a copy, and leaves this writer empty. */

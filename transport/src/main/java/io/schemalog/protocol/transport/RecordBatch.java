@@ -12,8 +12,6 @@ import java.util.Queue;
  * that the kernel's code stays in the CPU's caches and a receiver wakes once. Owned by that loop.
  */
 final class RecordBatch {
-  static final int MAX_PLAINTEXT_BYTES = 16 << 10;
-
   /** The JDK demands room for the largest record, whatever the content. */
   private static final int MAX_RECORD_BYTES = 18 << 10;
 

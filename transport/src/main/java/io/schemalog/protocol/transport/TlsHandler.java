@@ -1,5 +1,6 @@
 package io.schemalog.protocol.transport;
 
+import java.security.cert.CertificateException;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -14,8 +15,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.security.cert.CertificateException;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * not take. Every write is flushed, and a close waits for nothing. It must be first in its
  * pipeline, and has no handshake timeout. See journal/transport-hot-path.md.
  */
-public final class TlsHandler extends ChannelDuplexHandler implements Consumer<ByteBuffer> {
+public final class TlsHandler extends ChannelDuplexHandler {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocateDirect(0);
 
   private final SslContext sslContext;
@@ -134,7 +133,12 @@ public final class TlsHandler extends ChannelDuplexHandler implements Consumer<B
       return;
     }
     try {
-      encryptMessage(((ByteBuf) message).nioBuffer());
+      ByteBuffer plaintext = ((ByteBuf) message).nioBuffer();
+      while (plaintext.hasRemaining()) {
+        if (closed || encryptRecord(plaintext).bytesProduced() == 0) {
+          throw new SSLException("the TLS connection is closed");
+        }
+      }
     } catch (SSLException e) {
       promise.tryFailure(e);
       close(context, context.newPromise());
@@ -146,32 +150,9 @@ public final class TlsHandler extends ChannelDuplexHandler implements Consumer<B
       batch.writeToSockets();
       queueUnsentRecords();
       context.writeAndFlush(Unpooled.EMPTY_BUFFER, promise);
-    } else {
+    } else if (unsent != null) {
       // At once, so that the channel's writability stops the sender.
       queueUnsentRecords();
-    }
-  }
-
-  /**
-   * Writes {@code plaintext} without the pipeline and without a buffer of its own. Only for after
-   * the handshake, and while no other handler holds writes back.
-   */
-  @Override
-  public void accept(ByteBuffer plaintext) {
-    try {
-      while (plaintext.hasRemaining()) {
-        // BoringSSL would allocate a direct buffer for this copy.
-        int length = Math.min(plaintext.remaining(), RecordBatch.MAX_PLAINTEXT_BYTES);
-        encryptMessage(
-            batch
-                .getPlaintextBuffer()
-                .put(0, plaintext, plaintext.position(), length)
-                .limit(length));
-        plaintext.position(plaintext.position() + length);
-      }
-      queueUnsentRecords();
-    } catch (SSLException _) {
-      close(context, context.newPromise());
     }
   }
 
@@ -269,14 +250,6 @@ public final class TlsHandler extends ChannelDuplexHandler implements Consumer<B
       earlyWrites = null;
       while (!writes.isEmpty()) {
         write(context, ReferenceCountUtil.retain(writes.current()), writes.remove());
-      }
-    }
-  }
-
-  private void encryptMessage(ByteBuffer plaintext) throws SSLException {
-    while (plaintext.hasRemaining()) {
-      if (closed || encryptRecord(plaintext).bytesProduced() == 0) {
-        throw new SSLException("the TLS connection is closed");
       }
     }
   }
