@@ -1,17 +1,17 @@
 package io.schemalog.acceptance;
 
-import io.schemalog.workload.monitor.MetricScraper;
-import io.schemalog.protocol.cluster.NodeName;
-import java.time.Duration;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.workload.monitor.MetricScraper;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,7 +107,8 @@ final class CertificateTest {
 
       String expired =
           CommandResult.run(
-                  List.of("openssl", "x509", "-in", certificate.toString(), "-key", key, "-days", "-1"))
+                  List.of(
+                      "openssl", "x509", "-in", certificate.toString(), "-key", key, "-days", "-1"))
               .requireSuccess();
       Files.writeString(certificate, expired);
       cluster.getNodes().stop(router);

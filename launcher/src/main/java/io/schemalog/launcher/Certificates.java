@@ -50,7 +50,8 @@ final class Certificates {
       ContentSigner signer =
           new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
       // Unique, since ca.pem holds two authorities during a renewal.
-      X500Name authorityName = new X500Name("CN=Schemalog " + config.clusterId() + " " + Instant.now().toEpochMilli());
+      X500Name authorityName =
+          new X500Name("CN=Schemalog " + config.clusterId() + " " + Instant.now().toEpochMilli());
       GeneralName[] hosts =
           Stream.concat(
                   config.nodes().stream().map(node -> node.address().host()), extraHosts.stream())

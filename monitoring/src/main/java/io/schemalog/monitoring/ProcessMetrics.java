@@ -1,11 +1,12 @@
 package io.schemalog.monitoring;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
+
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.Service;
 import io.schemalog.protocol.transport.TrafficCounters;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,7 +17,8 @@ import java.util.function.ToLongBiFunction;
 public final class ProcessMetrics {
   private ProcessMetrics() {}
 
-  public static void register(MetricRegistry registry, ClusterDirectory directory, List<TrafficCounters> traffic) {
+  public static void register(
+      MetricRegistry registry, ClusterDirectory directory, List<TrafficCounters> traffic) {
     registry.addGauge(
         "process_id",
         "Process id; servers packed into one process share it.",
@@ -34,7 +36,8 @@ public final class ProcessMetrics {
     registry.addGauge(
         "certificate_expiry_timestamp_seconds",
         "When the certificate that this node presents expires; 0 without TLS.",
-        () -> requireNonNullElse(directory.findCertificateExpiry(), Instant.EPOCH).getEpochSecond());
+        () ->
+            requireNonNullElse(directory.findCertificateExpiry(), Instant.EPOCH).getEpochSecond());
     registry.addCounter(
         "sent_bytes",
         "Bytes of node messages sent, before TLS.",

@@ -161,6 +161,9 @@ class InformationSchemaDifferentialTest {
     SELECT CHARACTER_SET_NAME, IS_DEFAULT FROM ~collations WHERE collation_name = 'latin1_swedish_ci'
     SELECT default_collate_name, maxlen FROM ~character_sets WHERE character_set_name = 'UTF8MB4'
     SELECT CAST(is_nullable = 'NO' AS CHAR), LENGTH(1 = 2), UPPER(TRUE), CONCAT_WS('-', 1 < 2, NULL, 3), LEFT(column_name, 1 + 1) FROM ~columns WHERE table_name = 'Order_Item' ORDER BY ordinal_position
+    SELECT table_name, column_name, ordinal_position FROM ~table_constraints t LEFT JOIN ~key_column_usage k USING(constraint_name,table_schema,table_name) WHERE t.constraint_type='PRIMARY KEY' AND table_name != 'x' AND t.table_schema = 'orders' ORDER BY ordinal_position, table_name
+    SELECT UPPER(table_name) table_name, COUNT(view_definition) FROM ~views RIGHT JOIN ~tables AS t USING (table_name, table_schema) WHERE table_schema = 'orders' AND t.table_name LIKE 'o%' GROUP BY t.table_name ORDER BY table_name
+    SELECT table_name FROM ~tables LEFT JOIN ~views USING (table_schema, table_name) WHERE table_schema = 'orders' UNION SELECT table_name FROM ~tables JOIN ~columns c USING (table_schema, table_name) WHERE table_schema = 'orders' ORDER BY 1
     SELECT missing FROM ~tables
     SELECT table_name FROM ~tables, ~columns
     SHOW INDEX FROM order_item

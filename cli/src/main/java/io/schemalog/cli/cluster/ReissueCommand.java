@@ -1,14 +1,14 @@
 package io.schemalog.cli.cluster;
 
-import org.jspecify.annotations.Nullable;
-import io.schemalog.launcher.CertificateRenewal.Step;
-import io.schemalog.launcher.CertificateRenewal;
 import io.schemalog.cli.ClusterOption;
+import io.schemalog.launcher.CertificateRenewal;
+import io.schemalog.launcher.CertificateRenewal.Step;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,6 +1,5 @@
 package io.schemalog.protocol.cluster;
 
-import java.time.Instant;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.schemalog.catalog.Catalog;
@@ -10,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -117,8 +117,8 @@ public final class ClusterDirectory {
   }
 
   /**
-   * Rereads the cluster file and {@code ca.pem} if they have changed, as they do when a server gets a
-   * new address and when certificates are renewed. Blocks; not for an event loop.
+   * Rereads the cluster file and {@code ca.pem} if they have changed, as they do when a server gets
+   * a new address and when certificates are renewed. Blocks; not for an event loop.
    */
   public ClusterConfig reloadConfig() {
     BlockingCalls.assertOffEventLoop();
@@ -130,7 +130,8 @@ public final class ClusterDirectory {
           config = readConfig(path);
         }
         if (clientSslContext != null
-            && getAuthorityCertificateFile(path).toFile().lastModified() != authorityModifiedMillis) {
+            && getAuthorityCertificateFile(path).toFile().lastModified()
+                != authorityModifiedMillis) {
           clientSslContext = createClientSslContext();
         }
       }

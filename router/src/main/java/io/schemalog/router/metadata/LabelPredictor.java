@@ -63,7 +63,7 @@ final class LabelPredictor {
     return labels;
   }
 
-  private List<String> listColumns(Node source) {
+  List<String> listColumns(Node source) {
     if (source.kind() == Kind.GROUP) {
       return predictLabels(source.children());
     }

@@ -33,6 +33,7 @@ final class QueryTranslator {
           .collect(toUnmodifiableSet());
 
   private final SelectRewriter rewriter;
+  private final JoinColumns joinColumns;
   private final TextComparisons comparisons;
   private final String databaseName;
   private final List<Argument> arguments;
@@ -42,12 +43,15 @@ final class QueryTranslator {
       String sql, String databaseName, List<Argument> arguments, Collation connectionCollation) {
     this.comparisons = new TextComparisons(connectionCollation, arguments);
     this.rewriter = new SelectRewriter(sql);
+    this.joinColumns = new JoinColumns(sql);
     this.databaseName = databaseName;
     this.arguments = arguments;
   }
 
   String translate(List<Node> written) {
-    List<Node> nodes = comparisons.rewriteComparisons(rewriter.rewriteSelects(written));
+    List<Node> nodes =
+        comparisons.rewriteComparisons(
+            joinColumns.qualifyColumns(rewriter.rewriteSelects(written)));
     List<String> terms = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
       Node node = nodes.get(index);

@@ -121,7 +121,7 @@ final class SelectRewriter {
                 || (!isSubquery(node) && containsAggregate(node.children())));
   }
 
-  private static boolean isSubquery(Node node) {
+  static boolean isSubquery(Node node) {
     return !node.children().isEmpty() && node.children().getFirst().isKeyword("SELECT");
   }
 

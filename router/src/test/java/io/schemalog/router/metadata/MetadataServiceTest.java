@@ -188,11 +188,11 @@ class MetadataServiceTest {
 
   @Test
   void refusesDeeplyNestedUnions() {
-    String union = "(SELECT 1 AS a)";
-    for (int depth = 0; depth < 30; depth++) {
-      union = "((SELECT 1 AS a) UNION " + union + ")";
+    String union = "SELECT 1 AS a";
+    for (int depth = 0; depth < 29; depth++) {
+      union = "(SELECT 1 AS a) UNION SELECT a FROM (" + union + ") t";
     }
-    assertExceedsLimit(SERVICE, "SELECT a FROM " + union + " t, ~schemata", "can nest");
+    assertExceedsLimit(SERVICE, "SELECT a FROM (" + union + ") t, ~schemata", "can nest");
   }
 
   /** The prediction runs on a query loop, and each level multiplies the labels by 2,000. */

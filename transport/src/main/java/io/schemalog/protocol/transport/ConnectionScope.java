@@ -1,10 +1,10 @@
 package io.schemalog.protocol.transport;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -26,7 +26,11 @@ final class ConnectionScope {
   private final Set<Connection<?>> connections = new LinkedHashSet<>();
   private boolean closed;
 
-  ConnectionScope(EventLoop loop, FrameBuffers buffers, Consumer<Throwable> failureHandler, boolean logsConnectionErrors) {
+  ConnectionScope(
+      EventLoop loop,
+      FrameBuffers buffers,
+      Consumer<Throwable> failureHandler,
+      boolean logsConnectionErrors) {
     this.logsConnectionErrors = logsConnectionErrors;
     this.loop = loop;
     this.buffers = buffers;

@@ -1,7 +1,5 @@
 package io.schemalog.protocol.transport;
 
-import java.net.UnknownHostException;
-import javax.net.ssl.SSLException;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -12,7 +10,9 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import java.io.IOException;
 import java.net.SocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -211,9 +211,11 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
     if (state == State.CLOSED) {
       return;
     }
-    if (state == State.CONNECTING && (cause instanceof SSLException || cause instanceof UnknownHostException)) {
+    if (state == State.CONNECTING
+        && (cause instanceof SSLException || cause instanceof UnknownHostException)) {
       String error = String.valueOf(cause.getMessage());
-      if (!error.equals(scope.connectionErrors.put(peerName, error)) && scope.logsConnectionErrors) {
+      if (!error.equals(scope.connectionErrors.put(peerName, error))
+          && scope.logsConnectionErrors) {
         LOG.warn("cannot connect to {}: {}", peerName, error);
       }
     }

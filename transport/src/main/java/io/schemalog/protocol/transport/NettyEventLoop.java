@@ -57,7 +57,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this.credential = credential;
     this.localName = localName;
     FrameBuffers buffers = parent == null ? new FrameBuffers() : parent.scope.buffers;
-    this.scope = new ConnectionScope(this, buffers, this::reportFailure, credential != Credential.ADMIN);
+    this.scope =
+        new ConnectionScope(this, buffers, this::reportFailure, credential != Credential.ADMIN);
     // Reports a missing file here, rather than as a failure of every connection.
     directory.getSecret(credential);
     if (directory.usesTls()) {
