@@ -6,6 +6,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -100,6 +101,22 @@ class AdmissionTest {
 
     assertThat(writes.getFirst().join()).isInstanceOf(QueryResponse.Written.class);
     assertThat(writes.subList(1, 3)).allMatch(AdmissionTest::isRefused);
+  }
+
+  @Test
+  void aWriteThatHasWaitedPastItsDeadlineHasNoEffect() {
+    server.heldWorkerTasks = new ArrayDeque<>();
+    var slow =
+        router.submit(
+            "UPDATE item SET n = 1 WHERE id IN (1" + ", 123456789012345".repeat(9000) + ")");
+    var late = router.submit("UPDATE item SET n = 2 WHERE id = 2");
+    server.runUntilIdle();
+    server.loop.advanceClock(Duration.ofSeconds(11));
+    server.releaseWorker();
+    server.runUntilIdle();
+
+    assertThat(List.of(slow, late)).allMatch(AdmissionTest::isRefused);
+    assertThat(router.queryRows(SCAN)).containsExactly("" + ROW_COUNT);
   }
 
   @Test

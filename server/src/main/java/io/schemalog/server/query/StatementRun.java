@@ -41,6 +41,9 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Gives a step a cost under a simulated clock, which does not advance while it runs. */
   private static final long MIN_STEP_NANOS = 10_000;
 
+  private static final String WAITED_TOO_LONG =
+      "The statement has waited too long to finish within query_timeout";
+
   final QueryService service;
   final RouterConnection connection;
   final QueryRequest.Execute request;
@@ -88,18 +91,21 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
     this.table = table;
-    if (!usesWorker && runStepOnLoop()) {
+    long remainingNanos = deadlineNanos - service.context().loop().nanoTime();
+    if (remainingNanos <= 0) {
+      failAsOverloaded(WAITED_TOO_LONG);
+      return true;
+    } else if (!usesWorker && runStepOnLoop()) {
       return true;
     }
-    createScan().addCost(usesWorker ? 0 : MIN_STEP_NANOS);
-    // A locking statement does not queue here, since it holds its table's gate: it has waited
-    // there.
-    long nowNanos = service.context().loop().nanoTime();
-    long waitedNanos = nowNanos - (deadlineNanos - service.getTimeoutNanos());
+    ScanQueue.Scan created = createScan();
+    created.addCost(usesWorker ? 0 : MIN_STEP_NANOS);
+    // A locking statement has queued at its table's gate. One that has hardly waited there runs
+    // whatever its estimate, which only a finished execution can correct.
     if (kind != PlanKind.SELECT
-        && waitedNanos > service.getTimeoutNanos() / 10
-        && requireNonNull(scan).estimateCostNanos() > deadlineNanos - nowNanos) {
-      failAsOverloaded("The statement has waited too long to finish within query_timeout");
+        && remainingNanos < service.getTimeoutNanos() / 10 * 9
+        && remainingNanos < created.estimateCostNanos()) {
+      failAsOverloaded(WAITED_TOO_LONG);
       return true;
     }
     // The execution's view must now outlive the writes between its slices.
