@@ -3,7 +3,7 @@
 # queries/s, and then their rate on one saturated core with 3,000 connections. Each variant is a
 # built checkout, optionally followed by JVM options. Router N is pinned to core N.
 #
-# Usage: benchmarks/saturated-router.sh ../old . '. -XX:-UseCompactObjectHeaders'
+# Usage: benchmarks/saturated-router.sh ../old . '. -XX:+UseCompactObjectHeaders'
 set -euo pipefail
 
 variants=("$@")

@@ -76,7 +76,11 @@ final class NodeCommand {
   private static final long PACKED_INITIAL_HEAP_BYTES_PER_SERVER = 16 << 20;
   private static final long PACKED_PROCESS_HEAP_BYTES = 128 << 20;
 
-  /** Every query passes through a router, so its collector must not pause it. */
+  /**
+   * Every query passes through a router, so its collector must not pause it. The serial collector
+   * answers 8 to 24% more on a saturated core, with pauses of 10 ms and more. Select it through
+   * SCHEMALOG_ROUTER_OPTIONS where only throughput counts; see journal/saturated-router.md.
+   */
   private static final List<String> ROUTER_OPTIONS =
       List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-XX:-ZUncommit");
 

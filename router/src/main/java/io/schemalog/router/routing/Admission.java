@@ -12,7 +12,7 @@ import java.util.Queue;
  */
 final class Admission {
   /** More would share more packets, and lengthen the time for which started calls hold locks. */
-  static final int MAX_CALLS_PER_ITERATION = Integer.getInteger("calls", 1024);
+  static final int MAX_CALLS_PER_ITERATION = 1024;
 
   /** An iteration that starts this many calls takes about as long as a round trip. */
   private static final int LONG_ITERATION_CALL_COUNT = 64;
