@@ -81,6 +81,22 @@ final class RollingRestartTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"tls=auto", "tls=always"})
+  void connectionThatIsIdleUntilTheRouterHasStoppedGetsTheShutdownError(String tls) throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 2, tls);
+        Connection connection = cluster.connect(1, "orders");
+        Statement statement = connection.createStatement()) {
+      ProcessHandle router = cluster.getNodes().findProcess(NodeName.router(1)).orElseThrow();
+      router.destroy();
+      TestCluster.waitUntil("router1 has stopped", () -> cluster.getNodes().findProcess(NodeName.router(1)).isEmpty());
+
+      assertThatThrownBy(() -> statement.execute("SELECT 1"))
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(SERVER_SHUTDOWN));
+    }
+  }
+
   @Test
   void hostRestartsOnlyWhileItsShardsAreWholeAndRegainsItsPrimaries() throws Exception {
     Settings settings = Settings.DEFAULTS.with("rebalance_delay", "1s");

@@ -250,8 +250,8 @@ public final class ClientConnection {
     return handshake.cachesColumnNames();
   }
 
-  boolean usesDeclaredSigns() {
-    return handshake.usesDeclaredSigns();
+  boolean isConnectorJ() {
+    return handshake.isConnectorJ();
   }
 
   void sendPrepared(int statementId, int parameterCount, @Nullable ResultLayout columns) {

@@ -76,13 +76,16 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     return session;
   }
 
-  /** Sends error 1053 as the reply to the next command, unless work is in progress. */
-  boolean trySendShutdownError(boolean abortsTransaction) {
+  /** Sends error 1053 as the reply to the next command, unless work is in progress. With {@code hasTimedOut}, it aborts a transaction, and that command may not have been sent yet. */
+  boolean trySendShutdownError(boolean hasTimedOut) {
     boolean inTransaction = (session.getStatusFlags() & StatusFlag.IN_TRANSACTION) != 0;
-    if (connection.isReplyPending() || !input.isEmpty() || (inTransaction && !abortsTransaction)) {
+    if (connection.isReplyPending() || !input.isEmpty() || (inTransaction && !hasTimedOut)) {
       return false;
     }
     session.rollBackTransaction();
+    if (hasTimedOut && connection.isConnectorJ()) {
+      UrgentData.sendMark(channel);
+    }
     connection.beginCommand(1, /* binary= */ false);
     connection.sendError(
         new SqlException(

@@ -51,7 +51,7 @@ public final class ConnectionDrainer extends ChannelInboundHandlerAdapter {
       installed = true;
       channel.pipeline().addBefore(commands.name(), null, this);
     }
-    // Connector/J discards input that precedes its command, so an early error would be lost.
+    // Connector/J discards input that precedes its command, so an early error is the last resort.
     if (channel.isOpen() && !ended && !(hasTimedOut() && tryEndConnection())) {
       scheduleTask(this::pollConnection, POLL_INTERVAL_MILLIS);
     }

@@ -60,8 +60,8 @@ record HandshakeResponse(
         attributes);
   }
 
-  /** Returns whether the client is Connector/J; see {@link DeclaredSigns}. */
-  boolean usesDeclaredSigns() {
+  /** Returns whether the client is Connector/J. */
+  boolean isConnectorJ() {
     return clientName.equals(CONNECTOR_J);
   }
 

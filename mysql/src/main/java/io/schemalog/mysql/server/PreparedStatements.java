@@ -60,7 +60,7 @@ final class PreparedStatements {
           SqlError.TOO_MANY_PLACEHOLDERS,
           "Prepared statement contains more than " + MAX_PARAMETER_COUNT + " placeholders");
     }
-    if (connection.usesDeclaredSigns()) {
+    if (connection.isConnectorJ()) {
       DeclaredSigns.checkPrepare(statement);
     }
     SharedStatement shared = server.getSharedStatements().get(statement);
@@ -113,7 +113,7 @@ final class PreparedStatements {
             ParameterDecoder.readValue(state.getParameterType(index), packet, connection);
       }
     }
-    if (connection.usesDeclaredSigns() && state.parameterTypes != null) {
+    if (connection.isConnectorJ() && state.parameterTypes != null) {
       DeclaredSigns.checkArguments(shared.statement, state.parameterTypes, arguments);
     }
     executingId = id;
