@@ -54,3 +54,20 @@ A headline "1 of 256 shards cannot serve, and 3 more" read as three more shards.
 as lagging, with a command that could not help. Both showed only in screenshots.
 
 Requests first ran on virtual threads. They now have platform threads: class initialization pins a carrier, and rollouts need the carriers.
+
+## One description of drift, and labels without memory
+
+The page compared versions with the last shard's, so drift on that shard read backwards, and it ignored every table of an unfinished
+rollout. It now uses `TableDrift`, as `schema diff` does. `DriftMonitor` compares shards that are at the same stage of a rollout, from the
+last known views and rollouts, and serves the metric too. A canary with one saved shard has nothing to compare that shard with.
+
+Labels were assigned once and remembered, so they depended on what a router had seen first. They are now a function of the current views
+and of one history for each version. The price is that a colour can change when a version with the same hash disappears.
+
+Remembering the first table shown, to stop the grid from jumping, was wrong: the first report can use an earlier visitor's comparison.
+The page now keeps a table only once it has shown it as differing.
+
+A stalled reader flipped to green because an index that moved on a quiet shard counted as progress. Progress now needs events that
+were waiting at the previous survey.
+
+No patched Preact release had a WebJar (10.28.0 was the last, and is affected), so the page uses 10.26.4, which precedes the regression.

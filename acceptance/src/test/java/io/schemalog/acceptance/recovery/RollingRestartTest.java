@@ -83,13 +83,16 @@ final class RollingRestartTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"tls=auto", "tls=always"})
-  void connectionThatIsIdleUntilTheRouterHasStoppedGetsTheShutdownError(String tls) throws Exception {
+  void connectionThatIsIdleUntilTheRouterHasStoppedGetsTheShutdownError(String tls)
+      throws Exception {
     try (TestCluster cluster = TestCluster.start(1, 2, tls);
         Connection connection = cluster.connect(1, "orders");
         Statement statement = connection.createStatement()) {
       ProcessHandle router = cluster.getNodes().findProcess(NodeName.router(1)).orElseThrow();
       router.destroy();
-      TestCluster.waitUntil("router1 has stopped", () -> cluster.getNodes().findProcess(NodeName.router(1)).isEmpty());
+      TestCluster.waitUntil(
+          "router1 has stopped",
+          () -> cluster.getNodes().findProcess(NodeName.router(1)).isEmpty());
 
       assertThatThrownBy(() -> statement.execute("SELECT 1"))
           .isInstanceOfSatisfying(

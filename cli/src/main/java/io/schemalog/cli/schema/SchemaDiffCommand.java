@@ -63,7 +63,8 @@ final class SchemaDiffCommand implements Callable<Integer> {
   public Integer call() {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ClusterConfig config = loop.getDirectory().config();
-      DdlRules rules = DdlRules.forCluster(config.shardCount());
+      DdlRules rules =
+          config.findMysql() == null ? DdlRules.forCluster(config.shardCount()) : DdlRules.OFFLINE;
       IntendedSchema intended = files.isEmpty() ? null : replayFiles(rules);
       ControlClient control = new ControlClient(loop);
       // A rollout that ends during the survey has changed only some of the shards in it.

@@ -76,7 +76,10 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     return session;
   }
 
-  /** Sends error 1053 as the reply to the next command, unless work is in progress. With {@code hasTimedOut}, it aborts a transaction, and that command may not have been sent yet. */
+  /**
+   * Sends error 1053 as the reply to the next command, unless work is in progress. With {@code
+   * hasTimedOut}, it aborts a transaction, and that command may not have been sent yet.
+   */
   boolean trySendShutdownError(boolean hasTimedOut) {
     boolean inTransaction = (session.getStatusFlags() & StatusFlag.IN_TRANSACTION) != 0;
     if (connection.isReplyPending() || !input.isEmpty() || (inTransaction && !hasTimedOut)) {

@@ -25,7 +25,8 @@ final class UrgentData {
   /** Does nothing with TLS, whose unread records are never available, or without epoll. */
   @SuppressWarnings("restricted")
   static void sendMark(Channel channel) {
-    if (!(channel instanceof UnixChannel socket) || channel.pipeline().get(SslHandler.class) != null) {
+    if (!(channel instanceof UnixChannel socket)
+        || channel.pipeline().get(SslHandler.class) != null) {
       return;
     }
     Linker linker = Linker.nativeLinker();

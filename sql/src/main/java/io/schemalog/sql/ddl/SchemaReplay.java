@@ -1,7 +1,9 @@
 package io.schemalog.sql.ddl;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the table DDL of migration scripts offline, in order. Confined to one thread. */
@@ -121,14 +124,36 @@ public final class SchemaReplay {
   private List<TableChange> resolveStatement(
       DdlStatement statement, Map<String, TableVersion> tables) {
     DdlRules rules = databases.getRules();
-    if (preferredRules != null
-        && preferredRules.databaseCollation().equals(rules.databaseCollation())) {
-      try {
-        return new DdlResolver(statement, preferredRules).resolve(tables, Instant.EPOCH);
-      } catch (SqlException _) {
-        // The offline rules accept more, or report the error.
-      }
+    List<TableChange> changes = new DdlResolver(statement, rules).resolve(tables, Instant.EPOCH);
+    if (preferredRules == null || preferredRules.isOffline()) {
+      return changes;
     }
-    return new DdlResolver(statement, rules).resolve(tables, Instant.EPOCH);
+    try {
+      DdlRules clusterRules =
+          DdlRules.forCluster(preferredRules.shardCount(), rules.databaseCollation());
+      List<TableChange> clusterChanges =
+          new DdlResolver(statement, clusterRules).resolve(tables, Instant.EPOCH);
+      // With another database collation, CHARACTER SET utf8mb4 means another one on a cluster.
+      return listCollations(clusterChanges).equals(listCollations(changes))
+          ? clusterChanges
+          : changes;
+    } catch (SqlException _) {
+      return changes;
+    }
+  }
+
+  private static List<Collation> listCollations(List<TableChange> changes) {
+    return changes.stream()
+        .flatMap(change ->
+            switch (change) {
+              case TableChange.Create create -> Stream.of(create.definition());
+              case TableChange.Alter alter -> Stream.of(alter.definition());
+              case TableChange.Drop _ -> Stream.<TableDefinition>empty();
+            })
+        .flatMap(table ->
+            Stream.concat(
+                Stream.of(table.collation()),
+                table.columnTypes().stream().flatMap(type -> Stream.ofNullable(type.collation()))))
+        .toList();
   }
 }

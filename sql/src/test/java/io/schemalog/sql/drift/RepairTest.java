@@ -103,6 +103,17 @@ class RepairTest {
         .doesNotContain("ALTER");
   }
 
+  @Test
+  void fileWithDatabaseCollationGivesTheSameDefinitions() {
+    String json = "CREATE TABLE t (id INT PRIMARY KEY, c JSON DEFAULT ('{}'))";
+    String text = "CREATE TABLE u (id INT PRIMARY KEY, c TEXT) CHARSET=utf8mb4";
+    cluster.rollOut(ALL_SHARDS, json + " COLLATE utf8mb4_bin", text);
+    assertThat(
+            planRepair(
+                "CREATE DATABASE shop COLLATE utf8mb4_bin; USE shop;" + json + ";" + text, true))
+        .isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
