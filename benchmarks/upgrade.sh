@@ -21,6 +21,7 @@ schedule=("${cluster[@]}" --start-at $((EPOCHSECONDS + 15)) --warm-up 20s --dura
 sleep 35
 "$old" bench statements expand >"$work/expand.sql"
 "$old" rollout start "${cluster[@]}" --file "$work/expand.sql" --duration "$((seconds * 2 / 3))s"
+"$new" backup "${cluster[@]}" "$work/before-upgrade"
 start=$SECONDS
 "$new" cluster restart "${cluster[@]}"
 echo "The upgrade took $((SECONDS - start)) s of the $seconds s of load."

@@ -1,0 +1,58 @@
+# A cold cluster on few cores
+
+## Problem
+
+Eight shards and two routers, 26 JVMs, share 4 cores with a generator that sends 3,000 queries/s at once. With 0.3.0, read p99 was 4 to 10 s.
+Thread CPU times showed why: the servers' optimizing compilers (C2) took 100 s during the start and 75 s more in the 50 s of load, of the 200 s that the cores have.
+
+0.3.0 ran the compilers at nice 10, which did nothing. Each node has its own session, so the kernel's automatic grouping gives every process the same
+weight, and a nice value only ranks a process's own threads. It also slowed C1: the event loops spent twice as long interpreting during the start.
+
+## Options
+
+Each ran on its own 4-core virtual machine, after a restart with 5,000 tables. The machines differ by up to a factor of two, so only large differences count.
+
+| Option, by itself | `cluster up`, s | Read p99, s |
+|---|---|---|
+| 0.3.0 | 54 | 10.1 |
+| Automatic grouping off, so that nice works | 38 | 4.8 |
+| The same, and C2 in the idle scheduling class | 35 | 2.9 |
+| All C2 threads pinned to one core | 51 | 7.3 |
+| C1 only, for good | 19 | 1.7 |
+| Servers on C1 with counters (tier 2), routers unchanged | 20 to 28 | 2.1 to 3.1 |
+| The same, with the ahead-of-time cache | 45, with its recording | 1.9, 2.3 |
+| The same, after 1,500 queries | 19, 24 | 0.7, 1.0 |
+| The same, and the routers restarted after those queries | 22, 23 | 2.0, 2.2 |
+
+Scheduling classes need one session for all nodes and do not work under a service manager's groups. C1 for good costs over half more CPU
+(`jvm-options.md`). Compiler directives cannot pause C2: an excluded method stays excluded.
+
+## The gate
+
+HotSpot already knows how to wait: when C2's queue is long, it compiles at tier 2 and does not profile. `OptimizerGate` sets the thresholds of that policy at run
+time. No management interface can, so it writes them through the serviceability tables. `TieredStopAtLevel` would be one flag instead of six, but code generation
+reads it too, so it was not touched.
+
+- **Two flags were not enough.** With only `Tier3DelayOn` and `Tier3DelayOff`, p99 stayed at 6 to 10 s: a method ten times over its threshold ignores the queue.
+  With `TieredOldPercentage` too, C2 still took 33 to 46 s of the start, through methods that had a profile from inlining. With the tier 4 thresholds it takes 10 s.
+- **Taking turns by a file lock lost** (last in 0f6ec83). With one turn for four cores, the holder used a fraction of a core. Machines with 16 servers had done under
+  a third of their compiling after ten minutes, used 18.2 cores against 11.8, and had a read p99 of 19.7 ms against 14.8.
+- **Following the idle cores** needs no lock. Each server opens its gate at a random time and all close it under 20% idle. After two minutes the same
+  machines had a p99 of 15.0 ms against 14.7. They still compile for longer than 0.3.0 does, which shows as server CPU in a cluster's first minutes.
+
+## Warming up
+
+- **Parsing and planning 1,800 or 9,000 scratch statements gained nothing** (3.3 to 3.6 and 2.8 to 4.1 s, against 1.8 to 2.7 s without). The guess was that the SQL parser
+  dominates a cold router. A profile of the first 3 s showed no such place: the servers' loops took 3.0 of the 12 core-seconds, their C1 2.2, the routers' loops 1.4,
+  their compilers 2.2, and the generator 2.0.
+- **Real reads** warm the wire protocol, the routing and the servers together. A new router reads one row of each table through a private port, for at most 10 s, without
+  recording usage. Writes stay cold, since a router must not write unasked. A cluster that has no tables yet is not warmed.
+
+## Result
+
+RESULT
+
+## What is left
+
+The first seconds are still bound by CPU: about 25 core-seconds of class loading, interpreting and C1 in 27 JVMs, the generator's included. Only compiled code in the
+ahead-of-time cache, which JDK 25 lacks, or `--servers-per-process` would remove that.
