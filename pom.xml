@@ -19,6 +19,7 @@
     <module>monitoring</module>
     <module>tracker</module>
     <module>sql</module>
+    <module>rollout</module>
     <module>agent</module>
     <module>server</module>
     <module>stream</module>
@@ -117,6 +118,11 @@
       <dependency>
         <groupId>io.schemalog</groupId>
         <artifactId>schemalog-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-rollout</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,7 +7,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>schemalog-router</artifactId>
-  <description>Sessions, routing and rollouts.</description>
+  <description>Sessions, routing and the status page.</description>
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
@@ -48,6 +48,10 @@
     <dependency>
       <groupId>io.schemalog</groupId>
       <artifactId>schemalog-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-rollout</artifactId>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>

@@ -32,13 +32,16 @@ final class ArchitectureTest {
             Map.entry("monitoring", "protocol"),
             Map.entry("tracker", "codec catalog protocol"),
             Map.entry("sql", "codec catalog plan"),
+            Map.entry("rollout", "codec catalog plan protocol monitoring tracker sql"),
             Map.entry("agent", "codec catalog plan replication protocol monitoring tracker"),
             Map.entry("server", "codec catalog plan replication protocol monitoring agent"),
             Map.entry("binlog", "codec catalog replication protocol monitoring sql agent"),
             Map.entry("stream", "codec catalog protocol"),
             Map.entry("mysql", "codec catalog"),
             Map.entry("client", "codec catalog protocol mysql"),
-            Map.entry("router", "codec catalog plan protocol monitoring tracker sql mysql client"),
+            Map.entry(
+                "router",
+                "codec catalog plan protocol monitoring tracker sql rollout mysql client"),
             Map.entry("launcher", "codec protocol"),
             Map.entry("examples", "catalog protocol stream"));
     allowed.forEach((module, dependencies) -> {

@@ -20,8 +20,8 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.protocol.transport.TlsHandler;
 import io.schemalog.protocol.transport.TrafficCounters;
+import io.schemalog.rollout.RolloutService;
 import io.schemalog.router.metadata.MetadataService;
-import io.schemalog.router.rollout.RolloutService;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingMetrics;
@@ -85,7 +85,8 @@ final class Router {
             directory.getDataDirectory(name).resolve("usage"),
             Runtime.getRuntime().maxMemory(),
             getQueryThreadCount(config));
-    RolloutService rollouts = new RolloutService(controlLoop, name, tracker.view(), usage);
+    RolloutService rollouts =
+        new RolloutService(controlLoop, name, tracker.view(), usage::collectUsage);
 
     boolean followsMysql = config.findMysql() != null;
     PlanCache plans = new PlanCache();

@@ -6,7 +6,7 @@ import io.schemalog.cli.JsonOutput;
 import io.schemalog.cli.TextTable;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.ShardProgress;
-import io.schemalog.router.rollout.RolloutReport;
+import io.schemalog.rollout.RolloutReport;
 import java.util.List;
 import java.util.Objects;
 

@@ -10,7 +10,7 @@ import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.router.rollout.UnfinishedRollouts;
+import io.schemalog.rollout.UnfinishedRollouts;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.SchemaReplay;
 import io.schemalog.sql.drift.IntendedSchema;

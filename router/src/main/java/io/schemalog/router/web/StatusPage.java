@@ -4,7 +4,7 @@ import io.schemalog.monitoring.HttpContent;
 import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.router.rollout.RolloutService;
+import io.schemalog.rollout.RolloutService;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,0 +1,37 @@
+package io.schemalog.rollout;
+
+import io.schemalog.protocol.control.RecordUpdate;
+import io.schemalog.protocol.control.SystemRecord;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The records that a rollout can have in {@link RolloutStore}. Names are stored. */
+enum RecordKind {
+  ACTIVE,
+  SPEC,
+  /** Written only in format 1, as SQL. It marks a rollout that started in that format. */
+  UNDO,
+  FLOORS,
+  /** The pace that a {@code resume} has set. */
+  PACE,
+  REVERTED,
+  STATE;
+
+  String getPrefix() {
+    return "rollout/" + name().toLowerCase(Locale.ROOT) + "/";
+  }
+
+  /** The final slash keeps the key of r1 from being a prefix of the key of r10. */
+  String getKey(String id) {
+    return getPrefix() + id + "/";
+  }
+
+  String parseId(SystemRecord record) {
+    return record.key().substring(getPrefix().length(), record.key().length() - 1);
+  }
+
+  /** A null {@code value} deletes the record. */
+  RecordUpdate createUpdate(String id, byte @Nullable [] value) {
+    return new RecordUpdate(getKey(id), value);
+  }
+}

@@ -1,0 +1,59 @@
+package io.schemalog.rollout;
+
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a shard's step while none of its replicas is within the rollout's lag limit. */
+record ReplicaLagGate(RolloutContext context, RolloutLease lease, @Nullable Duration maxLag) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /**
+   * Waits, with the reason in the shard's progress, and returns whether it had to.
+   *
+   * @param hasFailed whether the rollout has failed elsewhere, which ends the wait
+   */
+  boolean waitForReplica(ShardProgress known, BooleanSupplier hasFailed) {
+    boolean hasWaited = false;
+    while (maxLag != null && !hasFailed.getAsBoolean()) {
+      String reason = findHoldReason(context.serverStatuses().apply(known.shard()), maxLag);
+      if (reason == null) {
+        break;
+      }
+      lease.setProgress(known.withHold(reason));
+      hasWaited = true;
+      lease.sleep(POLL_INTERVAL);
+    }
+    return hasWaited;
+  }
+
+  /** An apply delay counts as lag even on an idle shard, since the change would wait that long. */
+  private static @Nullable String findHoldReason(
+      Map<NodeName, ControlResponse.Status> statuses, Duration maxLag) {
+    List<String> lags = new ArrayList<>();
+    for (Map.Entry<NodeName, ControlResponse.Status> server : statuses.entrySet()) {
+      ControlResponse.Status status = server.getValue();
+      if (status.role() == ServerRole.REPLICA) {
+        long lagMillis = Math.max(status.lagMillis(), status.applyDelayMillis());
+        if (lagMillis <= maxLag.toMillis()) {
+          return null;
+        }
+        lags.add(server.getKey() + String.format(Locale.ROOT, " lags by %.1fs", lagMillis / 1e3));
+      }
+    }
+    return "no replica is within --max-replica-lag "
+        + Durations.format(maxLag)
+        + " ("
+        + (lags.isEmpty() ? "none is serving" : String.join(", ", lags))
+        + ")";
+  }
+}

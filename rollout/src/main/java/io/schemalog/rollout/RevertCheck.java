@@ -1,0 +1,174 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.admin.UsageSubject;
+import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.sql.ddl.BreakingChanges;
+import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.Revert;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What reverting a rollout would do on each shard, and what prevents it. Changes nothing. */
+final class RevertCheck {
+  private static final int MAX_LISTED_LINES = 50;
+
+  private final BitSet changedShards = new BitSet();
+  private final Map<String, BitSet> shardsByStatement = new LinkedHashMap<>();
+  private final Map<String, BitSet> shardsByConflict = new LinkedHashMap<>();
+  private final Set<String> notes = new LinkedHashSet<>();
+
+  private final Set<UsageSubject> affected = new LinkedHashSet<>();
+
+  private RevertCheck() {}
+
+  /**
+   * Checks the shards of {@code rollout} other than {@code revertedShards}.
+   *
+   * @param predatesArchive whether the rollout started when pruning still discarded its changes
+   * @param allowBreaking whether stored values may be discarded or rounded, so that the rows need
+   *     no check
+   */
+  static RevertCheck run(
+      RolloutContext context,
+      Rollout rollout,
+      RolloutPlan plan,
+      boolean predatesArchive,
+      boolean allowBreaking,
+      Set<Integer> revertedShards) {
+    RevertCheck check = new RevertCheck();
+    context
+        .scheduler()
+        .forEachConcurrently(
+            rollout.shards().stream()
+                .filter(progress -> rollout.started() && !revertedShards.contains(progress.shard()))
+                .toList(),
+            plan.getInspectionConcurrency(),
+            progress -> {
+              int shard = progress.shard();
+              ControlResponse.RolloutChanges history =
+                  ShardRevert.fetchChanges(context, shard, rollout.id());
+              if (predatesArchive
+                  && history.hasPruned()
+                  && lacksStatement(context, rollout.id(), plan, progress, history.changes())) {
+                String conflict =
+                    "%s started before release 0.3.0, and the history that says what it changed has been pruned"
+                        .formatted(rollout.id());
+                check.addShard(shard, new Revert(List.of(), List.of(), List.of(conflict)));
+              } else {
+                Revert revert =
+                    ShardRevert.planRevert(context, rollout.id(), history, ColumnAlignment.NONE);
+                check.addShard(shard, revert);
+                check.addAffected(revert, history.current().tables());
+                if (!allowBreaking) {
+                  check.addShard(
+                      shard,
+                      new Revert(
+                          List.of(),
+                          List.of(),
+                          ShardRevert.listValueConflicts(
+                              context, shard, revert, history.current().tables())));
+                }
+              }
+            });
+    return check;
+  }
+
+  /** Returns the shards that have something to undo. */
+  List<Integer> listChangedShards() {
+    return changedShards.stream().boxed().toList();
+  }
+
+  List<String> listStatements() {
+    return formatLines(shardsByStatement);
+  }
+
+  List<String> listConflicts() {
+    return formatLines(shardsByConflict);
+  }
+
+  /** Returns the data that the revert cannot bring back, or that it discards. */
+  List<String> listNotes() {
+    return List.copyOf(notes);
+  }
+
+  private static boolean lacksStatement(
+      RolloutContext context,
+      String id,
+      RolloutPlan plan,
+      ShardProgress progress,
+      List<SavedChange> changes) {
+    Set<String> retainedIds =
+        changes.stream().map(SavedChange::changeId).collect(Collectors.toSet());
+    List<String> changeIds = plan.getScript(progress.shard()).listChangeIds(id);
+    List<ChangeOutcome> outcomes =
+        ShardMigration.getSettledOutcomes(context, progress.shard(), changeIds);
+    for (int index = 0; index < changeIds.size(); index++) {
+      if (!retainedIds.contains(changeIds.get(index))
+          && (index < progress.completedStatements()
+              || outcomes.get(index) instanceof ChangeOutcome.Saved)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the tables and columns that the revert drops, renames or narrows. */
+  List<UsageSubject> listAffected() {
+    return List.copyOf(affected);
+  }
+
+  private synchronized void addAffected(Revert revert, Map<String, TableVersion> tables) {
+    InMemorySchema schema = new InMemorySchema(tables);
+    for (Revert.Change change : revert.changes()) {
+      BreakingChanges.forEachAffected(
+          schema.getTables(),
+          change.tables(),
+          (table, column) -> affected.add(new UsageSubject(table, column)));
+      schema.applyChanges(change.tables());
+    }
+  }
+
+  private synchronized void addShard(int shard, Revert revert) {
+    notes.addAll(revert.notes());
+    for (String conflict : revert.conflicts()) {
+      shardsByConflict.computeIfAbsent(conflict, _ -> new BitSet()).set(shard);
+    }
+    for (Revert.Change change : revert.changes()) {
+      changedShards.set(shard);
+      for (String statement : change.statements()) {
+        shardsByStatement.computeIfAbsent(statement, _ -> new BitSet()).set(shard);
+      }
+    }
+  }
+
+  private static List<String> formatLines(Map<String, BitSet> shardsByText) {
+    List<String> lines = new ArrayList<>();
+    shardsByText.entrySet().stream()
+        .sorted(Comparator.comparingInt(entry -> entry.getValue().nextSetBit(0)))
+        .limit(MAX_LISTED_LINES)
+        .forEach(entry -> lines.add(formatShards(entry.getValue()) + ": " + entry.getKey()));
+    if (shardsByText.size() > MAX_LISTED_LINES) {
+      lines.add("and " + (shardsByText.size() - MAX_LISTED_LINES) + " more");
+    }
+    return lines;
+  }
+
+  private static String formatShards(BitSet shards) {
+    return (shards.cardinality() > 1 ? "shards " : "shard ")
+        + ShardRanges.format(shards.stream().boxed().toList());
+  }
+}

@@ -1,0 +1,137 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.UsageSubject;
+import io.schemalog.sql.ddl.InMemorySchema;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The check before a rollout starts: its statements resolve on every shard, and it breaks nothing
+ * unless that is allowed. Shards with equal definitions are resolved once.
+ *
+ * @param notes the breaking changes, and the other changes that roll back open transactions
+ * @param affected the tables and columns that the statements drop, rename or narrow
+ */
+record RolloutCheck(
+    List<String> notes,
+    boolean isBreaking,
+    ColumnAlignment alignment,
+    List<UsageSubject> affected) {
+  private static final int MAX_LISTED_CHANGES = 50;
+
+  /** Shards on which a script resolves alike, with the {@code tables} of the first. */
+  private record Group(
+      ParsedScript script, Map<String, TableVersion> tables, List<Integer> shards) {
+    boolean accepts(ParsedScript otherScript, Map<String, TableVersion> otherTables) {
+      if (tables.size() != otherTables.size() || !script.equals(otherScript)) {
+        return false;
+      }
+      for (Map.Entry<String, TableVersion> table : tables.entrySet()) {
+        TableVersion other = otherTables.get(table.getKey());
+        if (other == null
+            || other.nextColumnId() != table.getValue().nextColumnId()
+            || !other.definition().equals(table.getValue().definition())) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  /** Throws a {@link SqlException} that names the shard and the reason if the check fails. */
+  static RolloutCheck run(RolloutContext context, RolloutPlan plan) {
+    RolloutCheck check = inspectShards(context, plan);
+    if (check.isRefused(plan)) {
+      throw new SqlException(SqlError.ROLLOUT_STOPPED, check.describeRefusal());
+    }
+    return check;
+  }
+
+  /**
+   * Like {@link #run}, but refuses a breaking change with a {@link RolloutException} that lists
+   * what it affects.
+   */
+  static RolloutCheck runDry(RolloutContext context, RolloutPlan plan) {
+    RolloutCheck check = inspectShards(context, plan);
+    if (check.isRefused(plan)) {
+      throw new RolloutException(check.describeRefusal(), check.affected);
+    }
+    return check;
+  }
+
+  private boolean isRefused(RolloutPlan plan) {
+    return isBreaking && !plan.spec().allowBreaking();
+  }
+
+  private String describeRefusal() {
+    return "the change can break running applications or consumers; pass --allow-breaking to run it\n  "
+        + String.join("\n  ", notes);
+  }
+
+  private static RolloutCheck inspectShards(RolloutContext context, RolloutPlan plan) {
+    List<Group> groups = new ArrayList<>();
+    ColumnAlignment.Builder alignment = new ColumnAlignment.Builder();
+    context
+        .scheduler()
+        .forEachConcurrently(
+            plan.scriptsByShard().keySet(),
+            plan.getInspectionConcurrency(),
+            shard -> {
+              Map<String, TableVersion> tables = inspectShard(context, plan, shard);
+              ParsedScript script = plan.getScript(shard);
+              synchronized (groups) {
+                for (Group group : groups) {
+                  if (group.accepts(script, tables)) {
+                    group.shards().add(shard);
+                    return;
+                  }
+                }
+                groups.add(new Group(script, tables, new ArrayList<>(List.of(shard))));
+                alignment.addShard(tables);
+              }
+            });
+    ScriptAnalysis analysis = new ScriptAnalysis();
+    for (Group group : groups) {
+      try {
+        analysis.addScript(
+            group.script(), new InMemorySchema(group.tables()), context.scheduler().now());
+      } catch (SqlException e) {
+        throw RolloutPlan.addShard(Collections.min(group.shards()), e);
+      }
+    }
+    // Aligning only some shards could set their columns apart from those of the others.
+    boolean coversCluster =
+        plan.scriptsByShard().size() == context.shardCount()
+            || plan.spec().origin() == RolloutSpec.Origin.REVERT;
+    return new RolloutCheck(
+        analysis.listNotes(MAX_LISTED_CHANGES),
+        analysis.isBreaking(),
+        coversCluster ? alignment.build() : ColumnAlignment.NONE,
+        analysis.listAffected());
+  }
+
+  private static Map<String, TableVersion> inspectShard(
+      RolloutContext context, RolloutPlan plan, int shard) {
+    try {
+      Map<String, TableVersion> tables =
+          context.describeTables(shard, plan.spec().tables()).tables();
+      if (plan.spec().origin() == RolloutSpec.Origin.SESSION && plan.scriptsByShard().size() > 1) {
+        // A client expects a failed statement to change nothing, on any shard.
+        new ShardMigration(context, shard, plan.getScript(shard), null, 0).validate(tables);
+      }
+      return tables;
+    } catch (SqlException e) {
+      throw RolloutPlan.addShard(shard, e);
+    } catch (UncheckedIOException e) {
+      throw new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
+    }
+  }
+}

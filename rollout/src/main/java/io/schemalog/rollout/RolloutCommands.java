@@ -1,0 +1,342 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.RolloutPace;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.sql.script.MigrationScript;
+import io.schemalog.sql.script.ScriptStatement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/** What operators and sessions can do to rollouts. Every method blocks. */
+final class RolloutCommands {
+  private final RolloutContext context;
+  private final RolloutStore store;
+  private final RolloutController controller;
+  private final int shardCount;
+
+  RolloutCommands(RolloutContext context, RolloutStore store, RolloutController controller) {
+    this.context = context;
+    this.store = store;
+    this.controller = controller;
+    this.shardCount = context.shardCount();
+  }
+
+  RouterResponse.Rollouts start(RouterRequest.StartRollout request) {
+    MigrationScript script = MigrationScript.parse(request.script());
+    List<ScriptStatement> ddl = script.requireOnlyTableDdl();
+    if (ddl.isEmpty()) {
+      throw new RolloutException("the script has no table DDL");
+    }
+    List<RolloutSpec.Statement> statements =
+        ddl.stream()
+            .map(statement ->
+                new RolloutSpec.Statement(
+                    script.statements().size() > 1 ? statement.line() : 0, statement.sql()))
+            .toList();
+    checkShards(request);
+    RolloutPlan plan =
+        RolloutPlan.create(
+            RolloutSpec.Origin.COMMAND,
+            statements,
+            request.shards(),
+            new RolloutPace(request.duration(), request.maxReplicaLag()),
+            request.pauseAfter(),
+            request.allowBreaking(),
+            request.keepOldNames(),
+            shardCount);
+    List<String> notes = new ArrayList<>();
+    script.describeSkippedStatements().ifPresent(skipped -> notes.add("not run: " + skipped));
+    if (request.dryRun()) {
+      RolloutCheck check = RolloutCheck.runDry(context, plan);
+      notes.addAll(check.notes());
+      notes.add(
+          ddl.size()
+              + " statement(s) on "
+              + plan.spec().tables().size()
+              + " table(s) resolve on "
+              + (request.shards().isEmpty() ? "all " : "the named ")
+              + plan.scriptsByShard().size()
+              + " shards; rows were not checked and nothing was changed");
+      return new RouterResponse.Rollouts(List.of(), notes, check.affected());
+    }
+    RouterResponse.Rollouts submitted =
+        controller.submit(
+            plan,
+            (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql(),
+            request.requestId());
+    notes.addAll(submitted.notes());
+    return new RouterResponse.Rollouts(submitted.rollouts(), notes);
+  }
+
+  private void checkShards(RouterRequest.StartRollout request) {
+    for (int shard : request.shards()) {
+      if (shard < 0 || shard >= shardCount) {
+        throw new RolloutException(
+            "shard " + shard + " does not exist: the cluster has shards 0 to " + (shardCount - 1));
+      }
+    }
+    if (request.keepOldNames()
+        && !request.shards().isEmpty()
+        && Set.copyOf(request.shards()).size() < shardCount) {
+      throw new RolloutException(
+          "--keep-old-names needs all shards, so that both names work everywhere; use --pause-after for a canary");
+    }
+  }
+
+  /** Runs a session's statement on all shards; throws a {@link SqlException} unless all save it. */
+  void runStatement(String sql, BooleanSupplier isDisconnected) {
+    RolloutPlan plan =
+        RolloutPlan.create(
+            RolloutSpec.Origin.SESSION,
+            List.of(new RolloutSpec.Statement(0, sql)),
+            List.of(),
+            new RolloutPace(Duration.ZERO, null),
+            0,
+            /* allowBreaking= */ true,
+            /* keepOldNames= */ false,
+            shardCount);
+    Rollout rollout = controller.run(plan, sql, isDisconnected);
+    String id = rollout.id();
+    if (rollout.status() == RolloutStatus.DONE) {
+      return;
+    }
+    SqlException error =
+        Objects.requireNonNullElse(
+            rollout.error(),
+            new SqlException(SqlError.ROLLOUT_STOPPED, "an operator cancelled the change"));
+    long savedCount = rollout.countShards(ShardProgress.State.SAVED);
+    if (savedCount == 0) {
+      if (rollout.status() == RolloutStatus.FAILED) {
+        cancel(id);
+      }
+      throw error;
+    }
+    // Class 40 promises that the statement had no effect, which is no longer true.
+    throw new SqlException(
+        error.error().isRetryable() ? SqlError.ROLLOUT_STOPPED : error.error(),
+        error.getMessage()
+            + "; "
+            + savedCount
+            + " of "
+            + shardCount
+            + " shards have the change: see 'schemalog rollout show "
+            + id
+            + "'",
+        error);
+  }
+
+  Rollout pause(String id) {
+    controller.changeStatus(
+        id,
+        rollout ->
+            switch (rollout.status()) {
+              case QUEUED, RUNNING -> RolloutStatus.PAUSING;
+              case PAUSING, PAUSED, FAILED -> rollout.status();
+              case CANCELLING, CANCELLED, REJECTED, DONE -> throw createRefusal("pause", rollout);
+            });
+    return controller.waitUntil(id, status -> status != RolloutStatus.PAUSING);
+  }
+
+  Rollout resume(RouterRequest.ResumeRollout request) {
+    String id = request.id();
+    store.requireNotReverted(id);
+    if (request.duration() == null && request.maxReplicaLag() == null) {
+      return controller.changeStatus(id, RolloutCommands::getResumedStatus);
+    }
+    return controller.changePace(
+        id,
+        RolloutCommands::getResumedStatus,
+        pace ->
+            new RolloutPace(
+                Objects.requireNonNullElse(request.duration(), pace.duration()),
+                request.maxReplicaLag() != null ? request.maxReplicaLag() : pace.maxReplicaLag()));
+  }
+
+  private static RolloutStatus getResumedStatus(Rollout rollout) {
+    return switch (rollout.status()) {
+      case PAUSING, PAUSED, FAILED ->
+          rollout.started() ? RolloutStatus.RUNNING : RolloutStatus.QUEUED;
+      case QUEUED, RUNNING -> rollout.status();
+      case CANCELLING, CANCELLED, REJECTED, DONE -> throw createRefusal("resume", rollout);
+    };
+  }
+
+  Rollout cancel(String id) {
+    controller.changeStatus(
+        id,
+        rollout ->
+            switch (rollout.status()) {
+              case QUEUED, RUNNING, PAUSING, PAUSED, FAILED -> RolloutStatus.CANCELLING;
+              case CANCELLING, CANCELLED -> rollout.status();
+              case REJECTED, DONE -> throw createRefusal("cancel", rollout);
+            });
+    return controller.waitUntil(id, RolloutStatus::isFinal);
+  }
+
+  /** Removes the old names that rollout {@code id} has kept, in a new rollout. */
+  RouterResponse.Rollouts complete(String id, boolean dryRun) {
+    RolloutAliases.Remaining remaining = RolloutAliases.findRemaining(context, id);
+    RolloutAliases removal = remaining.removal();
+    // Aliases can outlast the record of their rollout.
+    if (removal.renames().isEmpty() || store.find(id).isPresent()) {
+      requireCompletable(id, remaining.unrenamedShards());
+    }
+    if (removal.renames().isEmpty()) {
+      return new RouterResponse.Rollouts(
+          List.of(),
+          List.of("no old name of rollout " + id + " remains, so there is nothing to complete"));
+    }
+    RolloutPlan completion = RolloutPlan.createCompletion(removal, shardCount);
+    if (!dryRun) {
+      return controller.submit(completion, "completion of " + id, null);
+    }
+    RolloutCheck check = RolloutCheck.runDry(context, completion);
+    List<String> notes = new ArrayList<>(check.notes());
+    notes.add("nothing was changed");
+    return new RouterResponse.Rollouts(List.of(), notes, check.affected());
+  }
+
+  /**
+   * Pauses the rollout; the revert cancels it once it is queued, so that no other starts between.
+   */
+  RouterResponse.Rollouts revert(String id, Duration duration, boolean allowBreaking) {
+    RolloutPlan plan = loadRevertiblePlan(id);
+    controller.changeStatus(
+        id,
+        rollout ->
+            rollout.status() == RolloutStatus.QUEUED || rollout.status() == RolloutStatus.RUNNING
+                ? RolloutStatus.PAUSING
+                : rollout.status());
+    Rollout stopped = controller.waitUntil(id, status -> !status.needsDriver());
+    fenceShards(stopped);
+    RevertCheck check = checkRevert(stopped, plan, allowBreaking);
+    requireNoConflicts(stopped, check, List.of());
+    List<Rollout> started = List.of();
+    if (!check.listChangedShards().isEmpty()) {
+      started =
+          controller
+              .submit(
+                  plan.createRevert(
+                      stopped, check.listChangedShards(), duration, allowBreaking, shardCount),
+                  "revert of " + id + ": " + stopped.summary(),
+                  null)
+              .rollouts();
+    } else {
+      store.cancelForRevert(id, stopped.epoch());
+    }
+    return new RouterResponse.Rollouts(started, listRevertNotes(id, check));
+  }
+
+  /** A rollout that failed or reached its canary has not fenced the requests of earlier drivers. */
+  private void fenceShards(Rollout stopped) {
+    if (stopped.started() && !stopped.status().isFinal()) {
+      ControlRequest fence = new ControlRequest.FenceRollout(stopped.id(), stopped.epoch() + 1);
+      context
+          .scheduler()
+          .forEachConcurrently(
+              stopped.shards(),
+              RolloutPlan.MAX_CONCURRENT_SHARDS,
+              progress -> context.control().callPrimary(progress.shard(), fence));
+    }
+  }
+
+  /** A cancelled rollout can be completed once other DDL has renamed its remaining shards. */
+  private void requireCompletable(String id, List<Integer> unrenamedShards) {
+    if (!store.getSpec(id).aliases().keepsOldNames()) {
+      throw new RolloutException(
+          "cannot complete rollout " + id + ": it renames no column with --keep-old-names");
+    }
+    store.requireNotReverted(id);
+    Rollout rollout = store.get(id).rollout();
+    if (rollout.status() != RolloutStatus.DONE && rollout.status() != RolloutStatus.CANCELLED) {
+      throw createRefusal("complete", rollout);
+    } else if (!unrenamedShards.isEmpty()) {
+      throw new RolloutException(
+          "cannot complete rollout %s: it is %s, and shards %s are not renamed; run 'rollout revert %1$s', or its DDL on those shards"
+              .formatted(id, rollout.status().getLabel(), ShardRanges.format(unrenamedShards)));
+    }
+  }
+
+  /** Describes what {@link #revert} would do now, or throws its refusal. Stops nothing. */
+  RouterResponse.Rollouts previewRevert(String id, boolean allowBreaking) {
+    RolloutPlan plan = loadRevertiblePlan(id);
+    Rollout rollout = store.get(id).rollout();
+    RevertCheck check = checkRevert(rollout, plan, allowBreaking);
+    List<String> lines = new ArrayList<>(check.listStatements());
+    lines.addAll(check.listConflicts().isEmpty() ? listRevertNotes(id, check) : check.listNotes());
+    requireNoConflicts(rollout, check, lines);
+    lines.add("nothing was changed");
+    return new RouterResponse.Rollouts(List.of(), lines, check.listAffected());
+  }
+
+  private RolloutPlan loadRevertiblePlan(String id) {
+    store.requireNotReverted(id);
+    RolloutPlan plan = controller.loadPlan(id);
+    new RolloutQueue(store, plan.spec().tables())
+        .findStarted(id)
+        .ifPresent(other -> {
+          throw new RolloutException(
+              "rollout " + other.id() + " is changing the same table; cancel or revert it first");
+        });
+    return plan;
+  }
+
+  private RevertCheck checkRevert(Rollout rollout, RolloutPlan plan, boolean allowBreaking) {
+    Set<Integer> revertedShards = new HashSet<>();
+    store
+        .findRevert(rollout.id())
+        .ifPresent(cancelled -> {
+          store.requireNotReverted(cancelled.id());
+          cancelled.shards().stream()
+              .filter(progress -> progress.state() == ShardProgress.State.SAVED)
+              .forEach(progress -> revertedShards.add(progress.shard()));
+        });
+    return RevertCheck.run(
+        context, rollout, plan, store.predatesArchive(rollout.id()), allowBreaking, revertedShards);
+  }
+
+  private static void requireNoConflicts(Rollout rollout, RevertCheck check, List<String> preview) {
+    if (!check.listConflicts().isEmpty()) {
+      throw new RolloutException(
+          "cannot revert rollout %s, which stays %s:\n  %s%s"
+              .formatted(
+                  rollout.id(),
+                  rollout.status().getLabel(),
+                  String.join("\n  ", check.listConflicts()),
+                  preview.isEmpty() ? "" : "\notherwise:\n  " + String.join("\n  ", preview)));
+    }
+  }
+
+  private static List<String> listRevertNotes(String id, RevertCheck check) {
+    List<String> notes = new ArrayList<>(check.listNotes());
+    if (check.listChangedShards().isEmpty()) {
+      notes.add(
+          "rollout " + id + " has left no change on any shard, so there is nothing to revert");
+    }
+    return notes;
+  }
+
+  private static RolloutException createRefusal(String command, Rollout rollout) {
+    return new RolloutException(
+        "cannot "
+            + command
+            + " rollout "
+            + rollout.id()
+            + ": it is "
+            + rollout.status().getLabel());
+  }
+}

@@ -1,0 +1,254 @@
+package io.schemalog.rollout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutPace;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.cluster.NodeName;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts this router's drivers: for new rollouts, for commands, and for expired leases. */
+final class RolloutController {
+  private static final Logger LOG = LoggerFactory.getLogger(RolloutController.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int CLEANUP_PERIOD = 32;
+  private static final int SUMMARY_LENGTH = 120;
+
+  private final RolloutContext context;
+  private final Scheduler scheduler;
+  private final RolloutStore store;
+  private final String routerName;
+  private final Map<String, RolloutDriver> drivers = new ConcurrentHashMap<>();
+
+  /** For the statements of this router's sessions, whether the client has disconnected. */
+  private final Map<String, BooleanSupplier> disconnections = new ConcurrentHashMap<>();
+
+  private final RolloutMetrics metrics = new RolloutMetrics();
+  private final AtomicLong createdCount = new AtomicLong();
+
+  RolloutController(RolloutContext context, RolloutStore store, NodeName router) {
+    this.context = context;
+    this.scheduler = context.scheduler();
+    this.store = store;
+    this.routerName = router.toString();
+  }
+
+  RolloutMetrics getMetrics() {
+    return metrics;
+  }
+
+  /** Starts to take over the rollouts that lose their driver. */
+  void startWatchingLeases() {
+    scheduler.startThread(
+        "rollout-leases", new LeaseWatcher(scheduler, store, metrics, this::handleExpiredLease));
+  }
+
+  /**
+   * Queues a rollout, and returns once it has passed its check or has to wait for its turn.
+   *
+   * @param requestId if it has already created a rollout, that one is returned
+   * @throws SqlException if it is rejected, which leaves nothing behind
+   */
+  RouterResponse.Rollouts submit(RolloutPlan plan, String description, @Nullable Long requestId) {
+    RolloutStore.Creation creation = createRollout(plan, description, requestId);
+    if (!creation.isRepeated()) {
+      return admit(startDriver(creation.stored(), plan));
+    }
+    Rollout existing = creation.stored().rollout();
+    if (existing.status() == RolloutStatus.REJECTED) {
+      throw requireNonNull(existing.error());
+    }
+    return new RouterResponse.Rollouts(
+        List.of(existing),
+        List.of(
+            "an earlier attempt created rollout %s, which is %s"
+                .formatted(existing.id(), existing.status().getLabel())));
+  }
+
+  /**
+   * Like {@link #submit}, but returns the state in which the rollout ends or fails. If it has to
+   * wait and its client disconnects, it never starts.
+   */
+  Rollout run(RolloutPlan plan, String description, BooleanSupplier isDisconnected) {
+    RolloutStore.Stored created = createRollout(plan, description, null).stored();
+    String id = created.rollout().id();
+    disconnections.put(id, isDisconnected);
+    try {
+      RolloutDriver driver = startDriver(created, plan);
+      admit(driver);
+      Rollout rollout = scheduler.await(driver.getExit());
+      // After a command or a takeover, the rollout has another driver or none.
+      while (!rollout.status().isFinal() && rollout.status() != RolloutStatus.FAILED) {
+        scheduler.sleep(POLL_INTERVAL);
+        RolloutStore.Stored stored = store.get(id);
+        rollout = stored.rollout();
+        if (!rollout.started() && !rollout.status().isFinal() && isDisconnected.getAsBoolean()) {
+          reject(stored, "the client disconnected while its statement was queued");
+        }
+      }
+      return rollout;
+    } finally {
+      disconnections.remove(id);
+    }
+  }
+
+  private RolloutStore.Creation createRollout(
+      RolloutPlan plan, String description, @Nullable Long requestId) {
+    List<ShardProgress> shards =
+        plan.scriptsByShard().keySet().stream()
+            .map(shard -> new ShardProgress(shard, ShardProgress.State.QUEUED, 0, null, null))
+            .toList();
+    RolloutStore.Creation creation =
+        store.create(
+            id ->
+                new Rollout(
+                    id,
+                    summarize(description),
+                    RolloutStatus.QUEUED,
+                    false,
+                    routerName,
+                    1,
+                    shards,
+                    null),
+            plan.spec(),
+            requestId);
+    if (createdCount.getAndIncrement() % CLEANUP_PERIOD == 0) {
+      scheduler.startThread("rollout-cleanup", new RolloutCleanup(context, store));
+    }
+    return creation;
+  }
+
+  private RouterResponse.Rollouts admit(RolloutDriver driver) {
+    Rollout created = driver.getInitialState();
+    try {
+      return new RouterResponse.Rollouts(List.of(created), scheduler.await(driver.getAdmission()));
+    } catch (SqlException e) {
+      store.delete(created.id());
+      throw e;
+    }
+  }
+
+  /**
+   * Begins a new epoch of rollout {@code id} on this router, which supersedes its current driver.
+   *
+   * @param transition gives the next status from the current state; the same one changes nothing
+   */
+  Rollout changeStatus(String id, Function<Rollout, RolloutStatus> transition) {
+    RolloutPlan plan = loadPlan(id);
+    while (true) {
+      RolloutStore.Stored stored = store.get(id);
+      Rollout rollout = stored.rollout();
+      RolloutStatus status = transition.apply(rollout);
+      if (status == rollout.status()) {
+        return rollout;
+      }
+      Optional<Rollout> updated = takeOver(stored, rollout.withStatus(status, null), plan);
+      if (updated.isPresent()) {
+        return updated.get();
+      }
+    }
+  }
+
+  /** Like {@link #changeStatus}, but also changes the pace, and so always begins a new epoch. */
+  Rollout changePace(
+      String id, Function<Rollout, RolloutStatus> transition, UnaryOperator<RolloutPace> change) {
+    RolloutPlan plan = loadPlan(id);
+    while (true) {
+      RolloutStore.Stored stored = store.get(id);
+      Rollout next =
+          stored
+              .rollout()
+              .withStatus(transition.apply(stored.rollout()), null)
+              .withDriver(routerName);
+      Optional<RolloutStore.Stored> updated =
+          store.updatePace(stored, next, change.apply(store.getPace(id, plan.spec())));
+      if (updated.isPresent()) {
+        startDriver(updated.get(), plan);
+        return next;
+      }
+    }
+  }
+
+  /** Waits until the stored state of rollout {@code id} satisfies {@code condition}. */
+  Rollout waitUntil(String id, Predicate<RolloutStatus> condition) {
+    while (true) {
+      RolloutDriver driver = drivers.get(id);
+      Rollout rollout = store.get(id).rollout();
+      if (condition.test(rollout.status())) {
+        return rollout;
+      }
+      if (driver == null) {
+        scheduler.sleep(POLL_INTERVAL);
+      } else {
+        scheduler.awaitCompletion(driver.getExit(), POLL_INTERVAL);
+      }
+    }
+  }
+
+  private void handleExpiredLease(RolloutStore.Stored stored) {
+    Rollout rollout = stored.rollout();
+    RolloutPlan plan = loadPlan(rollout.id());
+    if (plan.spec().origin() == RolloutSpec.Origin.SESSION
+        && !rollout.started()
+        && !disconnections.containsKey(rollout.id())) {
+      reject(stored, rollout.driver() + " stopped responding before the statement started");
+    } else {
+      takeOver(stored, rollout, plan)
+          .ifPresent(_ -> LOG.info("took over rollout {} from {}", rollout.id(), rollout.driver()));
+    }
+  }
+
+  /** Ends a rollout that has not started, unless its state has changed since it was read. */
+  private void reject(RolloutStore.Stored stored, String reason) {
+    SqlException error = new SqlException(SqlError.ROLLOUT_STOPPED, reason);
+    store.update(
+        stored, stored.rollout().withStatus(RolloutStatus.REJECTED, error).withDriver(routerName));
+  }
+
+  /** Precedes a takeover, since parsing a long script could outlast the new lease. */
+  RolloutPlan loadPlan(String id) {
+    return RolloutPlan.parse(store.getSpec(id), context.shardCount());
+  }
+
+  private Optional<Rollout> takeOver(RolloutStore.Stored expected, Rollout next, RolloutPlan plan) {
+    return store
+        .update(expected, next.withDriver(routerName))
+        .map(stored -> {
+          startDriver(stored, plan);
+          return stored.rollout();
+        });
+  }
+
+  private RolloutDriver startDriver(RolloutStore.Stored stored, RolloutPlan plan) {
+    String id = stored.rollout().id();
+    RolloutDriver driver =
+        new RolloutDriver(
+            context, store, stored, plan, disconnections.getOrDefault(id, () -> false));
+    drivers.put(id, driver);
+    driver.getExit().thenRun(() -> drivers.remove(id, driver));
+    driver.start();
+    return driver;
+  }
+
+  private static String summarize(String description) {
+    String line = description.strip().replaceAll("\\s+", " ");
+    return line.length() <= SUMMARY_LENGTH ? line : line.substring(0, SUMMARY_LENGTH) + "...";
+  }
+}

@@ -1,0 +1,383 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutPace;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.ShardProgress;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves one rollout forward, in one epoch, until it needs no driver or a later epoch begins. */
+final class RolloutDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(RolloutDriver.class);
+  private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SHARD_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long FIRST_EPOCH = 1;
+
+  private final RolloutContext context;
+  private final Scheduler scheduler;
+  private final RolloutStore store;
+  private final RolloutLease lease;
+  private final RolloutPlan plan;
+  private final Rollout initialState;
+  private final String id;
+  private final long epoch;
+  private final BooleanSupplier isAbandoned;
+  private final CompletableFuture<List<String>> admission = new CompletableFuture<>();
+  private final CompletableFuture<Rollout> exit = new CompletableFuture<>();
+
+  /** Set by the driver's thread before it starts to migrate shards. */
+  private ColumnAlignment alignment = ColumnAlignment.NONE;
+
+  private List<String> admissionNotes = List.of();
+
+  /** {@code isAbandoned} says whether the client that waits for the rollout has disconnected. */
+  RolloutDriver(
+      RolloutContext context,
+      RolloutStore store,
+      RolloutStore.Stored stored,
+      RolloutPlan plan,
+      BooleanSupplier isAbandoned) {
+    this.context = context;
+    this.scheduler = context.scheduler();
+    this.isAbandoned = isAbandoned;
+    this.store = store;
+    this.lease = new RolloutLease(scheduler, store, stored);
+    this.plan = plan;
+    this.initialState = stored.rollout();
+    this.id = stored.rollout().id();
+    this.epoch = stored.rollout().epoch();
+  }
+
+  Rollout getInitialState() {
+    return initialState;
+  }
+
+  /**
+   * Completes with notes once the rollout has started and added its aliases, or must wait; fails if
+   * it is rejected.
+   */
+  CompletableFuture<List<String>> getAdmission() {
+    return admission;
+  }
+
+  /** Completes when this driver stops, with the state as it last stored it. */
+  CompletableFuture<Rollout> getExit() {
+    return exit;
+  }
+
+  void start() {
+    scheduler.startThread(
+        "rollout-" + id,
+        () -> {
+          scheduler.startThread("rollout-lease-" + id, this::renewLease);
+          try {
+            drive();
+          } catch (SupersededException | CancellationException e) {
+            LOG.info("stopped driving rollout {} in epoch {}", id, epoch);
+          } catch (RuntimeException e) {
+            LOG.warn("stopped driving rollout {}; a router will take it over", id, e);
+          } finally {
+            lease.release();
+            admission.complete(admissionNotes);
+            exit.complete(lease.getStoredRollout());
+          }
+        });
+  }
+
+  /** A failed renewal is repeated: only a later epoch ends the lease. */
+  private void renewLease() {
+    while (true) {
+      try {
+        lease.sleep(RolloutLease.RENEWAL_INTERVAL);
+        lease.renew();
+      } catch (SupersededException | CancellationException _) {
+        lease.release();
+        return;
+      } catch (UncheckedIOException e) {
+        LOG.warn("cannot renew the lease of rollout {}: {}", id, e.getMessage());
+      } catch (RuntimeException e) {
+        LOG.error("cannot renew the lease of rollout {}", id, e);
+      }
+    }
+  }
+
+  private void drive() {
+    while (lease.getRollout().status().needsDriver()) {
+      switch (lease.getRollout().status()) {
+        case QUEUED -> admit();
+        case RUNNING -> migrateShards();
+        case PAUSING -> halt(RolloutStatus.PAUSED);
+        case CANCELLING -> halt(RolloutStatus.CANCELLED);
+        case PAUSED, FAILED, CANCELLED, REJECTED, DONE -> throw new AssertionError();
+      }
+    }
+  }
+
+  private void admit() {
+    try {
+      boolean hasWaited = waitForTurn();
+      RolloutCheck check = RolloutCheck.run(context, plan);
+      if (hasWaited) {
+        requireClient();
+      }
+      String revertedId = plan.spec().revertedId();
+      if (revertedId != null) {
+        store.cancelForRevert(revertedId, plan.spec().revertedEpoch());
+      }
+      alignment = check.alignment();
+      lease.start(check);
+      admissionNotes = check.notes();
+    } catch (SqlException e) {
+      lease.setStatus(RolloutStatus.REJECTED, e);
+      admission.completeExceptionally(e);
+    }
+  }
+
+  private void requireClient() {
+    if (isAbandoned.getAsBoolean()) {
+      throw new SqlException(
+          SqlError.ROLLOUT_STOPPED, "the client disconnected while its statement was queued");
+    }
+  }
+
+  /** Returns whether the rollout had to wait, in this epoch or possibly in an earlier one. */
+  private boolean waitForTurn() {
+    boolean hasWaited = epoch > FIRST_EPOCH;
+    RolloutQueue queue = new RolloutQueue(store, plan.spec().tables());
+    while (plan.spec().origin() != RolloutSpec.Origin.REVERT) {
+      Rollout blocker = queue.findBlocker(id).orElse(null);
+      if (blocker == null) {
+        break;
+      }
+      hasWaited = true;
+      requireClient();
+      if (plan.spec().origin() == RolloutSpec.Origin.SESSION
+          && blocker.status() == RolloutStatus.FAILED) {
+        throw new SqlException(
+            SqlError.ROLLOUT_STOPPED,
+            "rollout "
+                + blocker.id()
+                + " has failed on the same table; resume, cancel or revert it first");
+      }
+      admission.complete(
+          List.of(
+              "queued behind "
+                  + blocker.id()
+                  + ", which changes the same table; it is checked when its turn comes"));
+      lease.sleep(QUEUE_POLL_INTERVAL);
+    }
+    return hasWaited;
+  }
+
+  /** Migrates up to the end of the canary or of the rollout. */
+  private void migrateShards() {
+    if (plan.spec().isRevertByName()) {
+      lease.setStatus(
+          RolloutStatus.FAILED,
+          new SqlException(
+              SqlError.ROLLOUT_STOPPED,
+              "a revert stored before release 0.3.0 cannot check for later changes; cancel "
+                  + id
+                  + " and repeat 'rollout revert' on the original rollout"));
+      return;
+    }
+    if (epoch > FIRST_EPOCH) {
+      alignment = store.getColumnAlignment(id);
+    }
+    if (!addAliases()) {
+      return;
+    }
+    admission.complete(admissionNotes);
+    List<ShardProgress> shards = lease.getRollout().shards();
+    int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
+    int endIndex =
+        listUnsaved(shards.subList(0, canaryCount)).isEmpty() ? shards.size() : canaryCount;
+    List<ShardProgress> targets = listUnsaved(shards.subList(0, endIndex));
+    RolloutPace pace = epoch > FIRST_EPOCH ? store.getPace(id, plan.spec()) : plan.spec().pace();
+    ReplicaLagGate gate = new ReplicaLagGate(context, lease, pace.maxReplicaLag());
+    boolean isPaced = !pace.duration().isZero();
+    Duration interval = pace.duration().dividedBy(shards.size());
+    AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+    AtomicLong start = new AtomicLong(scheduler.nanoTime());
+    scheduler.forEachConcurrently(
+        IntStream.range(0, targets.size()).boxed().toList(),
+        isPaced ? 1 : RolloutPlan.MAX_CONCURRENT_SHARDS,
+        index -> {
+          if (failure.get() == null) {
+            lease.sleep(
+                interval.multipliedBy(index).minusNanos(scheduler.nanoTime() - start.get()));
+            if (gate.waitForReplica(targets.get(index), () -> failure.get() != null)) {
+              // The later shards keep their intervals, instead of catching up in a burst.
+              start.set(scheduler.nanoTime() - interval.multipliedBy(index).toNanos());
+            }
+          }
+          if (failure.get() == null) {
+            migrateShard(targets.get(index), isPaced, endIndex)
+                .ifPresent(error -> failure.compareAndSet(null, error));
+          }
+        });
+    if (failure.get() != null) {
+      lease.setStatus(RolloutStatus.FAILED, failure.get());
+    } else {
+      finish(RolloutStatus.PAUSED, isPaced || epoch > FIRST_EPOCH);
+    }
+  }
+
+  /**
+   * Stores DONE if every shard has the change, and otherwise {@code stoppedStatus} or FAILED.
+   *
+   * @param audits whether other DDL has had time to undo the change on a shard
+   */
+  private void finish(RolloutStatus stoppedStatus, boolean audits) {
+    List<ShardProgress> shards = lease.getRollout().shards();
+    if (!listUnsaved(shards).isEmpty()) {
+      lease.setStatus(stoppedStatus, null);
+      return;
+    }
+    AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+    scheduler.forEachConcurrently(
+        audits ? shards : List.<ShardProgress>of(),
+        plan.getInspectionConcurrency(),
+        saved ->
+            retryWhileUnreachable(() ->
+                ShardAudit.findUndone(context, id, plan.spec().tables(), saved)
+                    .ifPresent(error -> failure.set(recordFailure(saved, error)))));
+    if (failure.get() == null) {
+      lease.setStatus(RolloutStatus.DONE, null);
+    } else if (stoppedStatus == RolloutStatus.CANCELLED) {
+      lease.setStatus(stoppedStatus, null);
+    } else {
+      lease.setStatus(RolloutStatus.FAILED, failure.get());
+    }
+  }
+
+  private SqlException recordFailure(ShardProgress progress, SqlException error) {
+    lease.setProgress(progress.withFailure(String.valueOf(error.getMessage())));
+    return RolloutPlan.addShard(progress.shard(), error);
+  }
+
+  /** Gives every shard the new names before any is renamed. Returns false if the rollout failed. */
+  private boolean addAliases() {
+    Rollout rollout = lease.getRollout();
+    if (!plan.spec().aliases().keepsOldNames()
+        || rollout.countShards(ShardProgress.State.SAVED) > 0) {
+      return true;
+    }
+    AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+    scheduler.forEachConcurrently(
+        rollout.shards(),
+        plan.getInspectionConcurrency(),
+        known -> {
+          int shard = known.shard();
+          ShardTask task =
+              new ShardMigration(
+                  context,
+                  shard,
+                  plan.getScript(shard).getAliasScript().withRolloutId(id),
+                  id,
+                  epoch);
+          runTask(task, known).ifPresent(error -> failure.compareAndSet(null, error));
+        });
+    if (failure.get() != null) {
+      lease.setStatus(RolloutStatus.FAILED, failure.get());
+    }
+    return failure.get() == null;
+  }
+
+  private Optional<SqlException> migrateShard(
+      ShardProgress known, boolean storesProgress, int endIndex) {
+    int shard = known.shard();
+    ShardTask task = createTask(shard);
+    lease.setProgress(known.withState(ShardProgress.State.PENDING));
+    if (storesProgress) {
+      lease.renew();
+    }
+    Optional<SqlException> failure = runTask(task, known);
+    if (failure.isEmpty()) {
+      lease.updateRollout(
+          rollout -> pauseAfterCanary(rollout.withProgress(task.getProgress()), endIndex));
+    }
+    return failure;
+  }
+
+  private Optional<SqlException> runTask(ShardTask task, ShardProgress known) {
+    try {
+      retryWhileUnreachable(() -> {
+        if (epoch > FIRST_EPOCH) {
+          task.recover(known);
+        }
+        task.apply(alignment);
+      });
+    } catch (SqlException e) {
+      return Optional.of(recordFailure(task.getProgress(), e));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Pauses once the canary, the shards before {@code endIndex}, is saved. A stored state that is
+   * RUNNING with a saved canary means "resumed", so the last shard and the status change together.
+   */
+  private static Rollout pauseAfterCanary(Rollout rollout, int endIndex) {
+    return listUnsaved(rollout.shards().subList(0, endIndex)).isEmpty()
+            && !listUnsaved(rollout.shards()).isEmpty()
+        ? rollout.withStatus(RolloutStatus.PAUSED, null)
+        : rollout;
+  }
+
+  /** Fences every unfinished shard, and only then reports the rollout as stopped. */
+  private void halt(RolloutStatus status) {
+    Rollout rollout = lease.getRollout();
+    scheduler.forEachConcurrently(
+        rollout.started() ? listUnsaved(rollout.shards()) : List.<ShardProgress>of(),
+        RolloutPlan.MAX_CONCURRENT_SHARDS,
+        known -> {
+          ShardTask task = createTask(known.shard());
+          retryWhileUnreachable(() -> task.recover(known));
+          if (known.state() != ShardProgress.State.FAILED) {
+            lease.setProgress(task.getProgress());
+          }
+        });
+    finish(status, /* audits= */ true);
+  }
+
+  private ShardTask createTask(int shard) {
+    String revertedId = plan.spec().revertedId();
+    return revertedId != null
+        ? new ShardRevert(context, shard, revertedId, id, epoch, plan.spec().allowBreaking())
+        : new ShardMigration(context, shard, plan.getScript(shard).withRolloutId(id), id, epoch);
+  }
+
+  private void retryWhileUnreachable(Runnable action) {
+    while (true) {
+      try {
+        action.run();
+        return;
+      } catch (UncheckedIOException e) {
+        LOG.warn("rollout {} waits: {}", id, e.getMessage());
+        lease.sleep(SHARD_RETRY_DELAY);
+      }
+    }
+  }
+
+  private static List<ShardProgress> listUnsaved(List<ShardProgress> shards) {
+    return shards.stream()
+        .filter(progress -> progress.state() != ShardProgress.State.SAVED)
+        .toList();
+  }
+}

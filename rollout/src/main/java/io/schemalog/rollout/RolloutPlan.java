@@ -1,0 +1,128 @@
+package io.schemalog.rollout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutPace;
+import io.schemalog.sql.ddl.ColumnRename;
+import io.schemalog.sql.ddl.DdlRules;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** A {@link RolloutSpec} with the parsed script of each shard. */
+record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scriptsByShard) {
+  /** How many shards one router talks to at once. */
+  static final int MAX_CONCURRENT_SHARDS = 64;
+
+  /** Bounds the heap that the shards' responses take together. */
+  private static final int MAX_CONCURRENT_TABLES = 20_000;
+
+  /**
+   * Returns the plan that runs {@code statements} on {@code selectedShards}, or on all if that is
+   * empty.
+   */
+  static RolloutPlan create(
+      RolloutSpec.Origin origin,
+      List<RolloutSpec.Statement> statements,
+      List<Integer> selectedShards,
+      RolloutPace pace,
+      int pauseAfter,
+      boolean allowBreaking,
+      boolean keepOldNames,
+      int shardCount) {
+    DdlRules rules = DdlRules.forCluster(shardCount);
+    ParsedScript ddl = ParsedScript.parse(statements, rules);
+    RolloutAliases aliases =
+        keepOldNames ? new RolloutAliases(ddl.listAliasedRenames(), false) : RolloutAliases.NONE;
+    ParsedScript parsed = ddl.withAliases(aliases);
+    List<Integer> shards =
+        selectedShards.isEmpty()
+            ? IntStream.range(0, shardCount).boxed().toList()
+            : List.copyOf(new TreeSet<>(selectedShards));
+    NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
+    shards.forEach(shard -> scriptsByShard.put(shard, parsed));
+    return new RolloutPlan(
+        new RolloutSpec(
+            origin,
+            List.of(new RolloutSpec.Script(shards, statements)),
+            ParsedScript.listTableNames(parsed.steps()),
+            pace,
+            pauseAfter,
+            allowBreaking,
+            rules.databaseCollation(),
+            null,
+            0,
+            aliases),
+        scriptsByShard);
+  }
+
+  static RolloutPlan parse(RolloutSpec spec, int shardCount) {
+    DdlRules rules = DdlRules.forCluster(shardCount, spec.defaultCollation());
+    NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
+    for (RolloutSpec.Script script : spec.scripts()) {
+      ParsedScript parsed =
+          ParsedScript.parse(script.statements(), rules).withAliases(spec.aliases());
+      script.shards().forEach(shard -> scriptsByShard.put(shard, parsed));
+    }
+    return new RolloutPlan(spec, scriptsByShard);
+  }
+
+  /** Returns the plan that undoes this one, which is {@code reverted}, on {@code shards}. */
+  RolloutPlan createRevert(
+      Rollout reverted,
+      List<Integer> shards,
+      Duration duration,
+      boolean allowBreaking,
+      int shardCount) {
+    return parse(
+        new RolloutSpec(
+            RolloutSpec.Origin.REVERT,
+            List.of(new RolloutSpec.Script(shards, List.of())),
+            spec.tables(),
+            new RolloutPace(duration, null),
+            0,
+            allowBreaking,
+            spec.defaultCollation(),
+            reverted.id(),
+            reverted.epoch(),
+            RolloutAliases.NONE),
+        shardCount);
+  }
+
+  /** Returns the plan that makes {@code removal} on all shards at once. */
+  static RolloutPlan createCompletion(RolloutAliases removal, int shardCount) {
+    return parse(
+        new RolloutSpec(
+            RolloutSpec.Origin.COMMAND,
+            List.of(
+                new RolloutSpec.Script(IntStream.range(0, shardCount).boxed().toList(), List.of())),
+            removal.renames().stream().map(ColumnRename::table).distinct().toList(),
+            new RolloutPace(Duration.ZERO, null),
+            0,
+            true,
+            DdlRules.forCluster(shardCount).databaseCollation(),
+            null,
+            0,
+            removal),
+        shardCount);
+  }
+
+  /** Returns how many shards can be asked at once for all of the plan's tables. */
+  int getInspectionConcurrency() {
+    return Math.clamp(MAX_CONCURRENT_TABLES / spec.tables().size(), 2, MAX_CONCURRENT_SHARDS);
+  }
+
+  ParsedScript getScript(int shard) {
+    return requireNonNull(scriptsByShard.get(shard));
+  }
+
+  static SqlException addShard(int shard, SqlException failure) {
+    return new SqlException(
+        failure.error(), "shard " + shard + ": " + failure.getMessage(), failure);
+  }
+}

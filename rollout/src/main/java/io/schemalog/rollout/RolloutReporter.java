@@ -1,0 +1,147 @@
+package io.schemalog.rollout;
+
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.rollout.RolloutReport.NextStep;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives {@link RolloutReport}s from the records in shard 0. Blocks while that has no primary. */
+public final class RolloutReporter {
+  private final RolloutStore store;
+  private final Set<String> aliasRolloutIds;
+  private final Map<String, TimedRollout> rolloutsById = new LinkedHashMap<>();
+  private final Map<String, String> revertIds;
+
+  private RolloutReporter(RolloutStore store, Set<String> aliasRolloutIds) {
+    this.store = store;
+    this.aliasRolloutIds = aliasRolloutIds;
+    store.listTimed().forEach(timed -> rolloutsById.put(timed.rollout().id(), timed));
+    this.revertIds = store.mapRevertIds();
+  }
+
+  /** Returns the unfinished and the recent rollouts, oldest first. */
+  public static List<RolloutReport> listReports(ControlClient control) {
+    return listReports(control::callPrimary);
+  }
+
+  static List<RolloutReport> listReports(PrimaryCaller control) {
+    return listReports(
+        new RolloutStore(control, new VirtualThreadScheduler()),
+        RolloutAliases.listOwners(control));
+  }
+
+  /** {@code aliasRolloutIds} are the rollouts whose aliases still exist. */
+  static List<RolloutReport> listReports(RolloutStore store, Set<String> aliasRolloutIds) {
+    RolloutReporter reporter = new RolloutReporter(store, aliasRolloutIds);
+    return reporter.rolloutsById.values().stream().map(reporter::createReport).toList();
+  }
+
+  private RolloutReport createReport(TimedRollout timed) {
+    Rollout rollout = timed.rollout();
+    List<String> details = new ArrayList<>();
+    List<NextStep> steps = new ArrayList<>();
+    String state = rollout.status().getLabel();
+    Rollout revert = findRevert(rollout);
+    boolean keepsOldNames = false;
+    if (revert == null) {
+      keepsOldNames = rollout.status().isFinal() && aliasRolloutIds.contains(rollout.id());
+      describeStatus(rollout, keepsOldNames, details, steps);
+    } else if (!revert.status().isFinal()) {
+      state = "reverting";
+      details.add("its revert %s is %s".formatted(revert.id(), revert.status().getLabel()));
+      steps.add(NextStep.of("See the revert", "show " + revert.id()));
+    } else if (isInEffect(revert)) {
+      state = RolloutReport.REVERTED;
+      details.add("reverted by " + revert.id());
+    } else if (revert.status() == RolloutStatus.DONE) {
+      details.add("its revert %s was itself reverted".formatted(revert.id()));
+    } else {
+      details.add("its revert %s was cancelled".formatted(revert.id()));
+      steps.add(NextStep.of("Revert the remaining shards", "revert " + rollout.id()));
+    }
+    return new RolloutReport(
+        rollout, timed.updatedMillis(), state, String.join("; ", details), steps, keepsOldNames);
+  }
+
+  private void describeStatus(
+      Rollout rollout, boolean keepsOldNames, List<String> details, List<NextStep> steps) {
+    String id = rollout.id();
+    NextStep revert = NextStep.of("See what a revert would undo", "revert " + id + " --dry-run");
+    NextStep cancel = NextStep.of("Stop, and leave the shards as they are", "cancel " + id);
+    if (rollout.error() != null) {
+      details.add(String.valueOf(rollout.error().getMessage()));
+    }
+    switch (rollout.status()) {
+      case QUEUED ->
+          findBlocker(id)
+              .ifPresent(blocker -> {
+                details.add(
+                    "waits for %s, which is %s and changes the same table"
+                        .formatted(blocker.id(), blocker.status().getLabel()));
+                steps.add(NextStep.of("See the rollout that it waits for", "show " + blocker.id()));
+                steps.add(cancel);
+              });
+      case RUNNING -> {
+        if (rollout.describeHold() != null) {
+          details.add(rollout.describeHold());
+          steps.add(
+              NextStep.of(
+                  "It continues once a replica catches up. Or raise the limit",
+                  "resume " + id + " --max-replica-lag 5m"));
+        }
+      }
+      case PAUSED -> steps.addAll(List.of(NextStep.of("Continue", "resume " + id), revert, cancel));
+      case FAILED ->
+          steps.addAll(
+              List.of(
+                  NextStep.of("Remove the cause, then continue", "resume " + id + " --wait"),
+                  revert,
+                  cancel));
+      case CANCELLED -> {
+        if (keepsOldNames
+            || rollout.countShards(ShardProgress.State.QUEUED) < rollout.shards().size()) {
+          details.add("the shards that saved the change keep it");
+          steps.add(revert);
+        }
+      }
+      case PAUSING, CANCELLING, REJECTED, DONE -> {}
+    }
+    if (keepsOldNames) {
+      details.add("keeps old column names until it is completed");
+      steps.add(NextStep.of("See who still uses the old names", "complete " + id + " --dry-run"));
+      steps.add(
+          NextStep.of(
+              rollout.status() == RolloutStatus.DONE
+                  ? "Remove them"
+                  : "Remove them, if other DDL has renamed every shard",
+              "complete " + id));
+    }
+  }
+
+  private Optional<Rollout> findBlocker(String id) {
+    return store
+        .findSpec(id)
+        .filter(spec -> spec.origin() != RolloutSpec.Origin.REVERT)
+        .flatMap(spec -> new RolloutQueue(store, spec.tables()).findBlocker(id));
+  }
+
+  private @Nullable Rollout findRevert(Rollout rollout) {
+    TimedRollout revert = rolloutsById.get(revertIds.get(rollout.id()));
+    return revert == null || revert.rollout().status() == RolloutStatus.REJECTED
+        ? null
+        : revert.rollout();
+  }
+
+  private boolean isInEffect(Rollout rollout) {
+    Rollout revert = findRevert(rollout);
+    return rollout.status() == RolloutStatus.DONE && (revert == null || !isInEffect(revert));
+  }
+}

@@ -1,0 +1,198 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.HeapLimits;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.admin.UsageSubject;
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.tracker.ClusterView;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A router's entry point for schema changes: from its sessions, and from operators' commands. */
+public final class RolloutService implements SchemaChangeService {
+  private static final Logger LOG = LoggerFactory.getLogger(RolloutService.class);
+  private static final Executor THREADS = Thread::startVirtualThread;
+
+  /** An upper bound on what a request has besides its script. */
+  private static final int REQUEST_HEADER_BYTES = 1024;
+
+  private final NettyEventLoop loop;
+  private final ClusterView view;
+  private final RolloutContext context;
+  private final RolloutStore store;
+  private final RolloutController controller;
+  private final RolloutCommands commands;
+  private final Function<List<UsageSubject>, RouterResponse.Usage> usageSource;
+
+  public RolloutService(
+      NettyEventLoop controlLoop,
+      NodeName router,
+      ClusterView view,
+      Function<List<UsageSubject>, RouterResponse.Usage> usageSource) {
+    this.usageSource = usageSource;
+    loop = controlLoop;
+    this.view = view;
+    ControlClient control = new ControlClient(controlLoop);
+    context =
+        new RolloutContext(
+            control::callPrimary,
+            shard -> control.getStatuses(NodeName.serversOf(shard)),
+            view::findDefinition,
+            new VirtualThreadScheduler(),
+            controlLoop.getDirectory().config().shardCount());
+    store = new RolloutStore(context);
+    controller = new RolloutController(context, store, router);
+    commands = new RolloutCommands(context, store, controller);
+  }
+
+  /** Offers the {@link RouterRequest}s; {@code healthProblem} is called on the control loop. */
+  public void register(ServiceRegistry services, Supplier<Optional<String>> healthProblem) {
+    RouterRequest.PROTOCOL.register(
+        services,
+        new RpcProtocol.Handler<>() {
+          @Override
+          public void handleRequest(RouterRequest request, Consumer<RouterResponse> responder) {
+            if (request instanceof RouterRequest.GetStatus) {
+              responder.accept(
+                  new RouterResponse.Status(
+                      ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
+            } else if (request instanceof RouterRequest.StartRollout
+                && loop.getDirectory().config().findMysql() != null) {
+              responder.accept(new RouterResponse.Failed(MysqlSources.describeRefusal("rollouts")));
+            } else {
+              CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
+                  .thenAcceptAsync(responder, loop);
+            }
+          }
+
+          @Override
+          public @Nullable RouterResponse findSizeRefusal(int length) {
+            return length - REQUEST_HEADER_BYTES <= HeapLimits.MAX_STATEMENT_BYTES
+                ? null
+                : new RouterResponse.Failed(
+                    "the script exceeds the limit of %d bytes; split it into several rollouts, or raise router_heap"
+                        .formatted(HeapLimits.MAX_STATEMENT_BYTES));
+          }
+        });
+  }
+
+  public RolloutMetrics getMetrics() {
+    return controller.getMetrics();
+  }
+
+  /** Starts to watch for rollouts that have lost their driver. */
+  public void start() {
+    controller.startWatchingLeases();
+  }
+
+  /**
+   * Returns the unfinished and the recent rollouts, oldest first. Blocks.
+   *
+   * @param aliasRolloutIds the rollouts whose aliases still exist
+   */
+  public List<RolloutReport> listReports(Set<String> aliasRolloutIds) {
+    return RolloutReporter.listReports(store, aliasRolloutIds);
+  }
+
+  /** Throws a {@link RolloutException} if no rollout has this {@code id}. Blocks. */
+  public RolloutContent getContent(String id) {
+    return RolloutContent.of(store.getSpec(id));
+  }
+
+  @Override
+  public CompletableFuture<Void> applyToShard(int shard, String sql) {
+    return runStatement(() -> {
+      ParsedScript script =
+          ParsedScript.parse(
+              List.of(new RolloutSpec.Statement(0, sql)),
+              DdlRules.forCluster(context.shardCount()));
+      ShardMigration migration = new ShardMigration(context, shard, script, null, 0);
+      try {
+        migration.applyAlone(view::listDefinitions);
+      } catch (UncheckedIOException e) {
+        throw migration.hasSentChange()
+            ? e
+            : new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> applyToAllShards(String sql, BooleanSupplier isDisconnected) {
+    return runStatement(() -> commands.runStatement(sql, isDisconnected));
+  }
+
+  private static CompletableFuture<Void> runStatement(Runnable statement) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    CompletableFuture.runAsync(statement, THREADS)
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            result.complete(null);
+          } else if (failure.getCause() instanceof SqlException error) {
+            result.completeExceptionally(error);
+          } else {
+            LOG.warn("the outcome of a schema change is unknown", failure);
+            result.completeExceptionally(
+                new SqlException(
+                    SqlError.OUTCOME_UNKNOWN,
+                    "The change may still be saved: " + failure.getMessage(),
+                    failure));
+          }
+        });
+    return result;
+  }
+
+  private RouterResponse handleCommand(RouterRequest request) {
+    try {
+      return switch (request) {
+        case RouterRequest.StartRollout start -> commands.start(start);
+        case RouterRequest.ListRollouts _ -> new RouterResponse.Rollouts(store.list(), List.of());
+        case RouterRequest.GetRollout get -> describe(store.get(get.id()).rollout());
+        case RouterRequest.PauseRollout pause -> describe(commands.pause(pause.id()));
+        case RouterRequest.ResumeRollout resume -> describe(commands.resume(resume));
+        case RouterRequest.CancelRollout cancel -> describe(commands.cancel(cancel.id()));
+        case RouterRequest.RevertRollout revert ->
+            commands.revert(revert.id(), revert.duration(), revert.allowBreaking());
+        case RouterRequest.CompleteRollout complete ->
+            commands.complete(complete.id(), complete.dryRun());
+        case RouterRequest.PreviewRevert preview ->
+            commands.previewRevert(preview.id(), preview.allowBreaking());
+        case RouterRequest.GetUsage get -> usageSource.apply(get.subjects());
+        case RouterRequest.GetStatus _ -> throw new AssertionError("answered on the loop");
+      };
+    } catch (RolloutException e) {
+      return new RouterResponse.Failed(String.valueOf(e.getMessage()), e.getAffected());
+    } catch (SqlException | UncheckedIOException e) {
+      return new RouterResponse.Failed(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      LOG.error("a rollout command failed", e);
+      return new RouterResponse.Failed(e.toString());
+    }
+  }
+
+  private static RouterResponse describe(Rollout rollout) {
+    return new RouterResponse.Rollouts(List.of(rollout), List.of());
+  }
+}

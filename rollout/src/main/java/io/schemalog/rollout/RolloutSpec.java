@@ -1,0 +1,98 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.admin.RolloutPace;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a rollout does. Stored once and never changed.
+ *
+ * @param tables every table name that its statements touch
+ * @param pace the pace at its start, which {@code resume} can override
+ * @param pauseAfter the number of canary shards, or 0
+ * @param defaultCollation the collation of a new table that declares none
+ * @param revertedId the rollout that it undoes. Such a revert has shards, but no statements.
+ * @param revertedEpoch the epoch of that rollout in which the revert was checked
+ */
+record RolloutSpec(
+    Origin origin,
+    List<Script> scripts,
+    List<String> tables,
+    RolloutPace pace,
+    int pauseAfter,
+    boolean allowBreaking,
+    Collation defaultCollation,
+    @Nullable String revertedId,
+    long revertedEpoch,
+    RolloutAliases aliases) {
+  private static final Collation FORMAT_1_COLLATION = new Collation("utf8mb4_0900_bin");
+
+  /** Who started the rollout. */
+  enum Origin {
+    COMMAND,
+    /** A client's DDL statement, which first validates the rows of every shard. */
+    SESSION,
+    /** A revert, which does not queue. */
+    REVERT
+  }
+
+  /** One DDL statement; {@code line} is 0 unless it comes from a script of several. */
+  record Statement(int line, String sql) {}
+
+  /** The statements for some shards. Only a revert of format 1 has more than one script. */
+  record Script(List<Integer> shards, List<Statement> statements) {
+    private void encode(ByteWriter writer) {
+      writer.writeList(shards, (shard, output) -> output.writeVarInt(shard));
+      writer.writeList(
+          statements,
+          (statement, output) -> {
+            output.writeVarInt(statement.line());
+            output.writeString(statement.sql());
+          });
+    }
+
+    private static Script decode(ByteReader reader) {
+      return new Script(
+          reader.readList(ByteReader::readVarInt),
+          reader.readList(input -> new Statement(input.readVarInt(), input.readString())));
+    }
+  }
+
+  /** Returns whether this is a revert of format 1, whose statements name tables and columns. */
+  boolean isRevertByName() {
+    return origin == Origin.REVERT && revertedId == null;
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeString(origin.name());
+    writer.writeList(scripts, Script::encode);
+    writer.writeStrings(tables);
+    pace.encode(writer);
+    writer.writeVarInt(pauseAfter);
+    writer.writeBoolean(allowBreaking);
+    writer.writeString(defaultCollation.name());
+    writer.writeNullableString(revertedId);
+    writer.writeVarLong(revertedEpoch);
+    aliases.encode(writer);
+  }
+
+  static RolloutSpec decode(ByteReader reader, int formatVersion) {
+    return new RolloutSpec(
+        Origin.valueOf(reader.readString()),
+        reader.readList(Script::decode),
+        reader.readStrings(),
+        formatVersion == 1
+            ? new RolloutPace(Duration.ofMillis(reader.readVarLong()), null)
+            : RolloutPace.decode(reader),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        formatVersion == 1 ? FORMAT_1_COLLATION : new Collation(reader.readString()),
+        formatVersion == 1 ? null : reader.readNullableString(),
+        formatVersion == 1 ? 0 : reader.readVarLong(),
+        formatVersion == 1 ? RolloutAliases.NONE : RolloutAliases.decode(reader));
+  }
+}

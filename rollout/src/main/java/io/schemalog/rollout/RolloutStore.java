@@ -1,0 +1,376 @@
+package io.schemalog.rollout;
+
+import static io.schemalog.rollout.RolloutRecords.decode;
+import static io.schemalog.rollout.RolloutRecords.decodeVersioned;
+import static io.schemalog.rollout.RolloutRecords.encode;
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutException;
+import io.schemalog.protocol.admin.RolloutPace;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.RecordUpdate;
+import io.schemalog.protocol.control.SystemRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of all rollouts, in shard 0's log. Each step of a rollout is one log entry: a
+ * compare-and-set, with the other records that depend on it.
+ *
+ * <p>A rollout has a {@code spec}, a {@code state}, a {@code floors} record once it has started,
+ * and an {@code active} record until it is final. The versions of the {@code active} records are
+ * log indexes, so they order the queue. Thread-safe.
+ */
+final class RolloutStore {
+  private static final int SHARD = 0;
+
+  private static final int RETAINED_FINAL_ROLLOUTS = 200;
+  private static final int MAX_QUEUE_ENTRY_TABLES = 16;
+  private static final String COUNTER_KEY = "rollout/counter";
+  private static final String REQUESTS_KEY = "rollout/requests";
+  private static final int RETAINED_REQUESTS = 200;
+
+  /** A rollout's state, with the version that the next write must name. */
+  record Stored(Rollout rollout, long version) {}
+
+  /** A new rollout or, if {@code isRepeated}, the one that the same request created before. */
+  record Creation(Stored stored, boolean isRepeated) {}
+
+  private record CompletedRequest(long requestId, String rolloutId) {
+    void encode(ByteWriter writer) {
+      writer.writeLong(requestId);
+      writer.writeString(rolloutId);
+    }
+
+    static CompletedRequest decode(ByteReader reader) {
+      return new CompletedRequest(reader.readLong(), reader.readString());
+    }
+  }
+
+  /**
+   * A rollout that is not final.
+   *
+   * @param tables the tables that it touches, or none if only its spec lists them
+   */
+  record QueueEntry(String id, List<String> tables) {}
+
+  private final PrimaryCaller control;
+
+  /** Guards {@link #knownCounter}: concurrent creations would only conflict with each other. */
+  private final Mutex creationLock;
+
+  private SystemRecord knownCounter =
+      new SystemRecord(COUNTER_KEY, SystemRecord.ABSENT, encode(writer -> writer.writeVarLong(0)));
+
+  RolloutStore(RolloutContext context) {
+    this(context.control(), context.scheduler());
+  }
+
+  RolloutStore(PrimaryCaller control, Scheduler scheduler) {
+    this.control = control;
+    this.creationLock = new Mutex(scheduler);
+  }
+
+  /**
+   * Stores and queues a new rollout, under an id that no rollout has had. Creations are serialized
+   * by the counter, so at most one revert of a rollout is created, and at most one rollout for a
+   * {@code requestId}.
+   */
+  Creation create(Function<String, Rollout> factory, RolloutSpec spec, @Nullable Long requestId) {
+    // The random suffix tells this creation from another router's with the same statements.
+    byte[] specValue =
+        encode(writer -> {
+          spec.encode(writer);
+          writer.writeString(UUID.randomUUID().toString());
+        });
+    List<String> queueTables =
+        spec.tables().size() <= MAX_QUEUE_ENTRY_TABLES ? spec.tables() : List.of();
+    byte[] queueValue = encode(writer -> writer.writeStrings(queueTables));
+    String revertedId = spec.revertedId();
+    return creationLock.callExclusively(() -> {
+      while (true) {
+        long number = decode(knownCounter, ByteReader::readVarLong) + 1;
+        String id = "r" + number;
+        Rollout rollout = factory.apply(id);
+        List<RecordUpdate> updates = new ArrayList<>();
+        updates.add(RecordKind.SPEC.createUpdate(id, specValue));
+        updates.add(RecordKind.STATE.createUpdate(id, RolloutRecords.encodeState(rollout)));
+        updates.add(RecordKind.ACTIVE.createUpdate(id, queueValue));
+        if (revertedId != null) {
+          requireNotReverted(revertedId);
+          updates.add(
+              RecordKind.REVERTED.createUpdate(
+                  revertedId, encode(writer -> writer.writeString(id))));
+        }
+        if (requestId != null) {
+          List<CompletedRequest> requests = listCompletedRequests();
+          for (CompletedRequest request : requests) {
+            if (request.requestId() == requestId) {
+              return new Creation(getCreatedBy(request), true);
+            }
+          }
+          List<CompletedRequest> retained =
+              Stream.concat(Stream.of(new CompletedRequest(requestId, id)), requests.stream())
+                  .limit(RETAINED_REQUESTS)
+                  .toList();
+          updates.add(
+              new RecordUpdate(
+                  REQUESTS_KEY,
+                  encode(writer -> writer.writeList(retained, CompletedRequest::encode))));
+        }
+        byte[] counter = encode(writer -> writer.writeVarLong(number));
+        ControlResponse response = write(COUNTER_KEY, knownCounter.version(), counter, updates);
+        if (response instanceof ControlResponse.RecordWritten written) {
+          knownCounter = new SystemRecord(COUNTER_KEY, written.version(), counter);
+          return new Creation(new Stored(rollout, written.version()), false);
+        }
+        knownCounter = requireNonNull(((ControlResponse.RecordConflict) response).current());
+        // A write that was resent after a failover conflicts with itself.
+        SystemRecord existing = findRecord(RecordKind.SPEC, id).orElse(null);
+        if (existing != null && Arrays.equals(existing.value(), specValue)) {
+          return new Creation(new Stored(rollout, existing.version()), false);
+        }
+      }
+    });
+  }
+
+  /** Returns the latest requests that created a rollout, newest first. */
+  private List<CompletedRequest> listCompletedRequests() {
+    return findRecord(REQUESTS_KEY)
+        .map(record -> decode(record, reader -> reader.readList(CompletedRequest::decode)))
+        .orElse(List.of());
+  }
+
+  private Stored getCreatedBy(CompletedRequest request) {
+    return find(request.rolloutId())
+        .orElseThrow(() ->
+            new RolloutException(
+                "an earlier attempt created rollout "
+                    + request.rolloutId()
+                    + ", which was rejected or is no longer retained; --dry-run repeats its check"));
+  }
+
+  /**
+   * Replaces the state, unless another write has done so since {@code expected} was read. A final
+   * state also leaves the queue.
+   */
+  Optional<Stored> update(Stored expected, Rollout rollout) {
+    return update(
+        expected,
+        rollout,
+        rollout.status().isFinal()
+            ? List.of(RecordKind.ACTIVE.createUpdate(rollout.id(), null))
+            : List.of());
+  }
+
+  /** Like {@link #update}, and stores the check's results, which a superseded driver cannot. */
+  Optional<Stored> start(Stored expected, Rollout rollout, RolloutCheck check) {
+    return update(
+        expected,
+        rollout,
+        List.of(RecordKind.FLOORS.createUpdate(rollout.id(), encode(check.alignment()::encode))));
+  }
+
+  /** Like {@link #update}, and replaces the pace. */
+  Optional<Stored> updatePace(Stored expected, Rollout rollout, RolloutPace pace) {
+    return update(
+        expected,
+        rollout,
+        List.of(RecordKind.PACE.createUpdate(rollout.id(), encode(pace::encode))));
+  }
+
+  RolloutPace getPace(String id, RolloutSpec spec) {
+    return findRecord(RecordKind.PACE, id)
+        .map(record -> decode(record, RolloutPace::decode))
+        .orElse(spec.pace());
+  }
+
+  private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> updates) {
+    byte[] value = RolloutRecords.encodeState(rollout);
+    ControlResponse response =
+        write(RecordKind.STATE.getKey(rollout.id()), expected.version(), value, updates);
+    if (response instanceof ControlResponse.RecordWritten written) {
+      return Optional.of(new Stored(rollout, written.version()));
+    }
+    // A write that was resent after a failover conflicts with itself.
+    return Optional.ofNullable(((ControlResponse.RecordConflict) response).current())
+        .filter(current -> Arrays.equals(current.value(), value))
+        .map(current -> new Stored(rollout, current.version()));
+  }
+
+  /**
+   * Cancels a stopped and fenced rollout for its revert, which was checked in {@code epoch}.
+   *
+   * @throws SqlException if it has been resumed since, so that the check may have missed a shard
+   */
+  void cancelForRevert(String id, long epoch) {
+    while (true) {
+      Stored stored = get(id);
+      Rollout rollout = stored.rollout();
+      boolean isCancelled =
+          rollout.status() == RolloutStatus.CANCELLED
+              || rollout.status() == RolloutStatus.CANCELLING;
+      if (rollout.epoch() == epoch
+          ? rollout.status().isFinal()
+          : isCancelled && rollout.epoch() == epoch + 1) {
+        return;
+      } else if (rollout.epoch() != epoch) {
+        throw new SqlException(
+            SqlError.ROLLOUT_STOPPED,
+            "rollout "
+                + id
+                + " was resumed or cancelled while its revert was checked; nothing was reverted, so repeat 'rollout revert'");
+      }
+      update(
+          stored, rollout.withStatus(RolloutStatus.CANCELLED, null).withDriver(rollout.driver()));
+    }
+  }
+
+  Optional<Stored> find(String id) {
+    return findRecord(RecordKind.STATE, id)
+        .map(record -> new Stored(decode(record, Rollout::decode), record.version()));
+  }
+
+  Stored get(String id) {
+    return find(id).orElseThrow(() -> RolloutException.createUnknown(id));
+  }
+
+  RolloutSpec getSpec(String id) {
+    return findSpec(id).orElseThrow(() -> RolloutException.createUnknown(id));
+  }
+
+  Optional<RolloutSpec> findSpec(String id) {
+    return findRecord(RecordKind.SPEC, id)
+        .map(record -> decodeVersioned(record, RolloutSpec::decode));
+  }
+
+  /** Returns the rollouts that are not final, in queue order. */
+  List<QueueEntry> listQueue() {
+    return readRecords(RecordKind.ACTIVE.getPrefix()).stream()
+        .sorted(Comparator.comparingLong(SystemRecord::version))
+        .map(record ->
+            new QueueEntry(
+                RecordKind.ACTIVE.parseId(record), decode(record, reader -> reader.readStrings())))
+        .toList();
+  }
+
+  /** Returns all rollouts, oldest first. */
+  List<Rollout> list() {
+    return listTimed().stream().map(TimedRollout::rollout).toList();
+  }
+
+  List<TimedRollout> listTimed() {
+    return readRecords(RecordKind.STATE.getPrefix()).stream()
+        .map(RolloutRecords::decodeState)
+        .sorted(
+            Comparator.comparingLong(timed -> Long.parseLong(timed.rollout().id().substring(1))))
+        .toList();
+  }
+
+  /** Returns whether rollout {@code id} started when pruning still discarded its changes. */
+  boolean predatesArchive(String id) {
+    return findRecord(RecordKind.UNDO, id).isPresent();
+  }
+
+  ColumnAlignment getColumnAlignment(String id) {
+    return findRecord(RecordKind.FLOORS, id)
+        .map(record -> decode(record, ColumnAlignment::decode))
+        .orElse(ColumnAlignment.NONE);
+  }
+
+  /** Returns the latest revert of rollout {@code id}. */
+  Optional<Rollout> findRevert(String id) {
+    return findRecord(RecordKind.REVERTED, id)
+        .flatMap(record -> find(decode(record, ByteReader::readString)))
+        .map(Stored::rollout);
+  }
+
+  /** Returns the id of the latest revert of each rollout that has one. */
+  Map<String, String> mapRevertIds() {
+    return readRecords(RecordKind.REVERTED.getPrefix()).stream()
+        .collect(
+            Collectors.toMap(
+                record -> RecordKind.REVERTED.parseId(record),
+                record -> decode(record, ByteReader::readString)));
+  }
+
+  /** Throws a {@link RolloutException} if rollout {@code id} has a revert that was not given up. */
+  void requireNotReverted(String id) {
+    findRevert(id)
+        .filter(revert ->
+            revert.status() != RolloutStatus.REJECTED && revert.status() != RolloutStatus.CANCELLED)
+        .ifPresent(revert -> {
+          throw new RolloutException("rollout " + id + " is already reverted by " + revert.id());
+        });
+  }
+
+  /** Deletes a final rollout. */
+  void delete(String id) {
+    findRecord(RecordKind.STATE, id).ifPresent(state -> deleteAll(List.of(state)));
+  }
+
+  /** Deletes the final rollouts other than those that finished last. */
+  void deleteOldRollouts() {
+    deleteAll(
+        readRecords(RecordKind.STATE.getPrefix()).stream()
+            .filter(state -> decode(state, Rollout::decode).status().isFinal())
+            .sorted(Comparator.comparingLong(SystemRecord::version).reversed())
+            .skip(RETAINED_FINAL_ROLLOUTS)
+            .toList());
+  }
+
+  /** A conflict means that another router deletes the same rollouts. */
+  private void deleteAll(List<SystemRecord> states) {
+    if (!states.isEmpty()) {
+      write(
+          states.getFirst().key(),
+          states.getFirst().version(),
+          null,
+          states.stream()
+              .flatMap(state ->
+                  Stream.of(RecordKind.values())
+                      .map(kind -> kind.createUpdate(RecordKind.STATE.parseId(state), null)))
+              .toList());
+    }
+  }
+
+  private ControlResponse write(
+      String key, long expectedVersion, byte @Nullable [] value, List<RecordUpdate> updates) {
+    return control.callPrimary(
+        SHARD,
+        new ControlRequest.WriteRecords(
+            new ControlRequest.WriteRecord(key, expectedVersion, value), updates));
+  }
+
+  private Optional<SystemRecord> findRecord(RecordKind kind, String id) {
+    return findRecord(kind.getKey(id));
+  }
+
+  private Optional<SystemRecord> findRecord(String key) {
+    return readRecords(key).stream().findFirst();
+  }
+
+  private List<SystemRecord> readRecords(String keyPrefix) {
+    return control
+        .callPrimary(
+            SHARD, new ControlRequest.ReadRecords(keyPrefix), ControlResponse.Records.class)
+        .records();
+  }
+}

@@ -1,0 +1,17 @@
+package io.schemalog.rollout;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Runs the DDL statements of client sessions. Futures fail with {@link SqlException}. */
+public interface SchemaChangeService {
+  /** Completes once {@code shard} has saved the change. */
+  CompletableFuture<Void> applyToShard(int shard, String sql);
+
+  /**
+   * Runs an unpaced rollout, and completes once every shard has saved the change.
+   *
+   * @param isDisconnected called on any thread; once it is true, a queued statement never runs
+   */
+  CompletableFuture<Void> applyToAllShards(String sql, BooleanSupplier isDisconnected);
+}

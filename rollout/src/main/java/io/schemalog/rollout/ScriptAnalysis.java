@@ -1,0 +1,121 @@
+package io.schemalog.rollout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.row.AlterEffects;
+import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.protocol.admin.UsageSubject;
+import io.schemalog.sql.ddl.AliasChange;
+import io.schemalog.sql.ddl.BreakingChange;
+import io.schemalog.sql.ddl.BreakingChanges;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.script.MigrationScript;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What scripts do to the tables that they are resolved against. Confined to one thread. */
+public final class ScriptAnalysis {
+  private final Set<String> breakingChanges = new LinkedHashSet<>();
+  private final Set<String> rollbacks = new LinkedHashSet<>();
+  private final Set<UsageSubject> affected = new LinkedHashSet<>();
+
+  ScriptAnalysis() {}
+
+  /**
+   * Makes a rollout's check of {@code script} without a cluster, and applies it to {@code schema}.
+   *
+   * @throws SqlException naming the line of a statement that a rollout would refuse
+   */
+  public static ScriptAnalysis analyze(
+      MigrationScript script, InMemorySchema schema, DdlRules rules, boolean keepOldNames) {
+    ParsedScript parsed =
+        ParsedScript.parse(
+            script.requireOnlyTableDdl().stream()
+                .map(statement -> new RolloutSpec.Statement(statement.line(), statement.sql()))
+                .toList(),
+            rules);
+    ScriptAnalysis analysis = new ScriptAnalysis();
+    analysis.addScript(
+        keepOldNames
+            ? parsed.withAliases(new RolloutAliases(parsed.listAliasedRenames(), false))
+            : parsed,
+        schema,
+        Instant.EPOCH);
+    return analysis;
+  }
+
+  public boolean isBreaking() {
+    return !breakingChanges.isEmpty();
+  }
+
+  /** Returns up to {@code maxCount} breaking changes, and as many that roll back transactions. */
+  public List<String> listNotes(int maxCount) {
+    List<String> notes = new ArrayList<>();
+    addNotes("breaking", breakingChanges, maxCount, notes);
+    addNotes("incompatible", rollbacks, maxCount, notes);
+    return notes;
+  }
+
+  /** Returns the tables and columns that the statements drop, rename or narrow. */
+  List<UsageSubject> listAffected() {
+    return List.copyOf(affected);
+  }
+
+  void addScript(ParsedScript script, InMemorySchema schema, Instant now) {
+    for (ParsedScript.Step step : script.steps()) {
+      try {
+        List<TableChange> changes = step.resolve(schema.getTables(), now);
+        addChanges(schema.getTables(), changes);
+        if (script.aliasStepCount() > 0) {
+          step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
+        }
+        schema.applyChanges(changes);
+      } catch (SqlException e) {
+        throw step.addLineTo(e);
+      }
+    }
+  }
+
+  private void addChanges(Map<String, TableVersion> tables, List<TableChange> changes) {
+    List<BreakingChange> found = BreakingChanges.find(tables, changes);
+    found.forEach(change -> breakingChanges.add(change.description()));
+    BreakingChanges.forEachAffected(
+        tables, changes, (table, column) -> affected.add(new UsageSubject(table, column)));
+    for (TableChange change : changes) {
+      if (found.isEmpty()
+          && change instanceof TableChange.Alter alter
+          && rollsBack(requireNonNull(tables.get(alter.sourceName())).definition(), alter)) {
+        rollbacks.add(
+            "rolls back the open transactions that have used table %s, with error 9001"
+                .formatted(alter.name()));
+      }
+    }
+  }
+
+  /** A table without a primary key exists only outside a cluster. */
+  private static boolean rollsBack(TableDefinition source, TableChange.Alter alter) {
+    TableDefinition target = alter.definition();
+    return source.findPrimaryKey() != null
+        && target.findPrimaryKey() != null
+        && !new AlterEffects(
+                source, target, RowConverter.between(source, target, alter.fillValues()))
+            .preservesTransactions();
+  }
+
+  private static void addNotes(
+      String label, Set<String> changes, int maxCount, List<String> notes) {
+    changes.stream().limit(maxCount).forEach(change -> notes.add(label + ": " + change));
+    if (changes.size() > maxCount) {
+      notes.add("and " + (changes.size() - maxCount) + " more " + label + " changes");
+    }
+  }
+}

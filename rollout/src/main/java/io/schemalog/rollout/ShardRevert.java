@@ -1,0 +1,210 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.DataLoss;
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.Revert;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Undoes a rollout on one shard. Each change expects the table versions that it was planned
+ * against, so the shard refuses it after any other change, and it is then planned again.
+ */
+final class ShardRevert implements ShardTask {
+  private static final int MAX_BATCH_CHANGES = 256;
+
+  private final RolloutContext context;
+  private final int shard;
+  private final String revertedId;
+  private final String rolloutId;
+  private final long epoch;
+  private final boolean allowBreaking;
+  private Map<String, TableVersion> plannedTables = Map.of();
+  private int savedCount;
+  private @Nullable LogPosition finalPosition;
+
+  ShardRevert(
+      RolloutContext context,
+      int shard,
+      String revertedId,
+      String rolloutId,
+      long epoch,
+      boolean allowBreaking) {
+    this.context = context;
+    this.shard = shard;
+    this.revertedId = revertedId;
+    this.rolloutId = rolloutId;
+    this.epoch = epoch;
+    this.allowBreaking = allowBreaking;
+  }
+
+  static ControlResponse.RolloutChanges fetchChanges(
+      RolloutContext context, int shard, String rolloutId) {
+    return context
+        .control()
+        .callPrimary(
+            shard,
+            new ControlRequest.GetRolloutChanges(rolloutId),
+            ControlResponse.RolloutChanges.class);
+  }
+
+  static Revert planRevert(
+      RolloutContext context,
+      String revertedId,
+      ControlResponse.RolloutChanges history,
+      ColumnAlignment alignment) {
+    return ResolutionLock.callExclusively(() ->
+        Revert.plan(
+            revertedId,
+            history.changes(),
+            alignment.alignTables(history.current().tables()),
+            DdlRules.forCluster(context.shardCount()),
+            context.scheduler().now()));
+  }
+
+  /** Returns why a stored value of the shard would not survive {@code revert}, if one would not. */
+  static List<String> listValueConflicts(
+      RolloutContext context, int shard, Revert revert, Map<String, TableVersion> tables) {
+    List<Revert.Change> lossy =
+        revert.changes().stream()
+            .filter(change -> DataLoss.isPossible(tables, change.tables()))
+            .toList();
+    List<String> conflicts = new ArrayList<>();
+    try {
+      for (List<Revert.Change> batch : splitIntoBatches(lossy)) {
+        List<ChangeOutcome> outcomes =
+            ShardMigration.awaitValidation(
+                context,
+                shard,
+                new ControlRequest.ApplySchemaChanges(
+                    0,
+                    /* validateOnly= */ true,
+                    /* requiresExactValues= */ true,
+                    encodeChanges(batch, null)));
+        for (int index = 0; index < batch.size(); index++) {
+          if (outcomes.get(index) instanceof ChangeOutcome.Rejected rejected) {
+            String table = batch.get(index).tables().getFirst().name();
+            conflicts.add("table " + table + ": " + rejected.error().getMessage());
+          }
+        }
+      }
+    } catch (SqlException e) {
+      conflicts.add("the rows cannot be checked without --allow-breaking: " + e.getMessage());
+    }
+    return conflicts;
+  }
+
+  private static List<List<Revert.Change>> splitIntoBatches(List<Revert.Change> changes) {
+    return changes.stream().gather(Gatherers.windowFixed(MAX_BATCH_CHANGES)).toList();
+  }
+
+  private static List<byte[]> encodeChanges(
+      List<Revert.Change> changes, @Nullable String rolloutId) {
+    return changes.stream()
+        .map(change -> change.toSchemaChange(rolloutId))
+        .map(ControlRequest.ApplySchemaChanges::encodeChange)
+        .toList();
+  }
+
+  @Override
+  public void recover(ShardProgress known) {
+    context.control().callPrimary(shard, new ControlRequest.FenceRollout(rolloutId, epoch));
+    planRemaining(ColumnAlignment.NONE);
+  }
+
+  @Override
+  public void apply(ColumnAlignment alignment) {
+    while (true) {
+      Revert revert = planRemaining(alignment);
+      if (!revert.conflicts().isEmpty()) {
+        throw new SqlException(SqlError.ROLLOUT_STOPPED, revert.conflicts().getFirst());
+      }
+      if (revert.changes().isEmpty()) {
+        return;
+      }
+      try {
+        sendChanges(revert.changes());
+      } catch (UncheckedIOException e) {
+        // A long validation outlasts the request; a shard that is down fails this call too.
+        context.control().callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
+      }
+    }
+  }
+
+  @Override
+  public ShardProgress getProgress() {
+    ShardProgress.State state =
+        finalPosition != null
+            ? ShardProgress.State.SAVED
+            : savedCount > 0 ? ShardProgress.State.PENDING : ShardProgress.State.QUEUED;
+    return new ShardProgress(shard, state, savedCount, finalPosition, null);
+  }
+
+  private Revert planRemaining(ColumnAlignment alignment) {
+    ControlResponse.RolloutChanges history = fetchChanges(context, shard, revertedId);
+    if (history.changes().isEmpty()) {
+      return new Revert(
+          List.of(),
+          List.of(),
+          List.of("the changes of " + revertedId + " are no longer retained"));
+    }
+    Revert revert = planRevert(context, revertedId, history, alignment);
+    List<SavedChange> saved =
+        history.changes().stream().filter(change -> rolloutId.equals(change.rolloutId())).toList();
+    savedCount = saved.size();
+    plannedTables = history.current().tables();
+    if (revert.changes().isEmpty() && revert.conflicts().isEmpty()) {
+      finalPosition = saved.isEmpty() ? history.current().position() : saved.getLast().position();
+    }
+    return revert;
+  }
+
+  /** Returns early if a change is not saved. One that overtakes a change that it needs is stale. */
+  private void sendChanges(List<Revert.Change> changes) {
+    for (List<Revert.Change> batch : splitIntoBatches(changes)) {
+      ControlRequest request =
+          new ControlRequest.ApplySchemaChanges(
+              epoch,
+              /* validateOnly= */ false,
+              /* requiresExactValues= */ !allowBreaking
+                  && batch.stream()
+                      .anyMatch(change -> DataLoss.isPossible(plannedTables, change.tables())),
+              encodeChanges(batch, rolloutId));
+      List<ChangeOutcome> outcomes =
+          context
+              .control()
+              .callPrimary(shard, request, ControlResponse.ChangeOutcomes.class)
+              .outcomes();
+      for (ChangeOutcome outcome : outcomes) {
+        if (outcome instanceof ChangeOutcome.Rejected rejected) {
+          throw allowBreaking || rejected.error().error() != SqlError.ROLLOUT_STOPPED
+              ? rejected.error()
+              : new SqlException(
+                  SqlError.ROLLOUT_STOPPED,
+                  "%s: cancel %s, then revert %s with that option"
+                      .formatted(rejected.error().getMessage(), rolloutId, revertedId));
+        }
+        if (outcome instanceof ChangeOutcome.Fenced) {
+          throw new SupersededException(rolloutId);
+        }
+      }
+      if (!outcomes.stream().allMatch(ChangeOutcome.Saved.class::isInstance)) {
+        return;
+      }
+    }
+  }
+}

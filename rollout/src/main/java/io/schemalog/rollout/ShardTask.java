@@ -1,0 +1,24 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.protocol.admin.ShardProgress;
+
+/**
+ * One shard's part of a rollout. The shard's own record of saved changes is the record of progress,
+ * so any router can continue where another stopped. Confined to one thread.
+ */
+interface ShardTask {
+  /** Fences earlier drivers, then learns from the shard what they have saved. */
+  void recover(ShardProgress known);
+
+  /**
+   * Saves the remaining changes, each exactly once. Can be called again after it has thrown.
+   *
+   * @throws io.schemalog.catalog.SqlException if the shard's tables or rows do not allow a change
+   * @throws java.io.UncheckedIOException if the shard has no primary
+   * @throws SupersededException if the rollout has a later epoch
+   */
+  void apply(ColumnAlignment alignment);
+
+  ShardProgress getProgress();
+}

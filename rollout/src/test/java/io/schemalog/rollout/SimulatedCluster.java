@@ -1,0 +1,138 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rollout code of several routers, with simulated shards, network and time. */
+final class SimulatedCluster {
+  static final int SHARD_COUNT = 3;
+
+  /** One router process. */
+  record Router(
+      SeededScheduler.SimulatedProcess process, RolloutStore store, RolloutCommands commands) {
+    String startRollout(String script, Duration duration, int pauseAfter) {
+      return commands
+          .start(new RouterRequest.StartRollout(script, duration, pauseAfter, true, false))
+          .rollouts()
+          .getFirst()
+          .id();
+    }
+  }
+
+  final Random random;
+  final List<SimulatedShard> shards;
+
+  /** The process of the test's own threads. */
+  final SeededScheduler.SimulatedProcess client;
+
+  /** The share of the calls that are repeated, or that time out and may arrive later. */
+  double faultProbability;
+
+  /** Sees each request before it is sent, and may throw instead. */
+  Consumer<ControlRequest> requestHook = _ -> {};
+
+  private final SeededScheduler scheduler;
+  private final RolloutStore reliableStore;
+  private int routerCount;
+
+  SimulatedCluster(long seed, SimulatedShard.Defect defect) {
+    random = new Random(new Random(seed).nextLong());
+    scheduler = new SeededScheduler(random);
+    client = scheduler.new SimulatedProcess();
+    shards =
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(shard -> new SimulatedShard(shard, defect))
+            .toList();
+    reliableStore =
+        new RolloutStore(
+            new RolloutContext(
+                (shard, request) -> shards.get(shard).handleRequest(request),
+                _ -> Map.of(),
+                this::findDefinition,
+                client,
+                SHARD_COUNT));
+    for (SimulatedShard shard : shards) {
+      shard.execute("CREATE TABLE blue (id INT PRIMARY KEY, b INT)");
+      shard.execute("CREATE TABLE green (id INT PRIMARY KEY, g INT)");
+    }
+  }
+
+  void run(Runnable scenario) {
+    scheduler.run(client, scenario);
+  }
+
+  /** Starts a router. A command runs on its caller's thread, and its drivers in the process. */
+  Router startRouter() {
+    SeededScheduler.SimulatedProcess process = scheduler.new SimulatedProcess();
+    RolloutContext context =
+        new RolloutContext(
+            this::callPrimary, _ -> Map.of(), this::findDefinition, process, SHARD_COUNT);
+    RolloutStore store = new RolloutStore(context);
+    RolloutController controller =
+        new RolloutController(context, store, NodeName.router(routerCount++));
+    controller.startWatchingLeases();
+    return new Router(process, store, new RolloutCommands(context, store, controller));
+  }
+
+  List<Rollout> listRollouts() {
+    return reliableStore.list();
+  }
+
+  Rollout getRollout(String id) {
+    return reliableStore.get(id).rollout();
+  }
+
+  RolloutStatus waitUntilStopped(String id) {
+    while (getRollout(id).status().needsDriver()) {
+      client.sleep(Duration.ofMillis(200));
+    }
+    return getRollout(id).status();
+  }
+
+  void sleepUpTo(int maxMillis) {
+    client.sleep(Duration.ofMillis(random.nextInt(maxMillis)));
+  }
+
+  private ControlResponse callPrimary(int shard, ControlRequest request) {
+    requestHook.accept(request);
+    SimulatedShard server = shards.get(shard);
+    sleepUpTo(20);
+    if (random.nextDouble() < faultProbability) {
+      if (random.nextBoolean()) {
+        client.startThread(
+            "late-request",
+            () -> {
+              sleepUpTo(10_000);
+              server.handleRequest(request);
+            });
+        sleepUpTo(3_000);
+        throw new UncheckedIOException("timeout", new IOException());
+      }
+      server.handleRequest(request);
+      sleepUpTo(3_000);
+    }
+    ControlResponse response = server.handleRequest(request);
+    sleepUpTo(20);
+    return ControlResponse.CODEC.fromBytes(ControlResponse.CODEC.toBytes(response));
+  }
+
+  /** A router lacks the definitions that only later shards have had. */
+  private @Nullable TableDefinition findDefinition(Fingerprint fingerprint) {
+    return shards.getFirst().findDefinition(fingerprint);
+  }
+}

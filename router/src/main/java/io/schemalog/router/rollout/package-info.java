@@ -1,8 +1,0 @@
-/**
- * Schema changes on one shard, and rollouts over all of them. Runs on virtual threads, apart from
- * the query path.
- */
-@NullMarked
-package io.schemalog.router.rollout;
-
-import org.jspecify.annotations.NullMarked;
