@@ -27,7 +27,6 @@ COLUMNS = (
     " total DECIMAL(12,2), tax DECIMAL(12,2), title VARCHAR(64), sku VARCHAR(64), note VARCHAR(64),"
     " created_at DATETIME"
 )
-ROWS_PER_INSERT = 100
 ROWS_PER_TRUNCATE = 100_000
 TIMEOUT_SECONDS = 300
 
@@ -48,13 +47,13 @@ def try_connect(**parameters):
 
 
 @contextlib.contextmanager
-def start_mysql(directory, port):
+def start_mysql(directory, port, options=()):
     command = ["mysqld", "--no-defaults", "--user=root", f"--datadir={directory}/data"]
     command += [f"--log-error={directory}/mysqld.log"]
     subprocess.run([*command, "--initialize-insecure"], check=True)
     command += ["--bind-address=127.0.0.1", f"--port={port}", f"--socket={directory}/mysqld.sock"]
     command += ["--mysqlx=0", "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0"]
-    command += ["--innodb-file-per-table=0"]
+    command += ["--innodb-file-per-table=0", *options]
     with subprocess.Popen(command) as server:
         try:
             connection = wait_until("MySQL listens", lambda: try_connect(port=port, user="root"))
@@ -89,13 +88,13 @@ def build_debezium(directory):
     return [JAVA, *options, *class_path, "DebeziumConsumer"]
 
 
-def create_backlog(row_count):
+def create_backlog(row_count, rows_per_insert=100):
     generator = random.Random(1)
-    for first in range(0, row_count, ROWS_PER_INSERT):
+    for first in range(0, row_count, rows_per_insert):
         if first % ROWS_PER_TRUNCATE == 0 and first > 0:
             yield "TRUNCATE TABLE sale"
         rows = []
-        for key in range(first, first + ROWS_PER_INSERT):
+        for key in range(first, first + rows_per_insert):
             number = generator.randrange(10**9)
             rows.append(
                 f"({key},{number},{number // 7},{number % 10},{number % 5},{number % 50},"
@@ -111,8 +110,8 @@ def execute_on_all(connections, statements):
             connection.query(statement)
 
 
-def create_history(connections, cluster, debezium, state, table_count):
-    """Leaves both consumers' state just after `table_count` tables and as many changes."""
+def create_history(connections, debezium, state, table_count):
+    """Leaves Debezium's state just after `table_count` tables and as many changes."""
 
     def pass_marker(name, consumer):
         execute_on_all(connections, [f"INSERT INTO sale (id) VALUES ({name})"])
@@ -120,9 +119,10 @@ def create_history(connections, cluster, debezium, state, table_count):
             raise RuntimeError(f"Debezium did not print marker row {name}")
 
     execute_on_all(connections, [f"CREATE TABLE sale ({COLUMNS})"])
+    reader_count = count_binlog_readers(connections[0])
     with subprocess.Popen([*debezium, state], stdout=subprocess.PIPE) as consumer:
         try:
-            wait_until("Debezium reads the binlog", lambda: has_binlog_reader(connections[0]))
+            wait_until("Debezium reads the binlog", lambda: count_binlog_readers(connections[0]) > reader_count)
             tables = range(table_count)
             execute_on_all(connections, (f"CREATE TABLE t{n} ({COLUMNS})" for n in tables))
             pass_marker(-1, consumer)
@@ -134,13 +134,12 @@ def create_history(connections, cluster, debezium, state, table_count):
             consumer.wait()
     history_bytes = (state / "history").stat().st_size - history_bytes
     print(f"Debezium: {history_bytes // table_count} bytes of history for each change")
-    cluster.run_command("stream", "--until", "now", "--ack-on-write", "--checkpoint", state / "checkpoint")
 
 
-def has_binlog_reader(connection):
+def count_binlog_readers(connection):
     with connection.cursor() as cursor:
         cursor.execute("SHOW PROCESSLIST")
-        return any(row[4].startswith("Binlog Dump") for row in cursor)
+        return sum(row[4].startswith("Binlog Dump") for row in cursor)
 
 
 def compare(directory, options):
@@ -153,7 +152,8 @@ def compare(directory, options):
         cluster.start("--shards", 1, "--routers", 1, "--base-port", options.base_port + 1),
     ):
         connections = [mysql, connect_to_cluster(cluster)]
-        create_history(connections, cluster, debezium, state, options.tables)
+        create_history(connections, debezium, state, options.tables)
+        cluster.run_command("stream", "--until", "now", "--ack-on-write", "--checkpoint", state / "checkpoint")
         execute_on_all(connections, create_backlog(options.rows))
         copy = directory / "copy"
         stream = cluster.create_command("stream", "--ack-on-write", "--checkpoint", copy / "checkpoint")

@@ -73,6 +73,10 @@ final class JsonPatch {
 
   /** Writes the text of the binary {@code document} after {@code operations}. */
   static void writeText(EventReader document, EventReader operations, ByteWriter output) {
+    if (operations.remaining() == 0) {
+      BinaryJson.writeText(document, output);
+      return;
+    }
     Node root = new Node(null, document.readByte(), document);
     while (operations.remaining() > 0) {
       int operation = operations.readByte();

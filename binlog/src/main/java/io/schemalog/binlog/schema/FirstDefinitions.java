@@ -79,6 +79,7 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
             database,
             SqlDialect.DEFAULT,
             true,
+            false,
             true,
             Collation.SERVER_DEFAULT,
             Instant.EPOCH,

@@ -32,6 +32,7 @@ public final class LoggedStatement {
   private static final long ANSI = 1 << 18;
   private static final long NO_BACKSLASH_ESCAPES = 1 << 20;
   private static final long STRICT_MODES = 3 << 21;
+  private static final long TIME_TRUNCATE_FRACTIONAL = 1L << 32;
 
   private static final Set<String> VERBS = Set.of("CREATE", "ALTER", "DROP", "RENAME");
   private static final Set<String> MODIFIERS = Set.of("TEMPORARY", "UNIQUE", "FULLTEXT", "SPATIAL");
@@ -79,6 +80,7 @@ public final class LoggedStatement {
                     ? "utf8mb4"
                     : server.getCollation(event.connectionCollation()).charset()),
             (mode & STRICT_MODES) != 0,
+            (mode & TIME_TRUNCATE_FRACTIONAL) != 0,
             event.hasExplicitTimestampDefaults(),
             server.getCollation(event.utf8mb4Collation()),
             event.startTime(),

@@ -1,16 +1,22 @@
 package io.schemalog.binlog.schema;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.sql.ddl.LoggedSession;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the resolver's questions about one statement by querying MySQL.
  *
- * @param gtid the statement's GTID, which the server must have executed to be asked about tables
+ * @param gtid the statement's GTID, or empty for a result of {@code SHOW CREATE TABLE}
  * @param timeZone null if the statement did not use its session's
  */
 record SessionServer(ServerFacts server, String database, String gtid, @Nullable String timeZone)
@@ -45,19 +51,29 @@ record SessionServer(ServerFacts server, String database, String gtid, @Nullable
   }
 
   @Override
-  public boolean hasIndex(String table, String index) {
+  public Map<String, List<String>> listIndexes(String table) {
     return server.query(session -> {
       if (!session.queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", gtid).equals("0")) {
         throw new SQLException("the server has not executed transaction " + gtid);
       }
-      return !session
+      return session
           .queryRows(
-              "SELECT 1 FROM information_schema.statistics WHERE table_schema = ? AND table_name = ? AND index_name = ?",
+              "SELECT index_name, column_name FROM information_schema.statistics WHERE table_schema = ? AND table_name = ? ORDER BY seq_in_index",
               database,
-              table,
-              index)
-          .isEmpty();
+              table)
+          .stream()
+          .collect(groupingBy(List::getFirst, mapping(List::getLast, toList())));
     });
+  }
+
+  @Override
+  public boolean hasEngine(String name) {
+    return gtid.isEmpty()
+        || !server
+            .queryRows(
+                "SELECT 1 FROM information_schema.engines WHERE engine = ? AND support <> 'NO' AND NOT FIND_IN_SET(engine, REPLACE(@@disabled_storage_engines, ' ', ''))",
+                name)
+            .isEmpty();
   }
 
   private LocalDateTime convert(LocalDateTime time, String from, String to) {

@@ -1,7 +1,6 @@
 package io.schemalog.binlog.translate;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.event.CompressedEvents;
 import io.schemalog.binlog.event.EventReader;
@@ -14,6 +13,7 @@ import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
@@ -24,8 +24,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,6 @@ public final class BinlogTranslator implements Closeable {
   /** The transaction whose events are arriving. */
   private static final class Group {
     private final GtidEvent header;
-    private final Map<String, RowSpool.Mark> savepoints = new HashMap<>();
     private RowSpool rows;
     private boolean hasBegun;
     private String xid = "";
@@ -53,13 +52,16 @@ public final class BinlogTranslator implements Closeable {
     }
   }
 
+  /** The rows of a prepared XA transaction, and the definitions that they are encoded in. */
+  private record PreparedRows(RowSpool rows, Catalog catalog) {}
+
   private final String database;
   private final ServerFacts server;
   private final Supplier<SchemaHistory> history;
   private final SourceState start;
   private final Path spoolDirectory;
   private final RowEventReader rowReader;
-  private final Map<String, RowSpool> preparedRows = new HashMap<>();
+  private final Map<String, PreparedRows> preparedRows = new HashMap<>();
   private SourceContext context;
   private SourceContext returnedContext;
   private @Nullable Group group;
@@ -111,8 +113,8 @@ public final class BinlogTranslator implements Closeable {
   @Override
   public void close() throws IOException {
     discardGroup();
-    for (RowSpool rows : preparedRows.values()) {
-      rows.close();
+    for (PreparedRows prepared : preparedRows.values()) {
+      prepared.rows().close();
     }
   }
 
@@ -176,7 +178,10 @@ public final class BinlogTranslator implements Closeable {
     }
   }
 
-  /** The server writes the statements that delimit transactions itself, in a fixed spelling. */
+  /**
+   * The server writes the statements that delimit transactions itself, in a fixed spelling. With
+   * GTIDs and row format, it logs no rows that it rolls back.
+   */
   private @Nullable SourceTransaction readQuery(QueryEvent query, Group current)
       throws UnfollowableException, IOException {
     String text = new String(query.text(), ISO_8859_1);
@@ -185,19 +190,10 @@ public final class BinlogTranslator implements Closeable {
       current.xid = text.equals("BEGIN") ? "" : text.substring("XA START ".length());
     } else if (text.equals("COMMIT")) {
       return finishGroup();
-    } else if (text.equals("ROLLBACK")) {
-      replaceRows(current, new RowSpool(spoolDirectory));
-      return finishGroup();
-    } else if (text.startsWith("SAVEPOINT ")) {
-      current.savepoints.put(getSavepointName(text, "SAVEPOINT "), current.rows.createMark());
-    } else if (text.startsWith("ROLLBACK TO ")) {
-      current.rows.rollBackTo(
-          requireNonNull(
-              current.savepoints.get(getSavepointName(text, "ROLLBACK TO ")), "unknown savepoint"));
     } else if (text.startsWith("XA COMMIT ") || text.startsWith("XA ROLLBACK ")) {
       return endXa(
           text.substring(text.indexOf(' ', 3) + 1), text.startsWith("XA COMMIT "), current);
-    } else if (!text.startsWith("XA END ")) {
+    } else if (!text.startsWith("XA END ") && !text.startsWith("SAVEPOINT ")) {
       readStatement(new LoggedStatement(database, current.header.gtid(), query, server), current);
       return current.hasBegun ? null : finishGroup();
     }
@@ -225,7 +221,7 @@ public final class BinlogTranslator implements Closeable {
   private @Nullable SourceTransaction prepareXa(Group current)
       throws UnfollowableException, IOException {
     Gtid gtid = current.header.gtid();
-    preparedRows.put(current.xid, current.rows);
+    preparedRows.put(current.xid, new PreparedRows(current.rows, history.get().catalog()));
     current.rows = new RowSpool(spoolDirectory);
     if (start.executed().contains(gtid)) {
       discardGroup();
@@ -237,16 +233,22 @@ public final class BinlogTranslator implements Closeable {
 
   private SourceTransaction endXa(String xid, boolean isCommit, Group current)
       throws UnfollowableException, IOException {
-    RowSpool rows = preparedRows.remove(xid);
-    if (rows == null) {
+    PreparedRows prepared = preparedRows.remove(xid);
+    if (prepared == null) {
       if (isCommit && !context.attachedSet().contains(current.header.gtid())) {
         throw new UnfollowableException(
             "it commits XA transaction " + xid + ", whose rows were not logged");
       }
     } else if (isCommit) {
-      replaceRows(current, rows);
+      current.rows.close();
+      current.rows = prepared.rows();
+      for (String table : prepared.rows().getTables()) {
+        if (!Objects.equals(prepared.catalog().find(table), history.get().catalog().find(table))) {
+          throw new UnfollowableException("table `" + table + "` has changed since XA PREPARE");
+        }
+      }
     } else {
-      rows.close();
+      prepared.rows().close();
     }
     context = context.withPreparedXa(xid, null);
     return finishGroup();
@@ -298,15 +300,5 @@ public final class BinlogTranslator implements Closeable {
       }
     }
     return history.get().catalog().find(table);
-  }
-
-  private static void replaceRows(Group current, RowSpool rows) throws IOException {
-    current.rows.close();
-    current.rows = rows;
-  }
-
-  /** The name is quoted as the session's {@code sql_mode} requires. */
-  private static String getSavepointName(String text, String prefix) {
-    return text.substring(prefix.length()).replaceAll("^[`\"]|[`\"]$", "").toLowerCase(Locale.ROOT);
   }
 }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -30,18 +31,19 @@ import org.jspecify.annotations.Nullable;
 final class RowSpool implements Closeable {
   static final int BLOCK_BYTES = 1 << 20;
 
-  /** The content at a savepoint: the counts of blocks, and of batches in the next one. */
-  record Mark(int blockCount, int batchCount, Map<String, Integer> lastBlocks) {}
-
   private final Path directory;
   private final List<Long> blockEnds = new ArrayList<>();
-  private Map<String, Integer> lastBlocks = new HashMap<>();
+  private final Map<String, Integer> lastBlocks = new HashMap<>();
   private List<RowBatch> batches = new ArrayList<>();
   private long batchBytes;
   private @Nullable FileChannel file;
 
   RowSpool(Path directory) {
     this.directory = directory;
+  }
+
+  Set<String> getTables() {
+    return lastBlocks.keySet();
   }
 
   boolean isEmpty() {
@@ -55,18 +57,6 @@ final class RowSpool implements Closeable {
     batches.add(batch);
     batchBytes += getSize(batch);
     lastBlocks.put(batch.table(), blockEnds.size());
-  }
-
-  Mark createMark() {
-    return new Mark(blockEnds.size(), batches.size(), Map.copyOf(lastBlocks));
-  }
-
-  /** Discards the rows that were added after {@code mark}. */
-  void rollBackTo(Mark mark) throws IOException {
-    batches = new ArrayList<>(readBlock(mark.blockCount()).subList(0, mark.batchCount()));
-    batchBytes = batches.stream().mapToLong(RowSpool::getSize).sum();
-    blockEnds.subList(mark.blockCount(), blockEnds.size()).clear();
-    lastBlocks = new HashMap<>(mark.lastBlocks());
   }
 
   /** Returns the number of blocks, which is 1 for no rows. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
@@ -27,7 +28,7 @@ final class RandomStatements {
     String table = values.pick(TABLES);
     TableDefinition definition = catalog.find(table);
     if (definition == null) {
-      return random.nextInt(4) == 0 ? createCopy(table) : createTable(table);
+      return random.nextInt(4) == 0 ? createCopy(table, catalog) : createTable(table);
     }
     int choice = random.nextInt(100);
     if (choice < 10) {
@@ -71,11 +72,23 @@ final class RandomStatements {
         "SET character_set_client = " + values.pick("latin1", "utf8mb4", "utf8mb4"));
   }
 
-  private String createCopy(String table) {
+  /**
+   * For a query, MySQL logs other defaults than the primary keeps if one is computed or dropped.
+   */
+  private String createCopy(String table, Catalog catalog) {
+    String source = values.pick(TABLES);
+    TableDefinition definition = catalog.find(source);
+    boolean hasPlainDefaults =
+        definition != null
+            && definition.columns().stream()
+                .noneMatch(column ->
+                    column.generation() != null
+                        || column.defaultValue() instanceof ColumnDefault.Expression
+                        || (column.nullable() && column.defaultValue().equals(ColumnDefault.NONE)));
     return "CREATE TABLE "
         + table
-        + values.pick(" LIKE ", " AS SELECT * FROM ")
-        + values.pick(TABLES);
+        + (hasPlainDefaults && random.nextBoolean() ? " AS SELECT * FROM " : " LIKE ")
+        + source;
   }
 
   private String createTable(String table) {
@@ -127,11 +140,16 @@ final class RandomStatements {
             ? "k"
             : values.pick(table.constraints().stream().map(Constraint::name).toList());
     String position = values.pick("", "", " FIRST", " AFTER `" + otherColumn + "`");
+    // Expressions read n. It stays an integer, since MySQL rewrites their constants to its type.
+    String definition =
+        column.equals("n")
+            ? values.pick("INT", "BIGINT NOT NULL", "SMALLINT DEFAULT 3")
+            : createColumn();
     return switch (random.nextInt(20)) {
       case 0, 1, 2, 3 -> "ADD " + newName + " " + createColumn() + position;
       case 4, 5 -> "DROP COLUMN `" + column + "`";
-      case 6, 7 -> "MODIFY `" + column + "` " + createColumn() + position;
-      case 8 -> "CHANGE `" + column + "` " + newName + " " + createColumn();
+      case 6, 7 -> "MODIFY `" + column + "` " + definition + position;
+      case 8 -> "CHANGE `" + column + "` " + newName + " " + definition;
       case 9 -> "RENAME COLUMN `" + column + "` TO " + newName;
       case 10 ->
           "ALTER `"

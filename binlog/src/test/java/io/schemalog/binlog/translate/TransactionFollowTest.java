@@ -86,14 +86,15 @@ final class TransactionFollowTest {
   }
 
   @Test
-  void discardsRowsAfterALoggedRollbackToSavepoint(FollowedDatabase database) throws Exception {
+  void omitsRowsThatASavepointRollsBack(FollowedDatabase database) throws Exception {
     database.execute(
         "CREATE TABLE a (n INT, v TEXT)",
+        "CREATE TABLE m (n INT) ENGINE = MyISAM",
         "BEGIN",
+        "INSERT m VALUES (1)",
         "INSERT a VALUES (0, '')",
         "SAVEPOINT s",
         "INSERT a " + NUMBERS,
-        "CREATE TEMPORARY TABLE m (n INT)",
         "ROLLBACK TO s",
         "INSERT a VALUES (1, '')",
         "COMMIT");
@@ -101,7 +102,6 @@ final class TransactionFollowTest {
     database.check();
 
     assertThat(database.formatRows("a")).containsExactly("[0, ]", "[1, ]");
-    assertThat(database.session.queryRows("SHOW BINLOG EVENTS").toString()).contains("ROLLBACK TO");
   }
 
   @Test

@@ -169,10 +169,10 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     return switch (spec) {
       case DefaultSpec.Literal literal -> resolveLiteral(column, literal.value(), isExpression);
       case DefaultSpec.TemporalLiteral literal -> {
-        if (!isExpression && rules.session() == null) {
+        if (!isExpression) {
           throw DdlErrors.createInvalidDefault(column.name());
         }
-        yield resolveLiteral(column, literal.text(), isExpression);
+        yield resolveLiteral(column, literal.text(), true);
       }
       case DefaultSpec.CurrentTimestamp timestamp -> {
         if (!acceptsCurrentTimestamp(column.type(), timestamp.precision())) {
@@ -259,9 +259,14 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
     }
   }
 
-  /** MySQL has accepted {@code value}, so the column's character set can hold it. */
-  private static Object coerceInSession(Object value, Column column, LoggedSession session) {
+  /** MySQL has accepted {@code written}, so the column's character set can hold it. */
+  private static Object coerceInSession(Object written, Column column, LoggedSession session) {
     ColumnType type = column.type();
+    boolean hasFraction = type.kind() == TypeKind.TIME || type.family() == TypeKind.Family.DATETIME;
+    Object value =
+        session.truncatesFractions() && hasFraction && written instanceof String time
+            ? time.replaceFirst("(:\\d+\\.\\d{" + type.scale() + "})\\d+", "$10")
+            : written;
     if (value instanceof String text && type.family() == TypeKind.Family.BYTES) {
       return ValueCoercion.coerce(
           CharacterSets.encode(text, session.dialect().characterSet()), type, column.name());

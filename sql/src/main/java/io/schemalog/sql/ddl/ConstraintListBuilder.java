@@ -30,12 +30,14 @@ final class ConstraintListBuilder {
   private static final String NOT_ENFORCED = " NOT ENFORCED";
 
   private final String table;
+  private final DdlRules rules;
   private final TableDefinition old;
   private final List<Column> columns;
   private final List<Constraint> constraints;
 
-  ConstraintListBuilder(String table, TableDefinition old, List<Column> columns) {
+  ConstraintListBuilder(String table, TableDefinition old, List<Column> columns, DdlRules rules) {
     this.table = table;
+    this.rules = rules;
     this.old = old;
     this.columns = columns;
     this.constraints = new ArrayList<>(old.constraints());
@@ -123,7 +125,6 @@ final class ConstraintListBuilder {
   }
 
   private void setEngine(String engine) {
-    constraints.removeIf(constraint -> constraint.kind() == Kind.ENGINE);
     String name =
         switch (engine) {
           case "INNOBASE" -> "INNODB";
@@ -131,6 +132,11 @@ final class ConstraintListBuilder {
           case "MERGE" -> "MRG_MYISAM";
           default -> engine;
         };
+    LoggedSession session = rules.session();
+    if (!name.equals("INNODB") && session != null && !session.server().hasEngine(name)) {
+      return;
+    }
+    constraints.removeIf(constraint -> constraint.kind() == Kind.ENGINE);
     if (!name.equals("INNODB")) {
       constraints.add(new Constraint("", Kind.ENGINE, "ENGINE=" + name));
     }

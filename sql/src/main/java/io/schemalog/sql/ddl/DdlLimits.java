@@ -11,6 +11,7 @@ final class DdlLimits {
   static final int MAX_INDEX_COUNT = 64;
   static final int MAX_KEY_PART_COUNT = 16;
   static final int MAX_KEY_BYTES = 3072;
+  static final int MAX_MYISAM_KEY_BYTES = 1000;
   static final int MAX_ROW_BYTES = 65_535;
   static final int MAX_COMMENT_LENGTH = 1024;
   static final int MAX_TABLE_COMMENT_LENGTH = 2048;

@@ -3,6 +3,7 @@ package io.schemalog.sql.ddl;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.IndexDefinition.Kind;
@@ -54,8 +55,16 @@ final class DefinitionBuilder {
     List<Column> columns =
         columnResolver.promoteFirstTimestamp(columnBuilder.buildColumns(old), old);
     List<IndexSpec> specs = new IndexListBuilder(table, rules, clauses, old, columns).buildSpecs();
+    List<Constraint> constraints =
+        new ConstraintListBuilder(table, old, columns, rules).buildConstraints(clauses.getAll());
+    boolean isMyIsam =
+        constraints.stream().anyMatch(constraint -> constraint.sql().equals("ENGINE=MYISAM"));
     List<IndexDefinition> indexes =
-        new IndexResolver(mapColumnsByName(columns), rules).resolveIndexes(specs);
+        new IndexResolver(
+                mapColumnsByName(columns),
+                rules,
+                isMyIsam ? DdlLimits.MAX_MYISAM_KEY_BYTES : DdlLimits.MAX_KEY_BYTES)
+            .resolveIndexes(specs);
     List<Column> finalColumns =
         columns.stream()
             .map(column ->
@@ -69,7 +78,7 @@ final class DefinitionBuilder {
         TableDefinition.of(
             finalColumns,
             sortIndexes(indexes, columns, finalColumns),
-            new ConstraintListBuilder(table, old, columns).buildConstraints(clauses.getAll()),
+            constraints,
             columnResolver.tableCollation(),
             resolveComment(old));
     ClusterConstraints.checkDefinition(table, old, definition, rules);

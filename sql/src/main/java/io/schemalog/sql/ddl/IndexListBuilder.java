@@ -21,6 +21,7 @@ import io.schemalog.sql.ddl.syntax.TableClause.RenameIndex;
 import io.schemalog.sql.ddl.syntax.TableClause.SetIndexVisible;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -197,14 +198,33 @@ final class IndexListBuilder {
         }
         // Two old indexes have coexisted. Otherwise one has an unknown origin, so MySQL is asked.
         if (Math.max(index, otherIndex) >= oldCount) {
-          LoggedSession.Server server = requireNonNull(rules.session()).server();
+          Map<String, List<String>> existing =
+              requireNonNull(rules.session()).server().listIndexes(table);
           return spec.origin() == Origin.UNKNOWN
-              ? !server.hasIndex(table, requireNonNull(spec.name()))
-              : server.hasIndex(table, requireNonNull(other.name()));
+              ? isAbsent(spec, existing)
+              : existing.containsKey(other.name());
         }
       }
     }
     return false;
+  }
+
+  /** An added index can have taken the name, so the indexes on these columns are counted too. */
+  private boolean isAbsent(IndexSpec spec, Map<String, List<String>> existing) {
+    long existingCount =
+        existing.values().stream()
+            .map(names ->
+                new IndexSpec(
+                    null,
+                    Kind.NON_UNIQUE,
+                    names.stream().map(IndexSpec.Part::of).toList(),
+                    "",
+                    true,
+                    Origin.USER))
+            .filter(index -> startsWith(index, spec))
+            .count();
+    return !existing.containsKey(spec.name())
+        || existingCount < specs.stream().filter(index -> startsWith(index, spec)).count();
   }
 
   private static boolean startsWith(IndexSpec index, IndexSpec prefix) {

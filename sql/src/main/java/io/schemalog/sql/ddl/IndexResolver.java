@@ -21,10 +21,12 @@ final class IndexResolver {
 
   private final Map<String, Column> columnsByName;
   private final DdlRules rules;
+  private final int maxPartBytes;
   private final Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   /** {@code columnsByName} must ignore case. */
-  IndexResolver(Map<String, Column> columnsByName, DdlRules rules) {
+  IndexResolver(Map<String, Column> columnsByName, DdlRules rules, int maxPartBytes) {
+    this.maxPartBytes = maxPartBytes;
     this.columnsByName = columnsByName;
     this.rules = rules;
   }
@@ -105,9 +107,7 @@ final class IndexResolver {
       return prefixLength;
     }
     long maxBytes =
-        type.kind().isLargeObject()
-            ? Math.min(type.maxByteLength(), DdlLimits.MAX_KEY_BYTES)
-            : DdlLimits.MAX_KEY_BYTES;
+        type.kind().isLargeObject() ? Math.min(type.maxByteLength(), maxPartBytes) : maxPartBytes;
     int maxLength = (int) maxBytes / StorageSize.getBytesPerCharacter(type);
     return (prefixLength == 0 ? type.length() : prefixLength) > maxLength
         ? maxLength

@@ -119,6 +119,8 @@ public final class LoggedDdl {
           new CreateTable(mapName(create.table()), create.ifNotExists(), create.clauses());
       case CreateTableLike create ->
           isTrackedDatabase(create.table().database())
+                  && !(create.ifNotExists()
+                      && history.findCurrent(mapName(create.table()).name()) != null)
               ? new CreateTableLike(
                   mapName(create.table()), create.ifNotExists(), mapSourceName(create.source()))
               : null;

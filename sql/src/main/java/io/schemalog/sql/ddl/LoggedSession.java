@@ -4,6 +4,8 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.sql.parser.SqlDialect;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param database the default database
  * @param isStrict whether {@code sql_mode} refuses what it would otherwise truncate
+ * @param truncatesFractions whether it has {@code TIME_TRUNCATE_FRACTIONAL}
  * @param hasExplicitTimestampDefaults {@code explicit_defaults_for_timestamp}
  * @param utf8mb4Collation {@code default_collation_for_utf8mb4}
  * @param startTime the value of {@code CURRENT_TIMESTAMP}
@@ -19,6 +22,7 @@ public record LoggedSession(
     @Nullable String database,
     SqlDialect dialect,
     boolean isStrict,
+    boolean truncatesFractions,
     boolean hasExplicitTimestampDefaults,
     Collation utf8mb4Collation,
     Instant startTime,
@@ -37,7 +41,10 @@ public record LoggedSession(
     /** Returns {@code text} with a question mark for each character that {@code charset} lacks. */
     String storeText(String text, String charset);
 
-    /** Returns whether the index exists now, which is after the statement. */
-    boolean hasIndex(String table, String index);
+    /** Returns the columns of each index that {@code table} has now, after the statement. */
+    Map<String, List<String>> listIndexes(String table);
+
+    /** Returns false for an engine that MySQL replaces, without {@code NO_ENGINE_SUBSTITUTION}. */
+    boolean hasEngine(String name);
   }
 }

@@ -82,7 +82,8 @@ public final class ExpressionText {
     List<Token> tokens = new ArrayList<>();
     for (Token token : cursor.readParenthesizedTokens()) {
       if (token.kind() == Token.Kind.STRING
-          && (tokens.isEmpty() || !isIntroducer(tokens.getLast()))) {
+          && (tokens.isEmpty()
+              || !(isIntroducer(tokens.getLast()) || isTemporalPrefix(tokens.getLast())))) {
         tokens.add(new Token(Token.Kind.WORD, "_" + cursor.getDialect().characterSet(), 0, 0));
       }
       tokens.add(token);
@@ -104,7 +105,7 @@ public final class ExpressionText {
           && previous.kind() == Token.Kind.SYMBOL
           && token.kind() == Token.Kind.SYMBOL
           && previous.end() == token.start()
-          && (previous.value() + token.value()).matches("[<>!=]+|->>?")) {
+          && (previous.value() + token.value()).matches("[<>!=]+|->>?|&&|\\|\\|")) {
         tokens.removeLast();
         tokens.add(
             new Token(
@@ -166,6 +167,11 @@ public final class ExpressionText {
       }
     }
     Token first = tokens.getFirst();
+    if (tokens.size() == 2
+        && isTemporalPrefix(first)
+        && tokens.getLast().kind() == Token.Kind.STRING) {
+      return first.value().toUpperCase(Locale.ROOT) + quoteString(tokens.getLast().value());
+    }
     List<Token> rest = tokens.subList(1, tokens.size());
     if (first.matches("-")) {
       return "-(" + formatExpression(rest) + ")";
@@ -298,5 +304,9 @@ public final class ExpressionText {
 
   private static boolean isIntroducer(Token token) {
     return token.kind() == Token.Kind.WORD && token.value().startsWith("_");
+  }
+
+  private static boolean isTemporalPrefix(Token token) {
+    return token.matches("DATE") || token.matches("TIME") || token.matches("TIMESTAMP");
   }
 }
