@@ -1,5 +1,15 @@
 package io.schemalog.cli.bench;
 
+import io.schemalog.cli.CommandException;
+import java.io.File;
+import io.schemalog.launcher.FileTrees;
+import java.nio.file.Files;
+import io.schemalog.workload.mysql.MysqlDemo;
+import io.schemalog.workload.mysql.MysqlRun;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.stream.Stream;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.Demo;
@@ -21,12 +31,18 @@ import picocli.CommandLine.Option;
     footer = "%nExample:%n  schemalog demo")
 public final class DemoCommand implements Callable<Integer> {
   private static final int ROUTER_COUNT = 2;
+  private static final int MAX_VIOLATIONS_SHOWN = 20;
 
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
       description = "How long the load runs (default: 30s).")
   private Duration duration = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--mysql",
+      description = "Follows temporary mysqld processes from PATH instead, through a failover.")
+  private boolean followsMysql;
 
   /** A run that prints its report and returns the exit status. */
   interface Scenario {
@@ -40,6 +56,9 @@ public final class DemoCommand implements Callable<Integer> {
         text ->
             System.err.printf(
                 Locale.ROOT, "%5.1fs  %s%n", (System.nanoTime() - startNanos) / 1e9, text);
+    if (followsMysql) {
+      return runOnMysql(progress);
+    }
     return runOnTemporaryCluster(
         Demo.SHARD_COUNT,
         Settings.DEFAULTS,
@@ -48,6 +67,30 @@ public final class DemoCommand implements Callable<Integer> {
         cluster ->
             ReportCommand.printReport(
                 new Demo(cluster.getProcesses(), duration, progress).run(), Report::printSummary));
+  }
+
+  private int runOnMysql(Consumer<String> progress) throws IOException, InterruptedException {
+    if (Stream.of(Objects.requireNonNullElse(System.getenv("PATH"), "").split(File.pathSeparator))
+        .noneMatch(directory -> Files.isExecutable(Path.of(directory, "mysqld")))) {
+      throw new CommandException(ExitStatus.FAILURE, "--mysql needs MySQL 8.4's mysqld on PATH");
+    }
+    Path directory = Files.createTempDirectory("schemalog-");
+    String evidence = "the data and logs are kept in " + directory;
+    MysqlRun.Result result;
+    try {
+      result = MysqlDemo.run(directory, duration, progress);
+    } catch (IOException | SQLException e) {
+      throw new CommandException(ExitStatus.FAILURE, e.getMessage() + "\n" + evidence);
+    }
+    result.counts().forEach((subject, count) -> System.out.printf("%-28s %d%n", subject, count));
+    if (!result.violations().isEmpty()) {
+      result.violations().stream().limit(MAX_VIOLATIONS_SHOWN).forEach(System.out::println);
+      progress.accept(result.violations().size() + " violation(s); " + evidence);
+      return ExitStatus.FAILURE;
+    }
+    System.out.println("No violation.");
+    FileTrees.delete(directory);
+    return ExitStatus.SUCCESS;
   }
 
   /** Returns the scenario's exit status. A failure keeps the nodes' logs. */

@@ -1,0 +1,21 @@
+package io.schemalog.acceptance.follow;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** {@code demo --mysql}, as a user runs it. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlDemoTest {
+  @Test
+  void demoLosesAPendingChangeAndFindsNoViolation() {
+    CommandResult result = CommandResult.runSchemalog("demo", "--mysql", "--duration", "12s");
+    assertThat(result.requireSuccess())
+        .containsPattern("schema changes checked +5\n")
+        .containsPattern("row events checked +[1-9]\\d{3}")
+        .containsPattern("mirrors compared with MySQL +6\n")
+        .contains("No violation.");
+    assertThat(result.errors()).containsPattern("lost: [-0-9a-f]{36}:\\d+");
+  }
+}

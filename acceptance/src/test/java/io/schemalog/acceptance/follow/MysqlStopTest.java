@@ -1,0 +1,154 @@
+package io.schemalog.acceptance.follow;
+
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.cluster.Address;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.time.Duration;
+import io.schemalog.acceptance.ExternalTool;
+import java.io.IOException;
+import java.io.InputStream;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.MysqlSession;
+import java.nio.file.Path;
+import io.schemalog.stream.PositionPrunedException;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.acceptance.RequiresTool;
+import java.sql.SQLException;
+import io.schemalog.stream.StartPoint;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.schemalog.acceptance.TestCluster;
+import java.net.URI;
+import java.io.UncheckedIOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Whatever the log cannot follow stops the shard with its cause, before any wrong event. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlStopTest {
+  private FollowedShard shard;
+
+  @BeforeEach
+  void startShard(@TempDir Path directory) throws Exception {
+    shard = new FollowedShard(directory);
+    shard.startCluster();
+    shard.execute("INSERT INTO item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    shard.waitUntilSaved();
+  }
+
+  @AfterEach
+  void stopShard() {
+    shard.close();
+  }
+
+  @Test
+  void promotingAReplicaThatLacksASavedChangeIsReportedUntilAResync() throws Exception {
+    LocalMysql stale = shard.mysql.getReplicas().get(0);
+    LocalMysql current = shard.mysql.getReplicas().get(1);
+    stale.execute("STOP REPLICA");
+    String gtid = shard.execute("ALTER TABLE item ADD saved INT");
+    shard.waitUntilSaved();
+    assertThat(shard.run("cluster", "resync", "--shard", "0").errors()).contains("is not stopped");
+
+    try (ChangeStreamReader live =
+        ChangeStreamReader.open(shard.cluster, new ReaderOptions("live").from(new StartPoint.Earliest()))) {
+      Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+      for (int eventCount = 0; eventCount < 3; eventCount += live.poll(Duration.ofSeconds(1)).size()) {
+        assertThat(deadline.hasPassed()).isFalse();
+      }
+      shard.mysql.getPrimary().kill();
+      shard.mysql.promote(stale);
+      current.replicateFrom(stale);
+      shard.execute("INSERT INTO item VALUES (2, 'forked')");
+
+      assertThat(shard.waitUntilStopped()).contains("fork", ":" + stale.getPort(), gtid);
+      assertThat(shard.run("status").requireSuccess()).contains("shard 0 is stopped: fork", "cluster resync --shard 0");
+      assertThat(readPageStatus()).contains("Shard 0 has stopped following MySQL", gtid);
+
+      shard.mysql.rejoin(current);
+      shard.run("cluster", "resync", "--shard", "0").requireSuccess();
+      shard.execute("INSERT INTO item VALUES (3, 'three')");
+      shard.waitUntilSaved();
+      assertThatThrownBy(() -> assertThat(live.poll(Duration.ofMinutes(1))).isEmpty())
+          .isInstanceOf(PositionPrunedException.class);
+    }
+    assertThat(shard.readRows()).containsExactly("{\"id\":3,\"name\":\"three\"}");
+    assertThat(shard.run("schema", "show", "--table", "item", "--shard", "0").requireSuccess()).doesNotContain("saved");
+  }
+
+  @Test
+  void promotionWithoutTheFenceStopsTheShard() throws Exception {
+    LocalMysql former = shard.mysql.getPrimary();
+    shard.mysql.promote(shard.mysql.getReplicas().getFirst());
+    former.execute("INSERT INTO shop.item VALUES (2, 'former primary')");
+    String gtid = shard.execute("INSERT INTO item VALUES (2, 'new primary')");
+
+    assertThat(shard.waitUntilStopped()).contains("two primaries", gtid);
+    assertThat(shard.readRows()).noneMatch(row -> row.contains("new primary"));
+  }
+
+  @Test
+  void reusedGtidIsAFork() throws Exception {
+    LocalMysql restored = shard.mysql.getReplicas().get(0);
+    LocalMysql other = shard.mysql.getReplicas().get(1);
+    restored.execute("STOP REPLICA");
+    String gtid = shard.execute("INSERT INTO item VALUES (2, 'saved')");
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+
+    shard.mysql.getPrimary().kill();
+    shard.mysql.promote(restored);
+    shard.execute("SET gtid_next = '" + gtid + "'", "INSERT INTO item VALUES (2, 'reused')");
+    other.replicateFrom(restored);
+    shard.run("cluster", "up").requireSuccess();
+
+    assertThat(shard.waitUntilStopped()).contains("another transaction than the saved one", gtid);
+  }
+
+  @Test
+  void purgedLogAndUnloggedChangeStopTheShard() throws Exception {
+    shard.run("cluster", "down").requireSuccess();
+    String purged = shard.execute("INSERT INTO item VALUES (2, 'purged')");
+    shard.mysql.waitForReplicas();
+    TestCluster.waitUntil("the replicas release the first binary log", this::purgeBinaryLog);
+    shard.run("cluster", "up").requireSuccess();
+    assertThat(shard.waitUntilStopped()).contains("has purged the binary log of " + purged);
+    assertThat(shard.readRows()).containsExactly("{\"id\":1,\"name\":\"one\"}");
+    shard.run("cluster", "resync", "--shard", "0").requireSuccess();
+
+    shard.execute("INSERT INTO item VALUES (3, 'three')");
+    shard.mysql.waitForReplicas();
+    shard.execute("SET sql_log_bin = 0", "ALTER TABLE item RENAME COLUMN name TO title");
+    String contradicting = shard.execute("INSERT INTO item VALUES (4, 'four')");
+    assertThat(shard.waitUntilStopped()).contains(contradicting, "title");
+    assertThat(shard.readRows()).containsExactly("{\"id\":3,\"name\":\"three\"}");
+
+    shard.run("cluster", "resync", "--shard", "0").requireSuccess();
+    shard.execute("INSERT INTO item VALUES (5, 'five')");
+    shard.waitUntilSaved();
+    assertThat(shard.readRows()).containsExactly("{\"id\":5,\"title\":\"five\"}");
+  }
+
+  private boolean purgeBinaryLog() {
+    try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
+      session.execute("FLUSH LOCAL BINARY LOGS");
+      session.execute("PURGE BINARY LOGS TO '" + session.queryValue("SHOW BINARY LOG STATUS") + "'");
+      return session.queryValue("SELECT @@GLOBAL.gtid_purged = @@GLOBAL.gtid_executed").equals("1");
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private String readPageStatus() {
+    Address address = ClusterDirectory.open(shard.cluster).config().routers().getFirst().httpAddress();
+    try (InputStream body = URI.create("http://" + address + "/api/status").toURL().openStream()) {
+      return new String(body.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
