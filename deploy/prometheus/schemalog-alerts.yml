@@ -177,3 +177,24 @@ groups:
         annotations:
           summary: "{{ $value }} shard(s) have pruned the position of stream reader {{ $labels.reader }}"
           description: "Rebuild its consumer with '--from snapshot'."
+
+      # These two fire only in a cluster that follows MySQL.
+      - alert: SchemalogMysqlNotFollowed
+        expr: >-
+          max by (shard) (schemalog_mysql_source_state{state=~"stopped|waiting"}) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Shard {{ $labels.shard }} does not follow MySQL"
+          description: "'schemalog status' has the cause. Remove it, or run 'schemalog cluster resync'."
+
+      - alert: SchemalogMysqlChangePending
+        expr: >-
+          max by (shard) (schemalog_mysql_pending_seconds) > 10
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "No MySQL replica of shard {{ $labels.shard }} executes its primary's changes"
+          description: "History and streams wait until one does. See 'schemalog status'."

@@ -40,7 +40,9 @@ final class MonitoringTest {
   private static final Path DEPLOY = Path.of("../deploy");
   private static final Path ALERTS = DEPLOY.resolve("prometheus/schemalog-alerts.yml");
   private static final Path DASHBOARD = DEPLOY.resolve("grafana/schemalog.json");
-  private static final Pattern METRIC_NAME = Pattern.compile("schemalog_\\w+");
+
+  /** {@code MysqlStopTest} checks the metrics that only a cluster beside MySQL has. */
+  private static final Pattern METRIC_NAME = Pattern.compile("schemalog_(?!mysql_)\\w+");
 
   private static TestCluster cluster;
   private static String targets;

@@ -125,7 +125,7 @@ final class MysqlFollowTest {
 
   private void assertRefusals(FollowedShard shard) throws Exception {
     Path script = Files.writeString(directory.resolve("change.sql"), "ALTER TABLE item ADD a INT;");
-    assertThat(shard.run("rollout", "start", script.toString()).errors())
+    assertThat(shard.run("rollout", "start", "--file", script.toString()).errors())
         .contains("rollouts are not supported on a cluster that follows MySQL");
     ClusterDirectory cluster = ClusterDirectory.open(shard.cluster);
     try (Connection connection =

@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.follow;
 
+import java.util.stream.Collectors;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.cluster.Address;
 import org.junit.jupiter.api.AfterEach;
@@ -67,7 +69,9 @@ final class MysqlStopTest {
 
       assertThat(shard.waitUntilStopped()).contains("fork", ":" + stale.getPort(), gtid);
       assertThat(shard.run("status").requireSuccess()).contains("shard 0 is stopped: fork", "cluster resync --shard 0");
-      assertThat(readPageStatus()).contains("Shard 0 has stopped following MySQL", gtid);
+      TestCluster.waitUntil("the page shows the fork", () -> fetchText(NodeName.router(0), "/api/status").matches("(?s).*Shard 0 has stopped following MySQL.*" + gtid + ".*"));
+      assertThat(NodeName.serversOf(0).stream().map(server -> fetchText(server, "/metrics")).collect(Collectors.joining()))
+          .contains("schemalog_mysql_source_state{state=\"stopped\"} 1", "schemalog_mysql_pending_seconds 0");
 
       shard.mysql.rejoin(current);
       shard.run("cluster", "resync", "--shard", "0").requireSuccess();
@@ -143,9 +147,9 @@ final class MysqlStopTest {
     }
   }
 
-  private String readPageStatus() {
-    Address address = ClusterDirectory.open(shard.cluster).config().routers().getFirst().httpAddress();
-    try (InputStream body = URI.create("http://" + address + "/api/status").toURL().openStream()) {
+  private String fetchText(NodeName node, String path) {
+    Address address = ClusterDirectory.open(shard.cluster).config().getNode(node).httpAddress();
+    try (InputStream body = URI.create("http://" + address + path).toURL().openStream()) {
       return new String(body.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -147,6 +147,7 @@ public final class TopologyMonitor implements AutoCloseable {
         String problem = problems.isEmpty() ? null : String.join("; ", problems);
         long roleDueNanos = System.nanoTime() + ROLE_INTERVAL.toNanos();
         GtidSet earlierWrites = state == null ? null : state.getOwnTransactions();
+        shard.directory().reloadConfig();
         state = ServerState.query(session);
         while (true) {
           GtidSet writes = state.getOwnTransactions();
