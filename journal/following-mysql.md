@@ -39,3 +39,6 @@ as safe as any other reconnection, so a stopped shard just retries. The reason i
 "Another writable server has transactions that the primary lacks" also describes every crashed primary that restarts with its lost tail. What
 tells them apart is that the first keeps committing. So the shard stops when a second writable server is seen to commit, and only warns otherwise.
 A new leader has not seen that, and follows the majority until the second server's next commit.
+
+The first version stopped at once, and the fault run's planned switchover tripped it: the new primary took writes 300 ms before the replicas were
+repointed. Hence 3 s of grace, during which the majority rule still holds everything back.

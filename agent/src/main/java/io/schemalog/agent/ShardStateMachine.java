@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.control.ControlService;
 import io.schemalog.agent.control.ReaderRecorder;
@@ -109,6 +110,9 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     LogRecord record = LogRecord.decode(entry.payload());
     if (!backend.prepareEntry(entry, record)) {
       return false;
+    }
+    if (record instanceof LogRecord.SchemaChanged) {
+      FaultHooks.INSTANCE.onChangeCommitted();
     }
     state.apply(entry.term(), entry.index(), entry.timestampMillis(), record);
     backend.applyEntry(entry, record);

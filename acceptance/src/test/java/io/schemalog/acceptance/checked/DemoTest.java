@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.checked;
 
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
@@ -33,11 +35,7 @@ final class DemoTest {
   @Test
   void failsWithoutQueryGuard() throws IOException {
     CommandResult result =
-        runDemo(
-            new PatchedClasses(directory)
-                .insertAtStart(
-                    "query/QueryGuard", "findRefusal", "if (version != null) return null;")
-                .compile());
+        runDemo(InjectedFaults.createClassPath(directory, InjectedFaults.MissingQueryGuard.class));
     assertThat(result.exitStatus()).isOne();
     assertThat(result.output())
         .containsPattern("(WRONG_COLUMN|WRONG_STRUCTURE|UNEXPECTED_ERROR): [1-9]");
@@ -45,24 +43,26 @@ final class DemoTest {
 
   @Test
   void failsWhenEventsAreDecodedWithCurrentDefinition() throws IOException {
-    String currentFingerprint =
-        "((io.schemalog.catalog.history.VersionLookup.Found) history.findVersion(batch.table(), Math.max(position.index(), history.schemaPosition().index()))).version().fingerprint()";
     CommandResult result =
-        runDemo(
-            new PatchedClasses(directory)
-                .replace(
-                    "stream/EntryTranslator",
-                    "(?<=TableRows.encodePrefix\\()version.fingerprint\\(\\)",
-                    currentFingerprint)
-                .compile());
+        runDemo(InjectedFaults.createClassPath(directory, InjectedFaults.CurrentDefinitions.class));
     assertThat(result.exitStatus()).isOne();
     assertThat(result.output()).containsPattern("WRONG_EVENT: [1-9]");
   }
 
+  @Test
+  @RequiresTool(ExternalTool.MYSQL_SERVER)
+  void failsOnMysqlWhenEventsAreDecodedWithCurrentDefinition() throws IOException {
+    CommandResult result =
+        runDemo(InjectedFaults.createClassPath(directory, InjectedFaults.CurrentDefinitions.class), "--mysql");
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.output()).containsPattern("shard \\d: ").doesNotContain("No violation");
+  }
+
   /** The demo's nodes inherit its class path. */
-  private CommandResult runDemo(String classPath) {
+  private CommandResult runDemo(String classPath, String... options) {
     List<String> command =
         new ArrayList<>(JavaCommand.createSchemalogCommand("demo", "--duration", "6s"));
+    command.addAll(List.of(options));
     command.set(command.indexOf("-cp") + 1, classPath);
     command.add(1, "-Djava.io.tmpdir=" + directory);
     return CommandResult.run(command);

@@ -1,12 +1,14 @@
 package io.schemalog.acceptance.checked;
 
+import io.schemalog.agent.fault.FaultHooks;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Halts a patched server at one step of a schema change. Runs inside that server. */
-public final class KillPoint {
+/** Halts a server at one step of a schema change. Runs inside that server. */
+public final class KillPoint implements FaultHooks {
   /** The last step that the change completes on the primary. */
   public enum Step {
     /** In the primary's log only: it sends its replicas nothing more. */
@@ -24,12 +26,12 @@ public final class KillPoint {
   /** Long enough for the syncs and messages of the completed steps. */
   private static final Duration HALT_DELAY = Duration.ofMillis(250);
 
-  private static volatile Step armedStep;
+  private volatile Step armedStep;
 
-  private KillPoint() {}
-
-  /** Arms the step whose trigger file exists in {@code directory}, and deletes that file. */
-  public static void onPropose(String directory) {
+  /** Arms the step whose trigger file exists first on the class path, and deletes that file. */
+  @Override
+  public void onChangeProposed() {
+    String directory = System.getProperty("java.class.path").split(File.pathSeparator, 2)[0];
     for (Step step : Step.values()) {
       if (Path.of(directory, step.name()).toFile().delete()) {
         armedStep = step;
@@ -40,22 +42,25 @@ public final class KillPoint {
     }
   }
 
-  public static boolean dropsOutgoingMessages() {
+  @Override
+  public boolean dropsOutgoingReplication() {
     return armedStep == Step.LOGGED;
   }
 
-  public static boolean dropsIncomingMessages() {
+  @Override
+  public boolean dropsIncomingReplication() {
     return armedStep == Step.REPLICATED;
   }
 
-  public static void onCommit() {
+  @Override
+  public void onChangeCommitted() {
     if (armedStep == Step.COMMITTED) {
       Runtime.getRuntime().halt(1);
     }
   }
 
-  /** Returns whether the answer must be withheld. */
-  public static boolean onAnswer() {
+  @Override
+  public boolean dropsChangeOutcome() {
     if (armedStep == Step.ANNOUNCED || armedStep == Step.ACKNOWLEDGED) {
       haltAfter(HALT_DELAY.dividedBy(10));
     }

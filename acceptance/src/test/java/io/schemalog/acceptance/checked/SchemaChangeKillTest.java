@@ -23,13 +23,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Kills the primary at each step of a schema change, under load, and checks the whole history. */
 final class SchemaChangeKillTest {
-  private static final String KILL_POINT = KillPoint.class.getName();
-
   @TempDir Path directory;
 
   @Test
   void historyHoldsWithKillAtEachStep() throws Exception {
-    try (TestCluster cluster = TestCluster.start(compileKillPoints(), 1, 2);
+    try (TestCluster cluster = TestCluster.start(InjectedFaults.createClassPath(directory, KillPoint.class), 1, 2);
         CheckedRun run = new CheckedRun(cluster.getDirectory(), Workload.MIXED, 300, 1)) {
       AtomicBoolean finished = new AtomicBoolean();
       CompletableFuture<?> reader =
@@ -64,30 +62,5 @@ final class SchemaChangeKillTest {
           .filteredOn(column -> column.startsWith("extra_"))
           .hasSize(KillPoint.Step.values().length);
     }
-  }
-
-  private String compileKillPoints() throws IOException {
-    return new PatchedClasses(directory)
-        .replace(
-            "control/PendingChange",
-            "term\\.propose\\(",
-            KILL_POINT + ".onPropose(\"" + directory + "\"); $0")
-        .replace(
-            "control/PendingChange",
-            "listeners\\.forEach\\(",
-            "if (!" + KILL_POINT + ".onAnswer()) $0")
-        .replace(
-            "ShardStateMachine",
-            "state\\.apply\\(",
-            "if (record instanceof LogRecord.SchemaChanged) " + KILL_POINT + ".onCommit(); $0")
-        .insertAtStart(
-            "replica/ReplicaHost",
-            "send",
-            "if (" + KILL_POINT + ".dropsOutgoingMessages()) return;")
-        .insertAtStart(
-            "replica/PeerConnections",
-            "onMessage",
-            "if (" + KILL_POINT + ".dropsIncomingMessages()) return;")
-        .compile();
   }
 }

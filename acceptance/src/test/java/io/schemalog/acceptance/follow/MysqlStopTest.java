@@ -77,11 +77,15 @@ final class MysqlStopTest {
       shard.run("cluster", "resync", "--shard", "0").requireSuccess();
       shard.execute("INSERT INTO item VALUES (3, 'three')");
       shard.waitUntilSaved();
-      assertThatThrownBy(() -> assertThat(live.poll(Duration.ofMinutes(1))).isEmpty())
+      assertThatThrownBy(() -> {
+        for (int count = 0; count < 60; count++) {
+          assertThat(live.poll(Duration.ofSeconds(1))).isEmpty();
+        }
+      })
           .isInstanceOf(PositionPrunedException.class);
     }
     assertThat(shard.readRows()).containsExactly("{\"id\":3,\"name\":\"three\"}");
-    assertThat(shard.run("schema", "show", "--table", "item", "--shard", "0").requireSuccess()).doesNotContain("saved");
+    assertThat(shard.run("schema", "show", "--table", "item", "--shard", "0").requireSuccess()).doesNotContain("`saved`");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.schemalog.agent.replica;
 
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
@@ -166,6 +167,9 @@ final class PeerConnections {
 
     @Override
     public void onMessage(Connection<Envelope> connection, Envelope envelope) {
+      if (FaultHooks.INSTANCE.dropsIncomingReplication()) {
+        return;
+      }
       Peer peer = peers.get(envelope.sender());
       boolean first = identifiedPeer == null;
       if (!running) {

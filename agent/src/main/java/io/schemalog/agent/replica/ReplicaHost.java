@@ -1,5 +1,6 @@
 package io.schemalog.agent.replica;
 
+import io.schemalog.agent.fault.FaultHooks;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.protocol.backup.BackupRequest;
@@ -170,7 +171,9 @@ public final class ReplicaHost {
 
     @Override
     public void send(int peer, Envelope envelope) {
-      connections.send(peer, envelope);
+      if (!FaultHooks.INSTANCE.dropsOutgoingReplication()) {
+        connections.send(peer, envelope);
+      }
     }
   }
 }

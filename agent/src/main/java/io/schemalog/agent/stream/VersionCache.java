@@ -1,5 +1,7 @@
 package io.schemalog.agent.stream;
 
+import io.schemalog.agent.fault.FaultHooks;
+import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -21,6 +23,9 @@ final class VersionCache {
 
   /** Returns the version that {@code batch} names, which is in effect at {@code position}. */
   TableVersion getVersion(RowBatch.Header batch, LogPosition position, SchemaHistory history) {
+    if (FaultHooks.INSTANCE.streamsCurrentDefinitions()) {
+      return requireNonNull(history.findCurrent(batch.table()));
+    }
     int slotIndex = batch.table().hashCode() & (SLOT_COUNT - 1);
     Slot slot = slots[slotIndex];
     if (slot != null

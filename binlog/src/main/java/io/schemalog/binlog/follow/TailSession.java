@@ -1,5 +1,6 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.catalog.history.ChangeCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -157,6 +158,10 @@ final class TailSession {
   private void appendTransaction(SourceTransaction transaction)
       throws IOException, UnfollowableException, InterruptedException {
     SchemaChange change = transaction.change();
+    // Every member would halt at such an entry.
+    if (change != null && !(context.history().get().check(change) instanceof ChangeCheck.Applicable)) {
+      throw new UnfollowableException("transaction " + transaction.gtid() + " does not apply to the history");
+    }
     guard.awaitMajority(transaction.gtid(), change == null ? null : change.ddl());
     for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
       context.appender().append(new LogRecord.Followed(record));

@@ -1,5 +1,7 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.binlog.schema.FirstDefinitions;
@@ -174,13 +176,14 @@ public final class Tailer implements AutoCloseable {
     FirstDefinitions definitions =
         FirstDefinitions.read(connector, context.shard().getDatabase(), context.history().get());
     guard.awaitMajority(executed -> executed.containsAll(definitions.state().executed()), null);
+    SchemaChange change = definitions.change();
+    boolean hasEffect = context.history().get().check(change) instanceof ChangeCheck.Applicable;
     ByteWriter state = new ByteWriter();
     definitions.state().encode(state);
     context
         .appender()
         .append(
-            new LogRecord.Attached(
-                definitions.change(), state.toByteArray(), applied.state() != null));
+            new LogRecord.Attached(hasEffect ? change : null, state.toByteArray(), applied.state() != null));
   }
 
   private void setWaitReason(String reason) {

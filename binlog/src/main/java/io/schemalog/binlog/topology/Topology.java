@@ -26,7 +26,7 @@ public record Topology(List<Observation> servers) {
    * @param state null if the server does not answer
    * @param connectionNumber changes whenever the server may have been replaced or restarted
    * @param tookWrites whether it has committed transactions of its own while another server was
-   *     followed and it acted as a primary
+   *     followed, and has acted as a primary for longer than a switchover takes
    * @param problem why it does not answer, or what must be changed on it
    */
   public record Observation(

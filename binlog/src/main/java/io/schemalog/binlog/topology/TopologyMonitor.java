@@ -28,6 +28,9 @@ public final class TopologyMonitor implements AutoCloseable {
    */
   private static final Duration EXECUTED_INTERVAL = Duration.ofMillis(20);
 
+  /** How long a new primary may take writes while the replicas still follow the former one. */
+  private static final Duration SWITCHOVER_DURATION = Duration.ofSeconds(3);
+
   private final MysqlShard shard;
   private final List<Poller> pollers = new ArrayList<>();
   private volatile Topology topology;
@@ -137,8 +140,8 @@ public final class TopologyMonitor implements AutoCloseable {
         throws SQLException, InterruptedException {
       Deadline requirementsDue = Deadline.after(Duration.ZERO);
       List<String> problems = List.of();
-      ServerState state = null;
-      boolean tookWrites = false;
+      GtidSet earlierWrites = null;
+      Deadline switchoverEnd = null;
       while (!closed && address.equals(shard.getAddress(server))) {
         if (requirementsDue.hasPassed() || !problems.isEmpty()) {
           problems = ServerRequirements.findProblems(session, shard.getDatabase());
@@ -146,16 +149,18 @@ public final class TopologyMonitor implements AutoCloseable {
         }
         String problem = problems.isEmpty() ? null : String.join("; ", problems);
         long roleDueNanos = System.nanoTime() + ROLE_INTERVAL.toNanos();
-        GtidSet earlierWrites = state == null ? null : state.getOwnTransactions();
         shard.directory().reloadConfig();
-        state = ServerState.query(session);
+        ServerState state = ServerState.query(session);
+        GtidSet writes = state.getOwnTransactions();
+        boolean hasWritten = earlierWrites != null && !earlierWrites.equals(writes);
+        earlierWrites = writes;
+        if (server == source || !(hasWritten || state.actsAsPrimary())) {
+          switchoverEnd = null;
+        } else if (hasWritten && switchoverEnd == null) {
+          switchoverEnd = Deadline.after(SWITCHOVER_DURATION);
+        }
+        boolean tookWrites = switchoverEnd != null && switchoverEnd.hasPassed();
         while (true) {
-          GtidSet writes = state.getOwnTransactions();
-          tookWrites =
-              server != source
-                  && state.actsAsPrimary()
-                  && (tookWrites || (earlierWrites != null && !earlierWrites.equals(writes)));
-          earlierWrites = writes;
           publish(server, new Observation(address, state, connectionNumber, tookWrites, problem));
           Thread.sleep(EXECUTED_INTERVAL);
           long waitNanos = roleDueNanos - System.nanoTime();

@@ -1,5 +1,6 @@
 package io.schemalog.server.control;
 
+import io.schemalog.agent.fault.FaultHooks;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -197,6 +198,7 @@ final class PendingChange {
     storage.reserve(growth);
     int addedTableCount = countAddedTables();
     changer.reserveTables(addedTableCount);
+    FaultHooks.INSTANCE.onChangeProposed();
     term.propose(
         new LogRecord.SchemaChanged(change),
         applied -> {
@@ -281,6 +283,8 @@ final class PendingChange {
   private void finish(ChangeOutcome outcome) {
     validations.forEach(Validation::close);
     heldGates.forEach(gates -> tableNames.forEach(gates::release));
-    listeners.forEach(listener -> listener.accept(outcome));
+    if (!FaultHooks.INSTANCE.dropsChangeOutcome()) {
+      listeners.forEach(listener -> listener.accept(outcome));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -20,6 +21,9 @@ final class QueryGuard {
    */
   static @Nullable QueryResponse findRefusal(
       QueryRequest.Execute request, @Nullable TableVersion version, long schemaIndex) {
+    if (FaultHooks.INSTANCE.skipsQueryGuard() && version != null) {
+      return null;
+    }
     long correlationId = request.correlationId();
     if (schemaIndex < request.minimumSchemaIndex()) {
       // The name may still belong to the table that was replaced.

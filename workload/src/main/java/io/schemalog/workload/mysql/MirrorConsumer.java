@@ -27,6 +27,7 @@ import static java.util.Objects.requireNonNull;
  */
 final class MirrorConsumer {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(4);
 
   private final Path clusterDirectory;
@@ -37,6 +38,7 @@ final class MirrorConsumer {
   private @Nullable Checkpoint checkpoint;
   private boolean isInsideTransaction;
   private boolean isInsideSnapshot;
+  private boolean hasFailed;
   private long rowCount;
 
   MirrorConsumer(Path clusterDirectory, ReaderOptions options, Consumer<String> violations) {
@@ -47,7 +49,7 @@ final class MirrorConsumer {
 
   /** Reads until {@code isDone}, and leaves a checkpoint between two transactions. */
   void readUntil(BooleanSupplier isDone) {
-    while (!isDone.getAsBoolean()) {
+    while (!hasFailed && !isDone.getAsBoolean()) {
       Deadline restart = Deadline.after(RESTART_INTERVAL);
       read(options, () -> restart.hasPassed() || isDone.getAsBoolean());
     }
@@ -71,15 +73,23 @@ final class MirrorConsumer {
   }
 
   private void read(ReaderOptions readerOptions, BooleanSupplier isDone) {
+    Deadline deadline = Deadline.after(READ_TIMEOUT);
     try (ChangeStreamReader reader =
         ChangeStreamReader.open(clusterDirectory, readerOptions.resume(checkpoint))) {
       while (!reader.isFinished()
           && (isInsideTransaction || isInsideSnapshot || !isDone.getAsBoolean())) {
+        if (deadline.hasPassed()) {
+          throw new IllegalStateException("timed out at " + reader.getCheckpoint().toJson());
+        }
         reader.poll(POLL_TIMEOUT).forEach(this::applyEvent);
       }
       checkpoint = reader.getCheckpoint();
     } catch (StreamRefusedException e) {
-      throw new IllegalStateException("a retained position was refused", e);
+      violations.accept("a retained position was refused: " + e.getMessage());
+      hasFailed = true;
+    } catch (RuntimeException e) {
+      violations.accept("the consumer failed: " + e);
+      hasFailed = true;
     } catch (InterruptedException e) {
       throw new IllegalStateException(e);
     }
@@ -91,7 +101,7 @@ final class MirrorConsumer {
       case ChangeEvent.SchemaChanged change -> {
         List<String> columns = listColumns(requireNonNull(change.tables().getFirst().after()));
         rows.values().forEach(row -> row.keySet().retainAll(columns));
-        String gtid = Gtid.findInChangeId(change.changeId());
+        String gtid = change.gtid();
         if (gtid != null) {
           transactions.add(new LoggedTransaction(gtid, true, String.join(",", columns)));
         }

@@ -31,6 +31,7 @@ public final class ReplicaSet implements AutoCloseable {
   private final Path directory;
   private final List<LocalMysql> servers = new CopyOnWriteArrayList<>();
   private volatile int primaryIndex;
+  private int startCount;
 
   /** Starts nothing. Sets that share {@code directory} share one initialization. */
   public ReplicaSet(Path directory) {
@@ -169,7 +170,8 @@ public final class ReplicaSet implements AutoCloseable {
   }
 
   private LocalMysql startServer(int port) throws IOException, InterruptedException {
-    return LocalMysql.start(getServerDirectory(port), port, "--relay-log-recovery=ON");
+    // A replica skips the events of its own server id, so a rebuilt server needs a new one.
+    return LocalMysql.start(getServerDirectory(port), port, "--relay-log-recovery=ON", "--server-id=" + ++startCount);
   }
 
   private Path getServerDirectory(int port) {
