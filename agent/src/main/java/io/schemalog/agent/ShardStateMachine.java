@@ -1,9 +1,9 @@
 package io.schemalog.agent;
 
-import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.control.ControlService;
 import io.schemalog.agent.control.ReaderRecorder;
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;

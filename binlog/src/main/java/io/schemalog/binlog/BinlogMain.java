@@ -8,8 +8,6 @@ public final class BinlogMain {
 
   /** Takes the cluster directory and the members' names. */
   public static void main(String[] arguments) throws InterruptedException {
-    // The members report the driver's errors themselves, once and with their context.
-    System.setProperty("mariadb.logging.disable", "true");
     AgentProcess.run(arguments, MysqlBackend::new);
   }
 }

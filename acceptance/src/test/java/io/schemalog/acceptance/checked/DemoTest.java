@@ -1,10 +1,10 @@
 package io.schemalog.acceptance.checked;
 
-import io.schemalog.acceptance.ExternalTool;
-import io.schemalog.acceptance.RequiresTool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.launcher.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +53,9 @@ final class DemoTest {
   @RequiresTool(ExternalTool.MYSQL_SERVER)
   void failsOnMysqlWhenEventsAreDecodedWithCurrentDefinition() throws IOException {
     CommandResult result =
-        runDemo(InjectedFaults.createClassPath(directory, InjectedFaults.CurrentDefinitions.class), "--mysql");
+        runDemo(
+            InjectedFaults.createClassPath(directory, InjectedFaults.CurrentDefinitions.class),
+            "--mysql");
     assertThat(result.exitStatus()).isOne();
     assertThat(result.output()).containsPattern("shard \\d: ").doesNotContain("No violation");
   }

@@ -2,9 +2,10 @@ package io.schemalog.acceptance.checked;
 
 import io.schemalog.agent.fault.FaultHooks;
 import java.io.File;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+
 /** Gives node processes a provider of {@link FaultHooks}. */
 final class InjectedFaults {
   private InjectedFaults() {}

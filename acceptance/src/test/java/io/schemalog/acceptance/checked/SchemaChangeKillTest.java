@@ -11,7 +11,6 @@ import io.schemalog.workload.faults.FaultInjector;
 import io.schemalog.workload.faults.SchemaDriver;
 import io.schemalog.workload.load.Workload;
 import io.schemalog.workload.result.Report;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -27,7 +26,8 @@ final class SchemaChangeKillTest {
 
   @Test
   void historyHoldsWithKillAtEachStep() throws Exception {
-    try (TestCluster cluster = TestCluster.start(InjectedFaults.createClassPath(directory, KillPoint.class), 1, 2);
+    try (TestCluster cluster =
+            TestCluster.start(InjectedFaults.createClassPath(directory, KillPoint.class), 1, 2);
         CheckedRun run = new CheckedRun(cluster.getDirectory(), Workload.MIXED, 300, 1)) {
       AtomicBoolean finished = new AtomicBoolean();
       CompletableFuture<?> reader =

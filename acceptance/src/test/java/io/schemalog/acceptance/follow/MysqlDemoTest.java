@@ -1,10 +1,12 @@
 package io.schemalog.acceptance.follow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** {@code demo --mysql}, as a user runs it. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlDemoTest {

@@ -1,36 +1,37 @@
 package io.schemalog.acceptance.follow;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Collections;
-import io.schemalog.acceptance.CommandResult;
-import java.util.concurrent.CompletableFuture;
-import io.schemalog.protocol.rpc.Deadline;
-import java.time.Duration;
-import io.schemalog.acceptance.ExternalTool;
-import io.schemalog.launcher.FileTrees;
-import io.schemalog.protocol.rpc.Futures;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.schemalog.launcher.LocalCluster;
-import io.schemalog.binlog.local.LocalMysql;
-import java.util.Map;
-import io.schemalog.workload.mysql.MysqlRun;
-import io.schemalog.binlog.source.MysqlSession;
-import io.schemalog.protocol.cluster.NodeName;
-import java.nio.file.Path;
-import io.schemalog.workload.mysql.ReplicaSet;
-import io.schemalog.acceptance.RequiresTool;
-import java.sql.SQLException;
-import io.schemalog.protocol.control.ServerRole;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.schemalog.acceptance.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.launcher.FileTrees;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.workload.mysql.MysqlRun;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Promises 1, 3 and 4 under load and faults in MySQL and in the cluster. The properties {@code
@@ -62,7 +63,8 @@ final class MysqlFaultTest {
   private MysqlRun run;
 
   @Test
-  void promisesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+  void promisesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
     int faultCount = Integer.getInteger("schemalog.faultCount", Fault.values().length);
     long seed = Long.getLong("schemalog.seed", 1);
     SplittableRandom random = new SplittableRandom(seed);
@@ -79,9 +81,16 @@ final class MysqlFaultTest {
       Futures.mapConcurrently(
           IntStream.range(0, SHARD_COUNT).boxed().toList(),
           SHARD_COUNT,
-          shard -> injectFaults(shard, plan.subList(shard * faultCount / SHARD_COUNT, (shard + 1) * faultCount / SHARD_COUNT), randoms.get(shard)));
+          shard ->
+              injectFaults(
+                  shard,
+                  plan.subList(
+                      shard * faultCount / SHARD_COUNT, (shard + 1) * faultCount / SHARD_COUNT),
+                  randoms.get(shard)));
       MysqlRun.Result result = run.finish();
-      System.out.printf("seed %d: %s, %s failovers lost transactions, %s%n", seed, faultCounts, lossCount, result.counts());
+      System.out.printf(
+          "seed %d: %s, %s failovers lost transactions, %s%n",
+          seed, faultCounts, lossCount, result.counts());
       assertThat(result.violations()).isEmpty();
       assertThat(result.counts().get("schema changes checked")).isGreaterThanOrEqualTo(faultCount);
       assertThat(lossCount).hasPositiveValue();
@@ -210,7 +219,9 @@ final class MysqlFaultTest {
           try {
             session.execute("KILL " + process.getFirst());
           } catch (SQLException e) {
-            assertThat(e.getMessage()).as("a connection that has just ended").contains("Unknown thread id");
+            assertThat(e.getMessage())
+                .as("a connection that has just ended")
+                .contains("Unknown thread id");
           }
         }
       }
@@ -218,6 +229,7 @@ final class MysqlFaultTest {
   }
 
   private static void sendSignal(String signal, LocalMysql server) {
-    CommandResult.run(List.of("sh", "-c", "kill -" + signal + " " + server.getPid())).requireSuccess();
+    CommandResult.run(List.of("sh", "-c", "kill -" + signal + " " + server.getPid()))
+        .requireSuccess();
   }
 }

@@ -1,24 +1,25 @@
 package io.schemalog.acceptance.follow;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.acceptance.CommandResult;
-import io.schemalog.protocol.cluster.Credential;
-import java.sql.DriverManager;
-import io.schemalog.acceptance.ExternalTool;
-import java.nio.file.Files;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import io.schemalog.binlog.local.LocalMysql;
-import java.nio.file.Path;
-import io.schemalog.workload.mysql.ReplicaSet;
-import io.schemalog.acceptance.RequiresTool;
-import java.sql.Statement;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An operator attaches a cluster to a MySQL shard, which is then changed and failed over. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
@@ -32,7 +33,8 @@ final class MysqlFollowTest {
 
       LocalMysql replica = shard.mysql.getReplicas().getFirst();
       replica.execute("SET GLOBAL binlog_row_metadata = MINIMAL, GLOBAL sync_binlog = 0");
-      shard.execute("REVOKE BACKUP_ADMIN ON *.* FROM schemalog", "REVOKE SELECT ON shop.* FROM schemalog");
+      shard.execute(
+          "REVOKE BACKUP_ADMIN ON *.* FROM schemalog", "REVOKE SELECT ON shop.* FROM schemalog");
       CommandResult result = shard.runClusterUp(ReplicaSet.PASSWORD);
       assertThat(result.exitStatus()).isOne();
       assertThat(result.errors())
@@ -83,11 +85,14 @@ final class MysqlFollowTest {
       JsonNode status = shard.runForJson("status", "--json").getFirst();
       assertThat(status.at("/mysql/0/servers").findValuesAsText("role"))
           .containsExactlyInAnyOrder("primary", "replica", "replica");
-      shard.run("prune", "--through", status.findValuesAsText("schema_position").getFirst()).requireSuccess();
+      shard
+          .run("prune", "--through", status.findValuesAsText("schema_position").getFirst())
+          .requireSuccess();
       List<JsonNode> history = shard.runForJson("history", "--shard", "0", "--json");
       assertThat(history).hasSize(3);
       assertThat(history.get(1).get("gtid").asText()).isEqualTo(alterGtid);
-      assertThat(shard.run("schema", "show", "--table", "item", "--shard", "0").requireSuccess()).contains("`price` int");
+      assertThat(shard.run("schema", "show", "--table", "item", "--shard", "0").requireSuccess())
+          .contains("`price` int");
       assertRefusals(shard);
     }
   }
@@ -100,10 +105,12 @@ final class MysqlFollowTest {
         ReplicaSet.setDelay(replica, 3_600);
       }
       String gtid = shard.execute("ALTER TABLE item ADD delayed_column INT");
-      shard.waitForStatus(status -> status.pendingMillis() >= 1_000 && status.pendingGtids().equals(gtid));
+      shard.waitForStatus(
+          status -> status.pendingMillis() >= 1_000 && status.pendingGtids().equals(gtid));
       assertThat(shard.run("status").requireSuccess())
           .contains("for a MySQL replica to execute ALTER TABLE item ADD delayed_column INT");
-      assertThat(shard.run("history", "--shard", "0").requireSuccess()).doesNotContain("delayed_column");
+      assertThat(shard.run("history", "--shard", "0").requireSuccess())
+          .doesNotContain("delayed_column");
 
       ReplicaSet.setDelay(shard.mysql.getReplicas().getFirst(), 0);
       shard.waitUntilSaved();
@@ -119,7 +126,8 @@ final class MysqlFollowTest {
       assertThat(shard.run("history", "--shard", "0").requireSuccess())
           .contains("delayed_column", gtid)
           .doesNotContain("lost");
-      assertThat(shard.readRows()).containsExactly("{\"id\":2,\"name\":\"kept\",\"delayed_column\":2}");
+      assertThat(shard.readRows())
+          .containsExactly("{\"id\":2,\"name\":\"kept\",\"delayed_column\":2}");
     }
   }
 
@@ -130,7 +138,9 @@ final class MysqlFollowTest {
     ClusterDirectory cluster = ClusterDirectory.open(shard.cluster);
     try (Connection connection =
             DriverManager.getConnection(
-                "jdbc:mariadb://" + cluster.config().routers().getFirst().address() + "/orders?allowPublicKeyRetrieval=true",
+                "jdbc:mariadb://"
+                    + cluster.config().routers().getFirst().address()
+                    + "/orders?allowPublicKeyRetrieval=true",
                 ClusterDirectory.APPLICATION_USER,
                 cluster.getSecret(Credential.APPLICATION));
         Statement statement = connection.createStatement()) {

@@ -1,33 +1,35 @@
 package io.schemalog.acceptance.follow;
 
-import java.util.stream.Collectors;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.rpc.Deadline;
-import io.schemalog.protocol.cluster.Address;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import io.schemalog.stream.ChangeStreamReader;
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import java.time.Duration;
-import io.schemalog.acceptance.ExternalTool;
-import java.io.IOException;
-import java.io.InputStream;
-import io.schemalog.binlog.local.LocalMysql;
-import io.schemalog.binlog.source.MysqlSession;
-import java.nio.file.Path;
-import io.schemalog.stream.PositionPrunedException;
-import io.schemalog.stream.ReaderOptions;
-import io.schemalog.acceptance.RequiresTool;
-import java.sql.SQLException;
-import io.schemalog.stream.StartPoint;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.schemalog.acceptance.TestCluster;
-import java.net.URI;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.PositionPrunedException;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Whatever the log cannot follow stops the shard with its cause, before any wrong event. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlStopTest {
@@ -57,9 +59,12 @@ final class MysqlStopTest {
     assertThat(shard.run("cluster", "resync", "--shard", "0").errors()).contains("is not stopped");
 
     try (ChangeStreamReader live =
-        ChangeStreamReader.open(shard.cluster, new ReaderOptions("live").from(new StartPoint.Earliest()))) {
+        ChangeStreamReader.open(
+            shard.cluster, new ReaderOptions("live").from(new StartPoint.Earliest()))) {
       Deadline deadline = Deadline.after(Duration.ofMinutes(1));
-      for (int eventCount = 0; eventCount < 3; eventCount += live.poll(Duration.ofSeconds(1)).size()) {
+      for (int eventCount = 0;
+          eventCount < 3;
+          eventCount += live.poll(Duration.ofSeconds(1)).size()) {
         assertThat(deadline.hasPassed()).isFalse();
       }
       shard.mysql.getPrimary().kill();
@@ -68,24 +73,36 @@ final class MysqlStopTest {
       shard.execute("INSERT INTO item VALUES (2, 'forked')");
 
       assertThat(shard.waitUntilStopped()).contains("fork", ":" + stale.getPort(), gtid);
-      assertThat(shard.run("status").requireSuccess()).contains("shard 0 is stopped: fork", "cluster resync --shard 0");
-      TestCluster.waitUntil("the page shows the fork", () -> fetchText(NodeName.router(0), "/api/status").matches("(?s).*Shard 0 has stopped following MySQL.*" + gtid + ".*"));
-      assertThat(NodeName.serversOf(0).stream().map(server -> fetchText(server, "/metrics")).collect(Collectors.joining()))
-          .contains("schemalog_mysql_source_state{state=\"stopped\"} 1", "schemalog_mysql_pending_seconds 0");
+      assertThat(shard.run("status").requireSuccess())
+          .contains("shard 0 is stopped: fork", "cluster resync --shard 0");
+      TestCluster.waitUntil(
+          "the page shows the fork",
+          () ->
+              fetchText(NodeName.router(0), "/api/status")
+                  .matches("(?s).*Shard 0 has stopped following MySQL.*" + gtid + ".*"));
+      assertThat(
+              NodeName.serversOf(0).stream()
+                  .map(server -> fetchText(server, "/metrics"))
+                  .collect(Collectors.joining()))
+          .contains(
+              "schemalog_mysql_source_state{state=\"stopped\"} 1",
+              "schemalog_mysql_pending_seconds 0");
 
       shard.mysql.rejoin(current);
       shard.run("cluster", "resync", "--shard", "0").requireSuccess();
       shard.execute("INSERT INTO item VALUES (3, 'three')");
       shard.waitUntilSaved();
-      assertThatThrownBy(() -> {
-        for (int count = 0; count < 60; count++) {
-          assertThat(live.poll(Duration.ofSeconds(1))).isEmpty();
-        }
-      })
+      assertThatThrownBy(
+              () -> {
+                for (int count = 0; count < 60; count++) {
+                  assertThat(live.poll(Duration.ofSeconds(1))).isEmpty();
+                }
+              })
           .isInstanceOf(PositionPrunedException.class);
     }
     assertThat(shard.readRows()).containsExactly("{\"id\":3,\"name\":\"three\"}");
-    assertThat(shard.run("schema", "show", "--table", "item", "--shard", "0").requireSuccess()).doesNotContain("`saved`");
+    assertThat(shard.run("schema", "show", "--table", "item", "--shard", "0").requireSuccess())
+        .doesNotContain("`saved`");
   }
 
   @Test
@@ -144,7 +161,8 @@ final class MysqlStopTest {
   private boolean purgeBinaryLog() {
     try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
       session.execute("FLUSH LOCAL BINARY LOGS");
-      session.execute("PURGE BINARY LOGS TO '" + session.queryValue("SHOW BINARY LOG STATUS") + "'");
+      session.execute(
+          "PURGE BINARY LOGS TO '" + session.queryValue("SHOW BINARY LOG STATUS") + "'");
       return session.queryValue("SELECT @@GLOBAL.gtid_purged = @@GLOBAL.gtid_executed").equals("1");
     } catch (SQLException e) {
       throw new AssertionError(e);

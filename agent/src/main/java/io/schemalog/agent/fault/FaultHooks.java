@@ -7,7 +7,8 @@ import java.util.ServiceLoader;
  * class path. The product has none, so each call is a constant.
  */
 public interface FaultHooks {
-  FaultHooks INSTANCE = ServiceLoader.load(FaultHooks.class).findFirst().orElse(new FaultHooks() {});
+  FaultHooks INSTANCE =
+      ServiceLoader.load(FaultHooks.class).findFirst().orElse(new FaultHooks() {});
 
   /** Returns whether a query runs whatever structure it was planned against. */
   default boolean skipsQueryGuard() {

@@ -1,8 +1,8 @@
 package io.schemalog.agent.replica;
 
-import io.schemalog.agent.fault.FaultHooks;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.protocol.backup.BackupRequest;
 import io.schemalog.protocol.backup.BackupResponse;
 import io.schemalog.protocol.cluster.ClusterConfig;

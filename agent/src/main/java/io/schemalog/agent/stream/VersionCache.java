@@ -1,7 +1,8 @@
 package io.schemalog.agent.stream;
 
-import io.schemalog.agent.fault.FaultHooks;
 import static java.util.Objects.requireNonNull;
+
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;

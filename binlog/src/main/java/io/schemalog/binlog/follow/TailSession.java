@@ -1,6 +1,5 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.catalog.history.ChangeCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -13,6 +12,7 @@ import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.translate.BinlogTranslator;
 import io.schemalog.binlog.translate.SourceTransaction;
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.cluster.Address;
@@ -159,8 +159,10 @@ final class TailSession {
       throws IOException, UnfollowableException, InterruptedException {
     SchemaChange change = transaction.change();
     // Every member would halt at such an entry.
-    if (change != null && !(context.history().get().check(change) instanceof ChangeCheck.Applicable)) {
-      throw new UnfollowableException("transaction " + transaction.gtid() + " does not apply to the history");
+    if (change != null
+        && !(context.history().get().check(change) instanceof ChangeCheck.Applicable)) {
+      throw new UnfollowableException(
+          "transaction " + transaction.gtid() + " does not apply to the history");
     }
     guard.awaitMajority(transaction.gtid(), change == null ? null : change.ddl());
     for (SourceRecord record; (record = transaction.readRecord()) != null; ) {

@@ -1,7 +1,5 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.catalog.history.ChangeCheck;
-import io.schemalog.catalog.SchemaChange;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.binlog.schema.FirstDefinitions;
@@ -12,6 +10,8 @@ import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.Address;
@@ -183,7 +183,8 @@ public final class Tailer implements AutoCloseable {
     context
         .appender()
         .append(
-            new LogRecord.Attached(hasEffect ? change : null, state.toByteArray(), applied.state() != null));
+            new LogRecord.Attached(
+                hasEffect ? change : null, state.toByteArray(), applied.state() != null));
   }
 
   private void setWaitReason(String reason) {

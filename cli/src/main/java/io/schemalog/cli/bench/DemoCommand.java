@@ -1,25 +1,25 @@
 package io.schemalog.cli.bench;
 
 import io.schemalog.cli.CommandException;
-import java.io.File;
-import io.schemalog.launcher.FileTrees;
-import java.nio.file.Files;
-import io.schemalog.workload.mysql.MysqlDemo;
-import io.schemalog.workload.mysql.MysqlRun;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import java.util.stream.Stream;
 import io.schemalog.cli.ExitStatus;
+import io.schemalog.launcher.FileTrees;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.Demo;
 import io.schemalog.workload.faults.TemporaryCluster;
+import io.schemalog.workload.mysql.MysqlDemo;
+import io.schemalog.workload.mysql.MysqlRun;
 import io.schemalog.workload.result.Report;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

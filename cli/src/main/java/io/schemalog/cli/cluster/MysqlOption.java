@@ -74,7 +74,6 @@ final class MysqlOption {
   }
 
   private static void checkServers(MysqlFile.Content mysql, boolean requiresAllServers) {
-    System.setProperty("mariadb.logging.disable", "true");
     List<String> errors = new ArrayList<>();
     Map<String, Address> addressesByUuid = new HashMap<>();
     for (Check check :

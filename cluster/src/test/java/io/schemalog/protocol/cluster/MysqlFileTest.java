@@ -1,13 +1,15 @@
 package io.schemalog.protocol.cluster;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 final class MysqlFileTest {
   private static final String VALID =
       """
@@ -28,7 +30,8 @@ final class MysqlFileTest {
     String text =
         "version: 1\ncluster_id: a\nnodes: {router0: 'a:1', shard0-a: 'b:1', shard0-b: 'c:1', shard0-c: 'd:1'}\n"
             + MysqlFile.formatSection(content.sources());
-    assertThat(ClusterFile.parse("cluster.yaml", text.getBytes(UTF_8)).findMysql()).isEqualTo(content.sources());
+    assertThat(ClusterFile.parse("cluster.yaml", text.getBytes(UTF_8)).findMysql())
+        .isEqualTo(content.sources());
   }
 
   @Test

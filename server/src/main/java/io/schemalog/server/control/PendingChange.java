@@ -1,8 +1,8 @@
 package io.schemalog.server.control;
 
-import io.schemalog.agent.fault.FaultHooks;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.primary.TableGates;

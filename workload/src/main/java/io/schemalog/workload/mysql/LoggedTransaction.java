@@ -1,10 +1,11 @@
 package io.schemalog.workload.mysql;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A transaction on the table of a {@link ShardWriter}.
  *
@@ -18,7 +19,8 @@ public record LoggedTransaction(String gtid, boolean isDdl, String columns) {
     String columns = "";
     try (MysqlSession session = new MysqlSession(server)) {
       for (List<String> file : session.queryRows("SHOW BINARY LOGS")) {
-        for (List<String> event : session.queryRows("SHOW BINLOG EVENTS IN '" + file.getFirst() + "'")) {
+        for (List<String> event :
+            session.queryRows("SHOW BINLOG EVENTS IN '" + file.getFirst() + "'")) {
           String type = event.get(2);
           String text = event.get(5);
           if (type.equals("Gtid")) {

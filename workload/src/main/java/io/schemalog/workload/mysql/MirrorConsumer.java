@@ -1,26 +1,27 @@
 package io.schemalog.workload.mysql;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
-import io.schemalog.catalog.Column;
-import java.util.function.Consumer;
-import io.schemalog.protocol.rpc.Deadline;
-import java.time.Duration;
-import io.schemalog.protocol.change.Gtid;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.Row;
 import io.schemalog.stream.StreamRefusedException;
-import io.schemalog.catalog.TableDefinition;
-import static java.util.Objects.requireNonNull;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Mirrors one shard's table from the stream, and records the transactions that it sees. It restarts
  * from its checkpoint every few seconds. Used by one thread at a time.
@@ -121,7 +122,8 @@ final class MirrorConsumer {
     Map<String, String> mirrored =
         change.after() == null ? rows.remove(key) : rows.put(key, readValues(change.after()));
     if (!Objects.equals(mirrored, change.before() == null ? null : readValues(change.before()))) {
-      violations.accept("the row before the event at " + change.position() + " is not the mirror's");
+      violations.accept(
+          "the row before the event at " + change.position() + " is not the mirror's");
     }
     if (!isInsideSnapshot) {
       if (!isInsideTransaction) {

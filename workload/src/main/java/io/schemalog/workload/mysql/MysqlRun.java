@@ -1,49 +1,51 @@
 package io.schemalog.workload.mysql;
 
-import io.schemalog.protocol.cluster.NodeName;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.launcher.ClusterInitializer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import io.schemalog.protocol.admin.ControlClient;
-import io.schemalog.protocol.control.ControlRequest;
-import io.schemalog.protocol.control.ControlResponse;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.rpc.Deadline;
-import java.time.Duration;
-import io.schemalog.launcher.FreePorts;
-import java.util.concurrent.Future;
-import io.schemalog.protocol.rpc.Futures;
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.binlog.source.GtidSet;
-import io.schemalog.protocol.control.HistoryItem;
-import io.schemalog.protocol.admin.HistoryPages;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.schemalog.launcher.LocalCluster;
-import java.util.Map;
 import io.schemalog.client.MysqlEndpoint;
+import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.HistoryPages;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.MysqlSources;
-import io.schemalog.protocol.transport.NettyEventLoop;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import java.util.Queue;
-import io.schemalog.stream.ReaderOptions;
-import java.sql.SQLException;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
-import io.schemalog.workload.load.ShardViewSample;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.protocol.control.SourceStatus;
-import java.util.SplittableRandom;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
-import java.util.concurrent.TimeUnit;
+import io.schemalog.workload.load.ShardViewSample;
 import io.schemalog.workload.load.ViewPoller;
-import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Temporary MySQL shards under load, and a cluster that follows them. It records what consumers and
  * routers see, and at the end compares that with MySQL. Its processes end with it or with the JVM.
@@ -56,7 +58,8 @@ public final class MysqlRun implements AutoCloseable {
   /** {@code counts} says what was checked. */
   public record Result(Map<String, Long> counts, List<String> violations) {}
 
-  private record Reader(int shard, boolean isFromSnapshot, MirrorConsumer consumer, Future<?> task) {}
+  private record Reader(
+      int shard, boolean isFromSnapshot, MirrorConsumer consumer, Future<?> task) {}
 
   private final Path directory;
   private final Thread shutdownHook = new Thread(this::killProcesses);
@@ -89,7 +92,9 @@ public final class MysqlRun implements AutoCloseable {
     }
     MysqlSources sources =
         new MysqlSources(
-            ClusterDirectory.DATABASE, ReplicaSet.USER, shards.stream().map(ReplicaSet::getAddresses).toList());
+            ClusterDirectory.DATABASE,
+            ReplicaSet.USER,
+            shards.stream().map(ReplicaSet::getAddresses).toList());
     ClusterDirectory cluster =
         ClusterInitializer.create(
             directory.resolve("cluster"),
@@ -107,7 +112,12 @@ public final class MysqlRun implements AutoCloseable {
     }
     for (int router = 0; router < ROUTER_COUNT; router++) {
       pollers.add(
-          new ViewPoller(loop.getThread(), MysqlEndpoint.ofRouter(cluster, NodeName.router(router)), router, POLL_INTERVAL, views::add));
+          new ViewPoller(
+              loop.getThread(),
+              MysqlEndpoint.ofRouter(cluster, NodeName.router(router)),
+              router,
+              POLL_INTERVAL,
+              views::add));
     }
   }
 
@@ -156,7 +166,10 @@ public final class MysqlRun implements AutoCloseable {
     Deadline deadline = Deadline.after(TIMEOUT);
     while (true) {
       SourceStatus status =
-          getControl().callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class).status();
+          getControl()
+              .callPrimary(
+                  shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+              .status();
       if (condition.test(status)) {
         return status;
       } else if (deadline.hasPassed()) {

@@ -171,7 +171,8 @@ public final class ReplicaSet implements AutoCloseable {
 
   private LocalMysql startServer(int port) throws IOException, InterruptedException {
     // A replica skips the events of its own server id, so a rebuilt server needs a new one.
-    return LocalMysql.start(getServerDirectory(port), port, "--relay-log-recovery=ON", "--server-id=" + ++startCount);
+    return LocalMysql.start(
+        getServerDirectory(port), port, "--relay-log-recovery=ON", "--server-id=" + ++startCount);
   }
 
   private Path getServerDirectory(int port) {

@@ -1,14 +1,15 @@
 package io.schemalog.workload.mysql;
 
-import java.util.function.Consumer;
+import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.workload.load.ShardViewSample;
 import java.time.Duration;
 import java.util.HashMap;
-import io.schemalog.protocol.control.HistoryItem;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.schemalog.workload.load.ShardViewSample;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+
 /**
  * What one shard's final primary logged, and what the cluster said of it.
  *

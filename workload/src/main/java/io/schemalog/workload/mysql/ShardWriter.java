@@ -1,17 +1,17 @@
 package io.schemalog.workload.mysql;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.cluster.ClusterDirectory;
-import java.util.stream.Collectors;
-import java.time.Duration;
 import io.schemalog.protocol.rpc.Futures;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.schemalog.binlog.source.MysqlSession;
-import java.sql.SQLException;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /**
  * An application and its migrations on one MySQL shard. Every value starts with its column's name,
@@ -41,7 +41,12 @@ final class ShardWriter implements AutoCloseable {
     this.mysql = mysql;
     mysql
         .getPrimary()
-        .execute("CREATE TABLE " + TABLE + " (id BIGINT PRIMARY KEY, note TEXT)" + COLUMNS_MARKER + "id,note");
+        .execute(
+            "CREATE TABLE "
+                + TABLE
+                + " (id BIGINT PRIMARY KEY, note TEXT)"
+                + COLUMNS_MARKER
+                + "id,note");
   }
 
   void start(SplittableRandom random) {
@@ -72,7 +77,8 @@ final class ShardWriter implements AutoCloseable {
         clause += " VARCHAR(40)" + (index == 0 ? " FIRST" : " AFTER " + next.get(index - 1));
         next.add(index, name);
       }
-      session.execute("ALTER TABLE " + TABLE + " " + clause + COLUMNS_MARKER + String.join(",", next));
+      session.execute(
+          "ALTER TABLE " + TABLE + " " + clause + COLUMNS_MARKER + String.join(",", next));
       columns = next;
     }
   }
@@ -120,7 +126,8 @@ final class ShardWriter implements AutoCloseable {
   private void writeTransaction(MysqlSession session, SplittableRandom random) throws SQLException {
     long number = sequence.incrementAndGet();
     if (number % LARGE_TRANSACTION_INTERVAL == 0) {
-      session.execute("UPDATE " + TABLE + " SET note = CONCAT('note:" + number + "', REPEAT('x', 4000))");
+      session.execute(
+          "UPDATE " + TABLE + " SET note = CONCAT('note:" + number + "', REPEAT('x', 4000))");
       return;
     }
     session.execute("BEGIN");
@@ -131,10 +138,16 @@ final class ShardWriter implements AutoCloseable {
       } else {
         String assignments =
             columns.stream()
-                .map(name -> name + " = " + (name.equals("id") ? key : "'" + name + ":" + number + "'"))
+                .map(name ->
+                    name + " = " + (name.equals("id") ? key : "'" + name + ":" + number + "'"))
                 .collect(Collectors.joining(", "));
         session.execute(
-            "INSERT INTO " + TABLE + " SET " + assignments + " ON DUPLICATE KEY UPDATE " + assignments);
+            "INSERT INTO "
+                + TABLE
+                + " SET "
+                + assignments
+                + " ON DUPLICATE KEY UPDATE "
+                + assignments);
       }
     }
     session.execute(random.nextInt(20) == 0 ? "ROLLBACK" : "COMMIT");

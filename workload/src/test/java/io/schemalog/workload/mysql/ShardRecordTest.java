@@ -1,26 +1,30 @@
 package io.schemalog.workload.mysql;
 
-import java.util.ArrayList;
-import io.schemalog.protocol.control.ChangeOrigin;
-import java.time.Duration;
-import io.schemalog.protocol.control.HistoryItem;
-import java.util.List;
-import io.schemalog.catalog.LogPosition;
-import io.schemalog.workload.load.ShardViewSample;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.control.ChangeOrigin;
+import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.workload.load.ShardViewSample;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Each check of a run beside MySQL passes a correct record, and reports a wrong one. */
 final class ShardRecordTest {
   private static final LoggedTransaction INSERT = new LoggedTransaction("a:1", false, "id");
   private static final LoggedTransaction ALTER = new LoggedTransaction("a:2", true, "c1,id");
   private static final List<LoggedTransaction> LOGGED = List.of(INSERT, ALTER);
-  private static final List<HistoryItem> HISTORY = List.of(createItem(2, null), createItem(9, "a:2"));
+  private static final List<HistoryItem> HISTORY =
+      List.of(createItem(2, null), createItem(9, "a:2"));
 
   private final List<String> violations = new ArrayList<>();
 
   @Test
   void correctRecordHasNoViolation() {
-    ShardRecord record = new ShardRecord(LOGGED, HISTORY, List.of(createView(2, 5), createView(9, 60)), 0);
+    ShardRecord record =
+        new ShardRecord(LOGGED, HISTORY, List.of(createView(2, 5), createView(9, 60)), 0);
     record.checkHistory(violations::add);
     record.checkViews(violations::add);
     record.checkStream(LOGGED, false, violations::add);
@@ -33,7 +37,9 @@ final class ShardRecordTest {
     new ShardRecord(List.of(INSERT), HISTORY, List.of(), 0).checkHistory(violations::add);
     new ShardRecord(LOGGED, HISTORY.subList(0, 1), List.of(), 0).checkHistory(violations::add);
     assertThat(violations)
-        .containsExactly("the history has a:2 where MySQL has nothing", "the history has nothing where MySQL has a:2");
+        .containsExactly(
+            "the history has a:2 where MySQL has nothing",
+            "the history has nothing where MySQL has a:2");
   }
 
   @Test
@@ -41,7 +47,8 @@ final class ShardRecordTest {
     ShardRecord record = new ShardRecord(LOGGED, HISTORY, List.of(), 0);
     record.checkStream(List.of(ALTER), false, violations::add);
     record.checkStream(List.of(INSERT, INSERT, ALTER), false, violations::add);
-    record.checkStream(List.of(new LoggedTransaction("a:1", false, "c1,id"), ALTER), false, violations::add);
+    record.checkStream(
+        List.of(new LoggedTransaction("a:1", false, "c1,id"), ALTER), false, violations::add);
     assertThat(violations).hasSize(3);
   }
 
@@ -57,7 +64,8 @@ final class ShardRecordTest {
   }
 
   private static HistoryItem createItem(long index, String gtid) {
-    return new HistoryItem(new LogPosition(0, 1, index), 0, "item", null, "", new ChangeOrigin(null, gtid));
+    return new HistoryItem(
+        new LogPosition(0, 1, index), 0, "item", null, "", new ChangeOrigin(null, gtid));
   }
 
   private static ShardViewSample createView(long index, int second) {
