@@ -72,13 +72,16 @@ public final class DriftMonitor {
   }
 
   private void compareContinuously() {
+    int loadedShardCount = 0;
     List<?> comparedInputs = List.of();
     Map<String, NavigableMap<Integer, Catalog>> drifted = Map.of();
     while (true) {
       Futures.sleep(INTERVAL);
       NavigableMap<Integer, Catalog> catalogs = listCatalogs();
       Map<Rollout, List<String>> rollouts = unfinishedRollouts.get();
-      if (catalogs.isEmpty()) {
+      // Drift on a shard whose first view has just arrived did not begin now.
+      if (catalogs.isEmpty() || catalogs.size() != loadedShardCount) {
+        loadedShardCount = catalogs.size();
         continue;
       }
       if (!comparedInputs.equals(List.of(catalogs, rollouts))) {
