@@ -30,6 +30,7 @@
     <module>launcher</module>
     <module>workload</module>
     <module>examples</module>
+    <module>kafka</module>
     <module>cli</module>
     <module>acceptance</module>
   </modules>
@@ -179,6 +180,16 @@
         <groupId>io.schemalog</groupId>
         <artifactId>schemalog-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>connect-api</artifactId>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

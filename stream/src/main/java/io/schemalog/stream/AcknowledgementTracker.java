@@ -1,6 +1,5 @@
 package io.schemalog.stream;
 
-import io.schemalog.protocol.stream.LogMark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,12 +48,11 @@ public final class AcknowledgementTracker {
       if (event instanceof ChangeEvent.RowChanged row && row.gtid() != null) {
         shardsInTransaction.set(batch.shard(), !row.lastInTransaction());
       }
-      if (event instanceof ChangeEvent.RowChanged row && row.lastInTransaction()) {
-        addMark(row, row.timestampMillis(), List.of(), null);
-      } else if (event instanceof ChangeEvent.SchemaChanged change && !change.isSnapshot()) {
-        List<String> changeIds =
-            change.rolloutId() == null ? List.of() : List.of(change.changeId());
-        addMark(change, change.timestampMillis(), changeIds, ConsumedState.findSignal(change));
+      StartPoint next = StartPoint.findAfter(event);
+      if (next != null && event instanceof ChangeEvent.SchemaChanged change && change.rolloutId() != null) {
+        marks.add(new Mark(addedCount, batch.shard(), next, List.of(change.changeId()), ConsumedState.findSignal(change)));
+      } else if (next != null) {
+        marks.add(new Mark(addedCount, batch.shard(), next, List.of(), null));
       }
     }
     if (!shardsInTransaction.get(batch.shard())) {
@@ -90,14 +88,6 @@ public final class AcknowledgementTracker {
 
   public synchronized Checkpoint getCheckpoint() {
     return acknowledged.toCheckpoint();
-  }
-
-  private void addMark(
-      ChangeEvent event, long timestampMillis, List<String> changeIds, @Nullable String rolloutId) {
-    StartPoint next =
-        new StartPoint.After(
-            event.position(), LogMark.computePartialChecksum(timestampMillis), null);
-    marks.add(new Mark(addedCount, event.position().shard(), next, changeIds, rolloutId));
   }
 
   /** Of the older half, keeps each shard's last mark and those that pass a change. */

@@ -21,6 +21,17 @@ public sealed interface StartPoint {
     return MonotonicClock.createStart();
   }
 
+  /** Returns where a shard continues after {@code event}, if that ends a transaction or statement. */
+  static @Nullable After findAfter(ChangeEvent event) {
+    return switch (event) {
+      case ChangeEvent.RowChanged row when row.lastInTransaction() ->
+          new After(row.position(), LogMark.computePartialChecksum(row.timestampMillis()), null);
+      case ChangeEvent.SchemaChanged change when !change.isSnapshot() ->
+          new After(change.position(), LogMark.computePartialChecksum(change.timestampMillis()), null);
+      default -> null;
+    };
+  }
+
   /** See {@link #EARLIEST}. */
   record Earliest() implements StartPoint {}
 
@@ -48,7 +59,7 @@ public sealed interface StartPoint {
   /**
    * The changes after {@code position}.
    *
-   * @param checksum of the entry at {@code position}, which a server verifies; 0 if unknown
+   * @param checksum of the entry at {@code position}, which is verified on resuming; 0 if unknown
    * @param notBefore if not null, changes logged before this time are skipped
    */
   record After(LogPosition position, long checksum, @Nullable Instant notBefore)

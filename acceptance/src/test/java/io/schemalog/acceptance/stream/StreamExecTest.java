@@ -88,7 +88,7 @@ class StreamExecTest {
     Map.of(
             "cat", "must hold only the number",
             "echo 16; cat > /dev/null", "must count the lines of this run",
-            "cat > /dev/null", "has not confirmed 15 ",
+            "cat > /dev/null; true", "has not confirmed 15 ",
             "no-such-consumer", "status 127")
         .forEach((command, message) -> {
           CommandResult result = CommandResult.run(createFeedCommand("--exec=" + command));

@@ -42,7 +42,7 @@ public final class StandardOutputSink implements EventSink {
     this.checkpointFile = checkpointFile;
     if (checkpointFile != null && isRegularFile && Files.isReadable(PATH)) {
       prepareFile();
-    } else if (checkpointFile == null && isPipe()) {
+    } else if (checkpointFile == null && Files.exists(PATH) && isPipe()) {
       PipeCapacity.enlargeLater(ProcessHandle.current(), 1);
     }
   }
