@@ -7,7 +7,6 @@ import io.schemalog.cli.stream.CommandSink;
 import io.schemalog.cli.stream.EventSink;
 import io.schemalog.cli.stream.StandardOutputSink;
 import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.stream.ChangeEvent;
@@ -153,8 +152,7 @@ final class StreamCommand implements Callable<Integer> {
     Checkpoint start = reader.getCheckpoint();
     String shardsDescription = describeShards(start);
     CheckpointFile file = checkpointFile == null ? null : new CheckpointFile(checkpointFile, start);
-    MysqlSources mysql = ClusterDirectory.open(cluster.getPath()).config().findMysql();
-    String database = mysql == null ? ClusterDirectory.DATABASE : mysql.database();
+    String database = ClusterDirectory.open(cluster.getPath()).config().getDatabase();
     EventSink sink =
         command != null && file != null
             ? new CommandSink(command, file, start, database)

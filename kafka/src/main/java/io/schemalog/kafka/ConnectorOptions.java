@@ -16,12 +16,14 @@ record ConnectorOptions(
     String topicPrefix,
     List<String> tables,
     boolean startsWithSnapshot,
-    boolean newNames) {
+    boolean newNames,
+    List<String> unloggedTables) {
   private static final String CLUSTER_DIRECTORY = "cluster.directory";
   private static final String TOPIC_PREFIX = "topic.prefix";
   private static final String TABLES = "tables";
   private static final String FROM = "from";
   private static final String NEW_NAMES = "new.names";
+  private static final String ACCEPT_UNLOGGED = "accept.unlogged";
   private static final String SNAPSHOT = "snapshot";
 
   /** A worker runs many tasks, and holds each one's records until Kafka has them. */
@@ -37,7 +39,9 @@ record ConnectorOptions(
         .define(FROM, ConfigDef.Type.STRING, SNAPSHOT, ConfigDef.ValidString.in(SNAPSHOT, "earliest"), Importance.MEDIUM,
             "Where a shard without an offset starts.")
         .define(NEW_NAMES, ConfigDef.Type.BOOLEAN, false, Importance.LOW,
-            "Whether a column renamed with --keep-old-names has its new name before rollout complete.");
+            "Whether a column renamed with --keep-old-names has its new name before rollout complete.")
+        .define(ACCEPT_UNLOGGED, ConfigDef.Type.LIST, "", Importance.LOW,
+            "The MySQL tables to read although cascades or DDL change their rows without events.");
   }
 
   static ConnectorOptions parse(Map<String, String> properties) {
@@ -47,10 +51,10 @@ record ConnectorOptions(
         config.getString(TOPIC_PREFIX),
         config.getList(TABLES),
         config.getString(FROM).equals(SNAPSHOT),
-        config.getBoolean(NEW_NAMES));
+        config.getBoolean(NEW_NAMES), config.getList(ACCEPT_UNLOGGED));
   }
 
   ReaderOptions createReaderOptions() {
-    return new ReaderOptions("kafka-" + topicPrefix).tables(tables).newNames(newNames).bufferBytes(BUFFER_BYTES);
+    return new ReaderOptions("kafka-" + topicPrefix).tables(tables).newNames(newNames).acceptUnloggedChanges(unloggedTables).bufferBytes(BUFFER_BYTES);
   }
 }

@@ -7,7 +7,6 @@ import static org.apache.kafka.connect.data.Schema.OPTIONAL_STRING_SCHEMA;
 import static org.apache.kafka.connect.data.Schema.STRING_SCHEMA;
 
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeEvent.ChangedTable;
 import io.schemalog.stream.ChangeEvent.RowChanged;
@@ -35,6 +34,7 @@ final class RecordFactory {
           .field("table", STRING_SCHEMA)
           .field("shard", INT32_SCHEMA)
           .field("position", STRING_SCHEMA)
+          .field("gtid", OPTIONAL_STRING_SCHEMA)
           .field("row", OPTIONAL_INT64_SCHEMA)
           .build();
 
@@ -52,9 +52,11 @@ final class RecordFactory {
   private record TableVersion(String table, TableDefinition definition) {}
 
   private final String topicPrefix;
+  private final String database;
   private final Map<TableVersion, TableSchema> schemas = new HashMap<>();
 
-  RecordFactory(String topicPrefix) {
+  RecordFactory(String topicPrefix, String database) {
+    this.database = database;
     this.topicPrefix = topicPrefix;
   }
 
@@ -85,11 +87,11 @@ final class RecordFactory {
     TableSchema schema =
         schemas.computeIfAbsent(
             new TableVersion(row.table(), row.definition()),
-            _ -> new TableSchema(topicPrefix + "." + ClusterDirectory.DATABASE + "." + row.table(), row.definition()));
+            _ -> new TableSchema(topicPrefix + "." + database + "." + row.table(), row.definition()));
     Struct key = schema.convertKey(row.latestImage());
     Struct source =
         createSource(row, row.table(), row.timestampMillis())
-            .put("row", row.rowNumber())
+            .put("gtid", row.gtid()).put("row", row.rowNumber())
             .put("snapshot", String.valueOf(row.operation() == ChangeEvent.Operation.SNAPSHOT));
     Struct envelope =
         new Struct(schema.envelope)
@@ -110,8 +112,8 @@ final class RecordFactory {
     String tables = change.tables().stream().map(ChangedTable::name).collect(Collectors.joining(","));
     Struct value =
         new Struct(SCHEMA_CHANGE)
-            .put("source", createSource(change, tables, change.timestampMillis()))
-            .put("databaseName", ClusterDirectory.DATABASE)
+            .put("source", createSource(change, tables, change.timestampMillis()).put("gtid", change.gtid()))
+            .put("databaseName", database)
             .put("ddl", change.ddl())
             .put("rollout", change.rolloutId());
     return createRecord(offset, topicPrefix, INT32_SCHEMA, offset.getShard(), SCHEMA_CHANGE, value);
@@ -123,7 +125,7 @@ final class RecordFactory {
         .put("name", topicPrefix)
         .put("ts_ms", timestampMillis)
         .put("snapshot", "false")
-        .put("db", ClusterDirectory.DATABASE)
+        .put("db", database)
         .put("table", table)
         .put("shard", event.position().shard())
         .put("position", event.position().toString());

@@ -3,6 +3,8 @@ package io.schemalog.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.stream.UnloggedChangeException;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -54,20 +56,22 @@ final class RecordSource implements AutoCloseable {
   private @Nullable ChangeStreamReader reader;
   private Deadline nextHeartbeat = Deadline.after(HEARTBEAT_INTERVAL);
 
-  RecordSource(ConnectorOptions options, String clusterId, List<Integer> shards, OffsetStorageReader storage) {
+  RecordSource(ConnectorOptions options, ClusterConfig cluster, List<Integer> shards, OffsetStorageReader storage) {
     this.options = options;
-    this.clusterId = clusterId;
+    this.clusterId = cluster.clusterId();
     this.shards = shards;
     this.storage = storage;
-    factory = new RecordFactory(options.topicPrefix());
+    factory = new RecordFactory(options.topicPrefix(), cluster.getDatabase());
     offsets = readCommittedOffsets();
     sentOffsets = new HashMap<>(offsets);
     startedShards = new HashSet<>(offsets.keySet());
   }
 
   static ConnectException describeRefusal(StreamRefusedException refusal) {
-    return new ConnectException(
-        refusal.getMessage() + "; reset the connector's offsets and its sinks to start from a snapshot", refusal);
+    String advice = refusal instanceof UnloggedChangeException
+        ? "; the connector's property for this is accept.unlogged"
+        : "; reset the connector's offsets and its sinks to start from a snapshot";
+    return new ConnectException(refusal.getMessage() + advice, refusal);
   }
 
   List<SourceRecord> poll() throws StreamRefusedException, InterruptedException {

@@ -23,7 +23,7 @@ public final class SchemalogSourceTask extends SourceTask {
     source =
         new RecordSource(
             options,
-            ClusterDirectory.open(options.clusterDirectory()).config().clusterId(),
+            ClusterDirectory.open(options.clusterDirectory()).config(),
             ShardRanges.parse(requireNonNull(properties.get(SHARDS))),
             context.offsetStorageReader());
   }

@@ -66,6 +66,11 @@ public final class ClusterConfig {
     return mysql;
   }
 
+  /** Returns the name of the database that events give. */
+  public String getDatabase() {
+    return mysql == null ? ClusterDirectory.DATABASE : mysql.database();
+  }
+
   public int shardCount() {
     return shardCount;
   }
