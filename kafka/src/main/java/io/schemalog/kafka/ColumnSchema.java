@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * A column's Connect schema and values, with the logical types of Debezium's MySQL connector.
  *
  * <p>Only a {@code NOT NULL} column has its default in the schema, since converters replace null by
- * the default. Every column outside the key is optional: during a rollout, a sink that has added
- * it still receives rows without it from other shards.
+ * the default. Every column outside the key is optional: during a rollout, a sink that has added it
+ * still receives rows without it from other shards.
  */
 final class ColumnSchema {
   private static final int MILLISECOND_DIGITS = 3;
@@ -40,9 +40,11 @@ final class ColumnSchema {
     Mapping mapping = createMapping(type);
     converter = mapping.converter();
     // Converters and sinks do not agree on how a binary default is encoded.
-    if (!isInKey && !column.nullable()
+    if (!isInKey
+        && !column.nullable()
         && column.defaultValue() instanceof ColumnDefault.Literal literal
-        && type.family() != TypeKind.Family.BYTES && type.family() != TypeKind.Family.BIT
+        && type.family() != TypeKind.Family.BYTES
+        && type.family() != TypeKind.Family.BIT
         && !isZeroDate(literal.value())) {
       mapping.builder().defaultValue(converter.apply(literal.value()));
     }
@@ -52,19 +54,24 @@ final class ColumnSchema {
     schema = mapping.builder().build();
   }
 
-  /** As in Debezium, one of MySQL's zero dates becomes null, or the epoch where null cannot stand. */
+  /**
+   * As in Debezium, one of MySQL's zero dates becomes null, or the epoch where null cannot stand.
+   */
   @Nullable Object convert(@Nullable Object value) {
-    if (value == null || (isZeroDate(value) && schema.isOptional() && schema.defaultValue() == null)) {
+    if (value == null
+        || (isZeroDate(value) && schema.isOptional() && schema.defaultValue() == null)) {
       return null;
     }
     if (isZeroDate(value)) {
-      return converter.apply(type.kind() == TypeKind.DATE ? LocalDate.EPOCH : LocalDate.EPOCH.atStartOfDay());
+      return converter.apply(
+          type.kind() == TypeKind.DATE ? LocalDate.EPOCH : LocalDate.EPOCH.atStartOfDay());
     }
     return converter.apply(value);
   }
 
   private boolean isZeroDate(Object value) {
-    return value instanceof String && (type.family() == TypeKind.Family.DATE || type.family() == TypeKind.Family.DATETIME);
+    return value instanceof String
+        && (type.family() == TypeKind.Family.DATE || type.family() == TypeKind.Family.DATETIME);
   }
 
   private static Mapping createMapping(ColumnType type) {
@@ -76,18 +83,29 @@ final class ColumnSchema {
       case BIT -> createBitMapping(type.length());
       case STRING -> new Mapping(SchemaBuilder.string(), value -> value);
       case BYTES -> new Mapping(SchemaBuilder.bytes(), value -> value);
-      case JSON -> new Mapping(SchemaBuilder.string().name("io.debezium.data.Json"), value -> value);
+      case JSON ->
+          new Mapping(SchemaBuilder.string().name("io.debezium.data.Json"), value -> value);
       case ENUM, SET ->
           new Mapping(
               SchemaBuilder.string()
-                  .name(type.kind() == TypeKind.ENUM ? "io.debezium.data.Enum" : "io.debezium.data.EnumSet")
+                  .name(
+                      type.kind() == TypeKind.ENUM
+                          ? "io.debezium.data.Enum"
+                          : "io.debezium.data.EnumSet")
                   .parameter("allowed", String.join(",", type.labels())),
               value -> value);
-      case YEAR -> new Mapping(SchemaBuilder.int32().name("io.debezium.time.Year"), value -> ((Number) value).intValue());
+      case YEAR ->
+          new Mapping(
+              SchemaBuilder.int32().name("io.debezium.time.Year"),
+              value -> ((Number) value).intValue());
       case DATE ->
-          new Mapping(SchemaBuilder.int32().name("io.debezium.time.Date"), value -> (int) ((LocalDate) value).toEpochDay());
+          new Mapping(
+              SchemaBuilder.int32().name("io.debezium.time.Date"),
+              value -> (int) ((LocalDate) value).toEpochDay());
       case TIME ->
-          new Mapping(SchemaBuilder.int64().name("io.debezium.time.MicroTime"), value -> Values.toMicros((Duration) value));
+          new Mapping(
+              SchemaBuilder.int64().name("io.debezium.time.MicroTime"),
+              value -> Values.toMicros((Duration) value));
       case DATETIME -> createDateTimeMapping(type);
     };
   }
@@ -101,7 +119,9 @@ final class ColumnSchema {
     if (byteCount <= Integer.BYTES) {
       return new Mapping(SchemaBuilder.int32(), value -> ((Number) value).intValue());
     }
-    return byteCount <= Long.BYTES ? new Mapping(SchemaBuilder.int64(), value -> value) : createDecimalMapping(20, 0);
+    return byteCount <= Long.BYTES
+        ? new Mapping(SchemaBuilder.int64(), value -> value)
+        : createDecimalMapping(20, 0);
   }
 
   private static Mapping createDecimalMapping(int precision, int scale) {
@@ -115,9 +135,14 @@ final class ColumnSchema {
       return new Mapping(SchemaBuilder.bool(), value -> ((Number) value).longValue() != 0);
     }
     return new Mapping(
-        SchemaBuilder.bytes().name("io.debezium.data.Bits").parameter("length", Integer.toString(bitCount)),
+        SchemaBuilder.bytes()
+            .name("io.debezium.data.Bits")
+            .parameter("length", Integer.toString(bitCount)),
         value -> {
-          ByteBuffer bits = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(((Number) value).longValue());
+          ByteBuffer bits =
+              ByteBuffer.allocate(Long.BYTES)
+                  .order(ByteOrder.LITTLE_ENDIAN)
+                  .putLong(((Number) value).longValue());
           return Arrays.copyOf(bits.array(), Math.ceilDiv(bitCount, Byte.SIZE));
         });
   }

@@ -31,16 +31,42 @@ record ConnectorOptions(
 
   static ConfigDef createDefinition() {
     return new ConfigDef()
-        .define(CLUSTER_DIRECTORY, ConfigDef.Type.STRING, Importance.HIGH,
+        .define(
+            CLUSTER_DIRECTORY,
+            ConfigDef.Type.STRING,
+            Importance.HIGH,
             "A directory on every worker with cluster.yaml, the stream secret and, with TLS, ca.pem.")
-        .define(TOPIC_PREFIX, ConfigDef.Type.STRING, NO_DEFAULT_VALUE, new ConfigDef.NonEmptyString(), Importance.HIGH,
+        .define(
+            TOPIC_PREFIX,
+            ConfigDef.Type.STRING,
+            NO_DEFAULT_VALUE,
+            new ConfigDef.NonEmptyString(),
+            Importance.HIGH,
             "Rows go to the topic PREFIX.DATABASE.TABLE, and schema changes to PREFIX.")
-        .define(TABLES, ConfigDef.Type.LIST, "*", Importance.MEDIUM, "The tables to read; * and ? are wildcards.")
-        .define(FROM, ConfigDef.Type.STRING, SNAPSHOT, ConfigDef.ValidString.in(SNAPSHOT, "earliest"), Importance.MEDIUM,
+        .define(
+            TABLES,
+            ConfigDef.Type.LIST,
+            "*",
+            Importance.MEDIUM,
+            "The tables to read; * and ? are wildcards.")
+        .define(
+            FROM,
+            ConfigDef.Type.STRING,
+            SNAPSHOT,
+            ConfigDef.ValidString.in(SNAPSHOT, "earliest"),
+            Importance.MEDIUM,
             "Where a shard without an offset starts.")
-        .define(NEW_NAMES, ConfigDef.Type.BOOLEAN, false, Importance.LOW,
+        .define(
+            NEW_NAMES,
+            ConfigDef.Type.BOOLEAN,
+            false,
+            Importance.LOW,
             "Whether a column renamed with --keep-old-names has its new name before rollout complete.")
-        .define(ACCEPT_UNLOGGED, ConfigDef.Type.LIST, "", Importance.LOW,
+        .define(
+            ACCEPT_UNLOGGED,
+            ConfigDef.Type.LIST,
+            "",
+            Importance.LOW,
             "The MySQL tables to read although cascades or DDL change their rows without events.");
   }
 
@@ -51,10 +77,15 @@ record ConnectorOptions(
         config.getString(TOPIC_PREFIX),
         config.getList(TABLES),
         config.getString(FROM).equals(SNAPSHOT),
-        config.getBoolean(NEW_NAMES), config.getList(ACCEPT_UNLOGGED));
+        config.getBoolean(NEW_NAMES),
+        config.getList(ACCEPT_UNLOGGED));
   }
 
   ReaderOptions createReaderOptions() {
-    return new ReaderOptions("kafka-" + topicPrefix).tables(tables).newNames(newNames).acceptUnloggedChanges(unloggedTables).bufferBytes(BUFFER_BYTES);
+    return new ReaderOptions("kafka-" + topicPrefix)
+        .tables(tables)
+        .newNames(newNames)
+        .acceptUnloggedChanges(unloggedTables)
+        .bufferBytes(BUFFER_BYTES);
   }
 }

@@ -64,7 +64,11 @@ final class RecordFactory {
    * Adds the records of {@code event}, and returns whether it has any. The last carries {@code
    * offset}, and any other {@code previousOffset}.
    */
-  boolean addRecords(ChangeEvent event, ShardOffset previousOffset, ShardOffset offset, List<SourceRecord> records) {
+  boolean addRecords(
+      ChangeEvent event,
+      ShardOffset previousOffset,
+      ShardOffset offset,
+      List<SourceRecord> records) {
     switch (event) {
       case RowChanged row -> addRow(row, previousOffset, offset, records);
       case SchemaChanged change -> records.add(createSchemaChange(change, offset));
@@ -77,21 +81,30 @@ final class RecordFactory {
 
   SourceRecord createHeartbeat(ShardOffset offset) {
     return createRecord(
-        offset, "__debezium-heartbeat." + topicPrefix, INT32_SCHEMA, offset.getShard(), STRING_SCHEMA, offset.after().position().toString());
+        offset,
+        "__debezium-heartbeat." + topicPrefix,
+        INT32_SCHEMA,
+        offset.getShard(),
+        STRING_SCHEMA,
+        offset.after().position().toString());
   }
 
-  private void addRow(RowChanged row, ShardOffset previousOffset, ShardOffset offset, List<SourceRecord> records) {
+  private void addRow(
+      RowChanged row, ShardOffset previousOffset, ShardOffset offset, List<SourceRecord> records) {
     if (schemas.size() > MAX_CACHED_SCHEMAS) {
       schemas.clear();
     }
     TableSchema schema =
         schemas.computeIfAbsent(
             new TableVersion(row.table(), row.definition()),
-            _ -> new TableSchema(topicPrefix + "." + database + "." + row.table(), row.definition()));
+            _ ->
+                new TableSchema(
+                    topicPrefix + "." + database + "." + row.table(), row.definition()));
     Struct key = schema.convertKey(row.latestImage());
     Struct source =
         createSource(row, row.table(), row.timestampMillis())
-            .put("gtid", row.gtid()).put("row", row.rowNumber())
+            .put("gtid", row.gtid())
+            .put("row", row.rowNumber())
             .put("snapshot", String.valueOf(row.operation() == ChangeEvent.Operation.SNAPSHOT));
     Struct envelope =
         new Struct(schema.envelope)
@@ -102,17 +115,27 @@ final class RecordFactory {
             .put("ts_ms", System.currentTimeMillis());
     // A tombstone lets compaction remove a deleted row's key.
     boolean hasTombstone = row.after() == null && key != null;
-    records.add(createRecord(hasTombstone ? previousOffset : offset, schema.topic, schema.key, key, schema.envelope, envelope));
+    records.add(
+        createRecord(
+            hasTombstone ? previousOffset : offset,
+            schema.topic,
+            schema.key,
+            key,
+            schema.envelope,
+            envelope));
     if (hasTombstone) {
       records.add(createRecord(offset, schema.topic, schema.key, key, null, null));
     }
   }
 
   private SourceRecord createSchemaChange(SchemaChanged change, ShardOffset offset) {
-    String tables = change.tables().stream().map(ChangedTable::name).collect(Collectors.joining(","));
+    String tables =
+        change.tables().stream().map(ChangedTable::name).collect(Collectors.joining(","));
     Struct value =
         new Struct(SCHEMA_CHANGE)
-            .put("source", createSource(change, tables, change.timestampMillis()).put("gtid", change.gtid()))
+            .put(
+                "source",
+                createSource(change, tables, change.timestampMillis()).put("gtid", change.gtid()))
             .put("databaseName", database)
             .put("ddl", change.ddl())
             .put("rollout", change.rolloutId());
@@ -141,7 +164,19 @@ final class RecordFactory {
   }
 
   private static SourceRecord createRecord(
-      ShardOffset offset, String topic, @Nullable Schema keySchema, @Nullable Object key, @Nullable Schema valueSchema, @Nullable Object value) {
-    return new SourceRecord(ShardOffset.createPartition(offset.getShard()), offset.toMap(), topic, keySchema, key, valueSchema, value);
+      ShardOffset offset,
+      String topic,
+      @Nullable Schema keySchema,
+      @Nullable Object key,
+      @Nullable Schema valueSchema,
+      @Nullable Object value) {
+    return new SourceRecord(
+        ShardOffset.createPartition(offset.getShard()),
+        offset.toMap(),
+        topic,
+        keySchema,
+        key,
+        valueSchema,
+        value);
   }
 }

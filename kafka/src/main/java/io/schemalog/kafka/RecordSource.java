@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.ClusterConfig;
-import io.schemalog.stream.UnloggedChangeException;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -13,6 +12,7 @@ import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
+import io.schemalog.stream.UnloggedChangeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordSource implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
-  /** Heartbeats carry the offsets of shards that advance without records, before they are pruned. */
+  /**
+   * Heartbeats carry the offsets of shards that advance without records, before they are pruned.
+   */
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
 
   private final ConnectorOptions options;
@@ -56,7 +58,11 @@ final class RecordSource implements AutoCloseable {
   private @Nullable ChangeStreamReader reader;
   private Deadline nextHeartbeat = Deadline.after(HEARTBEAT_INTERVAL);
 
-  RecordSource(ConnectorOptions options, ClusterConfig cluster, List<Integer> shards, OffsetStorageReader storage) {
+  RecordSource(
+      ConnectorOptions options,
+      ClusterConfig cluster,
+      List<Integer> shards,
+      OffsetStorageReader storage) {
     this.options = options;
     this.clusterId = cluster.clusterId();
     this.shards = shards;
@@ -68,9 +74,10 @@ final class RecordSource implements AutoCloseable {
   }
 
   static ConnectException describeRefusal(StreamRefusedException refusal) {
-    String advice = refusal instanceof UnloggedChangeException
-        ? "; the connector's property for this is accept.unlogged"
-        : "; reset the connector's offsets and its sinks to start from a snapshot";
+    String advice =
+        refusal instanceof UnloggedChangeException
+            ? "; the connector's property for this is accept.unlogged"
+            : "; reset the connector's offsets and its sinks to start from a snapshot";
     return new ConnectException(refusal.getMessage() + advice, refusal);
   }
 
@@ -117,12 +124,20 @@ final class RecordSource implements AutoCloseable {
   /** Gives each shard without an offset the end of its log, once all have answered. */
   private void locateNewShards() throws StreamRefusedException, InterruptedException {
     if (locator == null) {
-      List<Integer> newShards = shards.stream().filter(shard -> !offsets.containsKey(shard)).toList();
-      locator = ChangeStreamReader.open(options.clusterDirectory(), options.createReaderOptions().shards(newShards).untilNow(true));
+      List<Integer> newShards =
+          shards.stream().filter(shard -> !offsets.containsKey(shard)).toList();
+      locator =
+          ChangeStreamReader.open(
+              options.clusterDirectory(),
+              options.createReaderOptions().shards(newShards).untilNow(true));
     }
     locator.poll(POLL_TIMEOUT);
     if (locator.isFinished()) {
-      locator.getCheckpoint().shards().forEach((shard, end) -> offsets.put(shard, new ShardOffset(clusterId, (StartPoint.After) end, true)));
+      locator
+          .getCheckpoint()
+          .shards()
+          .forEach((shard, end) ->
+              offsets.put(shard, new ShardOffset(clusterId, (StartPoint.After) end, true)));
       locator.close();
     }
   }
@@ -130,10 +145,15 @@ final class RecordSource implements AutoCloseable {
   private ChangeStreamReader openReader() throws StreamRefusedException {
     SortedMap<Integer, StartPoint> starts = new TreeMap<>();
     shards.forEach(shard -> starts.put(shard, StartPoint.EARLIEST));
-    offsets.forEach((shard, offset) -> starts.put(shard, offset.needsSnapshot() ? StartPoint.SNAPSHOT : offset.after()));
+    offsets.forEach((shard, offset) ->
+        starts.put(shard, offset.needsSnapshot() ? StartPoint.SNAPSHOT : offset.after()));
     // The library refuses a checkpoint from another cluster.
     String storedClusterId =
-        offsets.values().stream().map(ShardOffset::clusterId).filter(id -> !id.equals(clusterId)).findAny().orElse(clusterId);
+        offsets.values().stream()
+            .map(ShardOffset::clusterId)
+            .filter(id -> !id.equals(clusterId))
+            .findAny()
+            .orElse(clusterId);
     return open(new Checkpoint(storedClusterId, starts, Map.of()));
   }
 
@@ -166,11 +186,15 @@ final class RecordSource implements AutoCloseable {
 
   /** Adds the deletes after {@code offset} that the snapshot at {@code end} reflects. */
   private void addDeletes(ShardOffset offset, LogPosition end, List<SourceRecord> records) {
-    Checkpoint start = new Checkpoint(clusterId, new TreeMap<>(Map.of(end.shard(), offset.after())), Map.of());
+    Checkpoint start =
+        new Checkpoint(clusterId, new TreeMap<>(Map.of(end.shard(), offset.after())), Map.of());
     try (ChangeStreamReader replay = open(start)) {
-      while (requireNonNull(replay.getCheckpoint().findPosition(end.shard())).index() < end.index()) {
+      while (requireNonNull(replay.getCheckpoint().findPosition(end.shard())).index()
+          < end.index()) {
         for (ChangeEvent event : replay.poll(POLL_TIMEOUT)) {
-          if (event instanceof ChangeEvent.RowChanged row && row.after() == null && row.position().index() <= end.index()) {
+          if (event instanceof ChangeEvent.RowChanged row
+              && row.after() == null
+              && row.position().index() <= end.index()) {
             factory.addRecords(row, offset, offset, records);
           }
         }
@@ -179,7 +203,8 @@ final class RecordSource implements AutoCloseable {
       throw describeRefusal(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new ConnectException("interrupted while reading the deletes of shard " + end.shard(), e);
+      throw new ConnectException(
+          "interrupted while reading the deletes of shard " + end.shard(), e);
     }
   }
 

@@ -14,7 +14,8 @@ import org.apache.kafka.connect.source.SourceConnector;
 /** Divides a cluster's shards among tasks. Offsets belong to shards, so their number may change. */
 public final class SchemalogSourceConnector extends SourceConnector {
   static final String VERSION =
-      Objects.requireNonNullElse(SchemalogSourceConnector.class.getPackage().getImplementationVersion(), "unknown");
+      Objects.requireNonNullElse(
+          SchemalogSourceConnector.class.getPackage().getImplementationVersion(), "unknown");
 
   private Map<String, String> properties = Map.of();
   private int shardCount;
@@ -22,7 +23,10 @@ public final class SchemalogSourceConnector extends SourceConnector {
   @Override
   public void start(Map<String, String> properties) {
     this.properties = Map.copyOf(properties);
-    shardCount = ClusterDirectory.open(ConnectorOptions.parse(properties).clusterDirectory()).config().shardCount();
+    shardCount =
+        ClusterDirectory.open(ConnectorOptions.parse(properties).clusterDirectory())
+            .config()
+            .shardCount();
   }
 
   @Override
@@ -31,7 +35,9 @@ public final class SchemalogSourceConnector extends SourceConnector {
     return IntStream.range(0, taskCount)
         .mapToObj(task -> {
           List<Integer> shards =
-              IntStream.range(task * shardCount / taskCount, (task + 1) * shardCount / taskCount).boxed().toList();
+              IntStream.range(task * shardCount / taskCount, (task + 1) * shardCount / taskCount)
+                  .boxed()
+                  .toList();
           Map<String, String> config = new HashMap<>(properties);
           config.put(SchemalogSourceTask.SHARDS, ShardRanges.format(shards));
           return config;

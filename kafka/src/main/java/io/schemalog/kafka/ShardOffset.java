@@ -30,10 +30,14 @@ record ShardOffset(String clusterId, StartPoint.After after, boolean needsSnapsh
 
   Map<String, Object> toMap() {
     return Map.of(
-        "cluster_id", clusterId,
-        "position", after.position().toString(),
-        "checksum", HexFormat.of().toHexDigits(after.checksum()),
-        "snapshot", needsSnapshot);
+        "cluster_id",
+        clusterId,
+        "position",
+        after.position().toString(),
+        "checksum",
+        HexFormat.of().toHexDigits(after.checksum()),
+        "snapshot",
+        needsSnapshot);
   }
 
   int getShard() {

@@ -35,7 +35,8 @@ final class TableSchema {
     }
     value = valueBuilder.build();
     SchemaBuilder keyBuilder = SchemaBuilder.struct().name(topic + ".Key");
-    keyOrdinals.forEach(ordinal -> keyBuilder.field(definition.columns().get(ordinal).name(), columns.get(ordinal).schema));
+    keyOrdinals.forEach(ordinal ->
+        keyBuilder.field(definition.columns().get(ordinal).name(), columns.get(ordinal).schema));
     key = keyOrdinals.isEmpty() ? null : keyBuilder.build();
     envelope =
         SchemaBuilder.struct()

@@ -49,8 +49,16 @@ public final class AcknowledgementTracker {
         shardsInTransaction.set(batch.shard(), !row.lastInTransaction());
       }
       StartPoint next = StartPoint.findAfter(event);
-      if (next != null && event instanceof ChangeEvent.SchemaChanged change && change.rolloutId() != null) {
-        marks.add(new Mark(addedCount, batch.shard(), next, List.of(change.changeId()), ConsumedState.findSignal(change)));
+      if (next != null
+          && event instanceof ChangeEvent.SchemaChanged change
+          && change.rolloutId() != null) {
+        marks.add(
+            new Mark(
+                addedCount,
+                batch.shard(),
+                next,
+                List.of(change.changeId()),
+                ConsumedState.findSignal(change)));
       } else if (next != null) {
         marks.add(new Mark(addedCount, batch.shard(), next, List.of(), null));
       }

@@ -21,13 +21,16 @@ public sealed interface StartPoint {
     return MonotonicClock.createStart();
   }
 
-  /** Returns where a shard continues after {@code event}, if that ends a transaction or statement. */
+  /**
+   * Returns where a shard continues after {@code event}, if that ends a transaction or statement.
+   */
   static @Nullable After findAfter(ChangeEvent event) {
     return switch (event) {
       case ChangeEvent.RowChanged row when row.lastInTransaction() ->
           new After(row.position(), LogMark.computePartialChecksum(row.timestampMillis()), null);
       case ChangeEvent.SchemaChanged change when !change.isSnapshot() ->
-          new After(change.position(), LogMark.computePartialChecksum(change.timestampMillis()), null);
+          new After(
+              change.position(), LogMark.computePartialChecksum(change.timestampMillis()), null);
       default -> null;
     };
   }

@@ -47,7 +47,15 @@ final class LocalKafka implements AutoCloseable {
             group.min.session.timeout.ms=1000
             """
                 .formatted(port, port + 1, directory));
-    Process format = start("format", "kafka.tools.StorageTool", "format", "-t", "c2NoZW1hbG9nLXRlc3QtMQ", "-c", config.toString());
+    Process format =
+        start(
+            "format",
+            "kafka.tools.StorageTool",
+            "format",
+            "-t",
+            "c2NoZW1hbG9nLXRlc3QtMQ",
+            "-c",
+            config.toString());
     assertThat(format.waitFor()).as(readLog("format")).isZero();
     broker = start("broker", "kafka.Kafka", config.toString());
     Files.writeString(
@@ -81,7 +89,11 @@ final class LocalKafka implements AutoCloseable {
   }
 
   void startWorker() throws IOException {
-    worker = start("worker", "org.apache.kafka.connect.cli.ConnectDistributed", directory + "/worker.properties");
+    worker =
+        start(
+            "worker",
+            "org.apache.kafka.connect.cli.ConnectDistributed",
+            directory + "/worker.properties");
   }
 
   void killWorker() {
@@ -90,18 +102,23 @@ final class LocalKafka implements AutoCloseable {
 
   /** Creates or reconfigures a connector, once the worker serves. */
   void putConnector(String name, Map<String, String> config) {
-    TestCluster.waitUntil("connector " + name + " is configured", () -> {
-      assertThat(worker.isAlive()).as(() -> readLog("worker")).isTrue();
-      try {
-        HttpResponse<String> response =
-            send(createRequest("connectors/" + name + "/config")
-                .PUT(HttpRequest.BodyPublishers.ofString(MAPPER.writeValueAsString(config))));
-        assertThat(response.statusCode()).as(response.body()).isNotEqualTo(400);
-        return response.statusCode() < 300;
-      } catch (IOException e) {
-        return false;
-      }
-    });
+    TestCluster.waitUntil(
+        "connector " + name + " is configured",
+        () -> {
+          assertThat(worker.isAlive()).as(() -> readLog("worker")).isTrue();
+          try {
+            HttpResponse<String> response =
+                send(
+                    createRequest("connectors/" + name + "/config")
+                        .PUT(
+                            HttpRequest.BodyPublishers.ofString(
+                                MAPPER.writeValueAsString(config))));
+            assertThat(response.statusCode()).as(response.body()).isNotEqualTo(400);
+            return response.statusCode() < 300;
+          } catch (IOException e) {
+            return false;
+          }
+        });
   }
 
   /** Returns the resource at {@code path} of the worker's REST API, or a missing node. */
@@ -126,7 +143,8 @@ final class LocalKafka implements AutoCloseable {
         .header("Content-Type", "application/json");
   }
 
-  private HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
+  private HttpResponse<String> send(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
@@ -152,7 +170,8 @@ final class LocalKafka implements AutoCloseable {
     command.addAll(List.of(arguments));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve(logName + ".log").toFile()))
+        .redirectOutput(
+            ProcessBuilder.Redirect.appendTo(directory.resolve(logName + ".log").toFile()))
         .start();
   }
 }

@@ -1,26 +1,19 @@
 package io.schemalog.acceptance.kafka;
 
+import static io.schemalog.acceptance.kafka.FakeWorker.describe;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.kafka.SchemalogSourceConnector;
-import io.schemalog.kafka.SchemalogSourceTask;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.source.SourceRecord;
-import org.apache.kafka.connect.source.SourceTaskContext;
-import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class SourceTaskTest {
   private static TestCluster cluster;
 
-  private final Worker worker = new Worker();
+  private final FakeWorker worker = new FakeWorker(cluster.getDirectory().path(), "orders");
 
   @BeforeAll
   static void startCluster() {
@@ -68,7 +61,10 @@ class SourceTaskTest {
 
   @Test
   void aRepeatedSnapshotDeletesTheRowsThatOnlyTheFirstHad() throws Exception {
-    cluster.execute("orders", "CREATE TABLE item (id INT PRIMARY KEY)", "INSERT INTO item VALUES (1), (2), (3)");
+    cluster.execute(
+        "orders",
+        "CREATE TABLE item (id INT PRIMARY KEY)",
+        "INSERT INTO item VALUES (1), (2), (3)");
     List<SourceRecord> first = worker.readUntil("item", "snapshot", "r3"::equals);
     assertThat(describe(first)).containsExactly("r1", "r2", "r3");
 
@@ -103,84 +99,26 @@ class SourceTaskTest {
     cluster.execute(
         "orders",
         IntStream.range(0, types.size())
-            .mapToObj(index -> "c" + index + " " + types.get(index) + " NOT NULL DEFAULT " + cases.get(types.get(index)).getFirst())
-            .collect(joining(", ", "CREATE TABLE typed (id INT PRIMARY KEY, note INT DEFAULT 5, ", ")")),
+            .mapToObj(index ->
+                "c"
+                    + index
+                    + " "
+                    + types.get(index)
+                    + " NOT NULL DEFAULT "
+                    + cases.get(types.get(index)).getFirst())
+            .collect(
+                joining(", ", "CREATE TABLE typed (id INT PRIMARY KEY, note INT DEFAULT 5, ", ")")),
         "INSERT INTO typed (id, note) VALUES (1, NULL)");
 
-    Struct after = ((Struct) worker.readUntil("typed", "earliest", "c1"::equals).getFirst().value()).getStruct("after");
+    Struct after =
+        ((Struct) worker.readUntil("typed", "earliest", "c1"::equals).getFirst().value())
+            .getStruct("after");
     after.validate();
     assertThat(after.get("note")).isNull();
     for (int index = 0; index < types.size(); index++) {
-      assertThat(after.get("c" + index)).as(types.get(index)).isEqualTo(cases.get(types.get(index)).getLast());
-    }
-  }
-
-  private static List<String> describe(List<SourceRecord> records) {
-    return records.stream().map(SourceTaskTest::describe).toList();
-  }
-
-  /** Returns the operation, or "t" for a tombstone, and the key. */
-  private static String describe(SourceRecord record) {
-    return (record.value() == null ? "t" : ((Struct) record.value()).getString("op")) + ((Struct) record.key()).get("id");
-  }
-
-  /** Runs a task. It commits only a first heartbeat, and only a few polls after receiving it. */
-  private static final class Worker implements SourceTaskContext, OffsetStorageReader {
-    private Map<String, ?> offset;
-
-    /** Returns the records of {@code table} through the first that matches {@code isLast}. */
-    List<SourceRecord> readUntil(String table, String from, Predicate<String> isLast) throws InterruptedException {
-      SchemalogSourceConnector connector = new SchemalogSourceConnector();
-      connector.start(Map.of("cluster.directory", cluster.getDirectory().path().toString(), "topic.prefix", "test", "tables", table, "from", from));
-      SchemalogSourceTask task = new SchemalogSourceTask();
-      task.initialize(this);
-      task.start(connector.taskConfigs(4).getFirst());
-      List<SourceRecord> records = new ArrayList<>();
-      try {
-        for (int pollCount = 0; describe(records).stream().noneMatch(isLast); pollCount++) {
-          assertThat(pollCount).isLessThan(600);
-          for (SourceRecord record : task.poll()) {
-            if (record.topic().equals("test.orders." + table)) {
-              records.add(record);
-            } else if (offset == null && from.equals("snapshot")) {
-              for (int count = 0; count < 5; count++) {
-                assertThat(task.poll()).as("records before the commit").isEmpty();
-              }
-              offset = record.sourceOffset();
-            }
-          }
-        }
-      } finally {
-        task.stop();
-      }
-      return records;
-    }
-
-    @Override
-    public <T> Map<String, Object> offset(Map<String, T> partition) {
-      return offset == null ? null : new HashMap<>(offset);
-    }
-
-    @Override
-    public <T> Map<Map<String, T>, Map<String, Object>> offsets(Collection<Map<String, T>> partitions) {
-      Map<Map<String, T>, Map<String, Object>> offsets = new HashMap<>();
-      partitions.forEach(partition -> offsets.put(partition, offset(partition)));
-      return offsets;
-    }
-
-    @Override
-    public OffsetStorageReader offsetStorageReader() {
-      return this;
-    }
-
-    @Override
-    public Map<String, String> configs() {
-      return Map.of();
-    }
-
-    @Override
-    public PluginMetrics pluginMetrics() {
-      throw new UnsupportedOperationException();
+      assertThat(after.get("c" + index))
+          .as(types.get(index))
+          .isEqualTo(cases.get(types.get(index)).getLast());
     }
   }
 }

@@ -1,0 +1,65 @@
+# Six hours of events in ten minutes
+
+## Problem and roofline
+
+256 shards hold 648 million events after six hours, so a consumer on 8 cores needs 1.08 million a second: 7.4 µs of CPU each, the
+network's included. A reader had one thread that decoded and one that wrote JSON, and reached 0.33 million. Servers sent catch-up uncompressed.
+
+| For one event of the generated log (241 B, about 900 B of JSON) | Cost | At 1.08 million a second |
+|---|---|---|
+| On the wire | 106 B with Deflate | 114 MB/s, in place of 260 |
+| Inflate | 1.0 µs | 1.1 cores |
+| Find definitions, and decode | 0.33 µs | 0.4 cores |
+| JSON | 1.1 µs | 1.2 cores, and 1 GB/s through a pipe |
+| Deflate on the servers | 3.9 µs | 4.2 cores over all machines; 1.6% of a core for each shard |
+
+These are single warm threads, the best of 12 or 40 rounds on a busy machine. So before the network's cost, 8 cores allow about 6 million
+events a second through the library, and 3 million as JSON. No single thread may do both the inflating and the JSON.
+
+## Design
+
+- Shards are divided among event loops, one for two cores, which decrypt, inflate and look up definitions.
+- Batches wait encoded, and are decoded by the thread that takes them. That allows a buffer of 64 MB, so a shard's share of it takes
+  slices of 128 KB and needs a quarter of the credit messages.
+- `pollInParallel` claims one shard's batch at a time. A thread joins only while another shard is ready, so a current reader hands nothing
+  over. A round ends after 100 ms, which keeps "the checkpoint covers what was polled". Rounds of a fixed size were rejected: a slow
+  handler would delay checkpoints and SIGTERM without bound.
+- A server compresses a slice only while its background reads are well below their quarter of the time. With 256 shards that is
+  always; a reader of one shard is not slowed by it.
+
+## Result
+
+`benchmarks/streams/catch_up.py consume` on an idle 32-core machine: 16 shards of 600,000 entries with TLS on 24 cores, no queries, the
+consumer on the other 8. Three alternating runs; each includes the JVM's start and warm-up, which are a large part of 8 seconds.
+
+| | Million events a second | Consumer CPU an event, µs |
+|---|---|---|
+| 7bfe812, `stream \| wc -l` | 0.32, 0.33, 0.35 | 4.9, 4.7, 4.5 |
+| `stream \| wc -l` | 1.15, 1.24, 1.24 | 5.4, 5.0, 4.9 |
+| Library, every event checked | 1.21, 1.22, 1.22 | 3.2, 3.3, 3.4 |
+| `--exec`, with a checker of every line on the same cores | 0.62, 0.75, 0.78 | 10.4, 8.8, 8.4 |
+
+The library's run left half of its cores idle; 16 paced servers were probably its limit. In a warm JVM on a busy machine, with 32 shards, the
+library alone took 1.1 and 1.2 µs an event, and with JSON 3.4 and 5.0 µs; the first pass of the same JVM took 6.5 and 7.0.
+
+## Each change
+
+| Change | By itself |
+|---|---|
+| Parallel loops and handlers | Nearly all of the rate; not separated from lazy decoding and the larger buffer |
+| Compression | 241 to 106 B an event, for 1.0 µs in the consumer |
+| An after image copies its unchanged columns' text; names in one array | JSON 1.79 to 1.06 µs, side by side |
+| Definitions looked up once, and no list for a transaction's rows | Decoding 0.26 to 0.16 µs, side by side |
+| Skipping rows on the event loop, instead of decoding them | 0.18 to 0.17 µs: nothing. The guess was allocation; the look-up dominates. |
+| A pipe of 1 MB, with the JSON change and the parallel collector | 0.17 to 0.42 million a second at a load average of 45 to 80, in runs that did not alternate |
+
+## Other codecs
+
+| 128 KB slices, busy machine | Bytes | Compress, µs | Decompress, µs |
+|---|---|---|---|
+| **Deflate, level 1** | 106 | 3.9 | 1.0 |
+| zstd, level 1 | 99 | 1.0 | 0.35 |
+| LZ4 in Java | 124 | 0.9; 2.7 under C1 | 0.3 |
+
+zstd would save the consumer 0.65 µs, but adds 7 MB and a native library that both sides must be able to load. LZ4 sends 17% more.
+Deflate stays, since it needs no second codec; zstd is the next step if a consumer's CPU limits it.
