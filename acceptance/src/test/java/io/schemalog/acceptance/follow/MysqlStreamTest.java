@@ -7,6 +7,7 @@ import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.stream.AcknowledgementTracker;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.ReaderOptions;
@@ -91,6 +92,38 @@ final class MysqlStreamTest {
                   .map(row -> row.at("/source/row").asInt()))
           .containsExactly(rows.size() - 1);
       assertThat(rows.stream().map(row -> row.at("/transaction/id")).distinct()).hasSize(1);
+    }
+  }
+
+  @Test
+  void acknowledgedCheckpointNeverLiesInsideALargeTransaction() throws Exception {
+    shard.execute(
+        "CREATE TABLE acked (n INT, v TEXT)", "INSERT acked" + LARGE_ROWS.formatted(4_000));
+    shard.waitUntilSaved();
+    ReaderOptions options =
+        new ReaderOptions("acked")
+            .from(StartPoint.EARLIEST)
+            .tables(List.of("acked"))
+            .untilNow(true);
+
+    List<ChangeEvent> events = new ArrayList<>();
+    try (ChangeStreamReader reader = ChangeStreamReader.open(shard.cluster, options)) {
+      AcknowledgementTracker tracker = new AcknowledgementTracker(reader.getCheckpoint());
+      while (!reader.isFinished()) {
+        reader.pollInParallel(
+            Duration.ofSeconds(1),
+            1,
+            batch -> {
+              tracker.add(batch);
+              events.addAll(batch.events());
+            });
+      }
+
+      tracker.acknowledge(events.size() - 1);
+      assertThat(tracker.getCheckpoint().findPosition(0).index())
+          .isLessThan(events.get(1).position().index());
+      tracker.acknowledge(events.size());
+      assertThat(tracker.getCheckpoint()).isEqualTo(reader.getCheckpoint());
     }
   }
 

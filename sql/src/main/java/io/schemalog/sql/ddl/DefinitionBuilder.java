@@ -107,7 +107,10 @@ final class DefinitionBuilder {
     for (SetCharacterSet clause : clauses.takeAll(SetCharacterSet.class)) {
       boolean isDeclared = characterSet != null || collationName != null;
       characterSet = clause.characterSet() == null ? characterSet : clause.characterSet();
-      collationName = clause.collation() == null ? collationName : clause.collation();
+      collationName =
+          clause.collation() == null && !clause.convertsColumns()
+              ? collationName
+              : clause.collation();
       convertsColumns |= clause.convertsColumns();
       Collation declared =
           Collations.resolveCollation(

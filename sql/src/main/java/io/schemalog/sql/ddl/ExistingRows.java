@@ -158,6 +158,7 @@ final class ExistingRows {
   private static boolean isConvertible(ColumnType type) {
     Collation collation = type.collation();
     return type.kind() != TypeKind.SPATIAL
+        && type.kind() != TypeKind.BIT
         && (collation == null || CONVERTIBLE_CHARSETS.contains(collation.charset()));
   }
 

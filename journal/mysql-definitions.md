@@ -1,0 +1,55 @@
+# Definitions and rows from MySQL's binary log
+
+The binary log has DDL as text and rows without names. The history needs the exact definition after each statement, and consumers need
+rows in the codec that they already read. No stand-in format was to change.
+
+## Where definitions come from
+
+| Option | Why not |
+|---|---|
+| Query MySQL after each statement | The answer is from a later position whenever the tailer lags, and is lost with a failover. |
+| Replay DDL on a private `mysqld` | Exact, but it puts a 150 MB server beside each of 768 members. Not built. |
+| Table maps alone | They have no defaults, indexes or foreign keys, and arrive only with a row. |
+| **The offline resolver, with the logged session, checked by each table map** | Chosen. |
+
+The resolver already followed MySQL's column and index rules. It dropped generated columns, foreign keys, checks and visibility, which it now
+records. The server is asked only what the log cannot say: time zone conversions, character set tables, which engines exist, and whether
+an index of unknown origin survived.
+
+## What the seeded test found
+
+It compares with `information_schema`, with a fresh `SHOW CREATE TABLE`, and a mirror with the tables, after every statement. Its first 40
+seeds failed 28 times.
+
+- `CREATE TABLE ... SELECT` and a table with a generated key are logged as the server's own text, with backslash escapes even under
+  `NO_BACKSLASH_ESCAPES`. Under `ANSI` that text has no table options, so replicas get another table than the primary. That stops a shard.
+- `CONVERT TO CHARACTER SET` keeps the bytes of `ENUM` labels: `é` becomes `Ã©`, or invalid. Also a stop.
+- A generated key stays first whatever `FIRST` says. A label loses the characters that its set lacks.
+- An unchanged JSON column in a partial update is a patch of no operations, whose base can be empty.
+- An added index can take the name of the foreign key's index that it displaces, so asking for that name alone was wrong.
+- The stand-in's conversions of `FLOAT` to text, and of text to `BIT`, are not always MySQL's. Those are now marked as unlogged.
+
+Five findings were taken out of the generator, and are limits in the manual, because the log does not determine them or only MySQL's optimizer
+does: constants in expressions are rewritten to the column's type (`n <> 77` becomes `n <> 1977` for a `YEAR`); a query's table keeps other
+defaults than it logs; `explicit_defaults_for_timestamp` is not logged for every statement that it affects; keys are shortened by row format;
+a table copy outside strict mode sets invalid dates to zero.
+
+A wrong guess: rollbacks to savepoints were implemented in the spool. With GTID consistency and row format, three attempts could not make
+MySQL log one, so the code was deleted (last in 5ee56f8), and such an event stops the shard.
+
+## Rows
+
+- Zero dates take day numbers below every real date, so the codec and its fast paths are unchanged.
+- Java lacks several of MySQL's character sets and maps others differently. Pages of 256 codes are fetched from the server on first use.
+- A transaction is spooled and checked whole, and then logged in parts of 1 MiB. A new leader skips by row count, since another server divides
+  rows into other events. Each part lists the tables of later parts, so a filtered reader still sees one last row.
+- A prepared XA transaction is not logged. Its GTID is left out of the resume set, so MySQL sends its rows again.
+- A statement that changes rows without events could have stopped the shard. A monthly `DROP PARTITION` would then cost every reader a
+  snapshot, so only that table's readers are refused.
+
+## Snapshots
+
+`FLUSH TABLES WITH READ LOCK` waits for every long query, including another snapshot's, and blocks the table meanwhile. `LOCK TABLES ... READ`
+on a second connection waits only for writers. A read view does not cover definitions: an instant swap of two column names would return
+mislabelled values with no error. So tables are locked against DDL in groups, and the log is checked for changes before a group is read.
+Locking all tables for the whole snapshot would stall the replica, and its queries, at the first DDL.
