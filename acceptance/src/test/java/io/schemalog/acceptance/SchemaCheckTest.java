@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,5 +54,15 @@ final class SchemaCheckTest {
 
     assertThat(result.output() + result.errors()).contains(migration + ": " + message);
     assertThat(result.exitStatus()).isEqualTo(exitStatus);
+  }
+
+  @Test
+  void replayRefusesDownFileThatSortsBeforeItsUpFile(@TempDir Path directory) throws IOException {
+    Path down = Files.writeString(directory.resolve("1.down.sql"), "DROP TABLE IF EXISTS line;");
+    Path up = Files.writeString(directory.resolve("1.up.sql"), SCHEMA);
+    List<String> command = new ArrayList<>(JavaCommand.createSchemalogCommand());
+    command.addAll(List.of("schema", "replay", down.toString(), up.toString()));
+
+    assertThat(CommandResult.run(command).errors()).contains(down + " undoes " + up);
   }
 }

@@ -126,7 +126,7 @@ class AliasTest {
   }
 
   @Test
-  void eventsAndDiffShowStoredNamesAndAliases() throws SQLException {
+  void diffShowsStoredNamesAndEventsKeepOldOnes() throws SQLException {
     createTable("offer");
     String id = startCanary("ALTER TABLE offer RENAME COLUMN price TO cost");
     cluster.execute(
@@ -141,11 +141,7 @@ class AliasTest {
             cluster
                 .runCommand("stream", "--from", "earliest", "--until", "now", "--tables", "offer")
                 .requireSuccess())
-        .contains(
-            "{\"id\":1,\"cost\":11}",
-            "{\"id\":3,\"price\":31}",
-            "\"alias\":\"cost\"",
-            "\"alias\":\"price\"");
+        .contains("{\"id\":1,\"price\":11}", "{\"id\":3,\"price\":31}", "\"alias\":\"cost\"");
 
     cluster.runCommand("rollout", "revert", id, "--wait").requireSuccess();
     assertThat(cluster.queryRows("orders", "SELECT price FROM offer ORDER BY id"))
