@@ -38,7 +38,22 @@ as safe as any other reconnection, so a stopped shard just retries. The reason i
 **Two primaries.** After a promotion without the fence, the old primary and one replica still form a majority, and would be followed forever.
 "Another writable server has transactions that the primary lacks" also describes every crashed primary that restarts with its lost tail. What
 tells them apart is that the first keeps committing. So the shard stops when a second writable server is seen to commit, and only warns otherwise.
-A new leader has not seen that, and follows the majority until the second server's next commit.
+A new leader learns of that from the logged reason. If no leader ran while the second server committed, there is only the warning until its next commit.
 
 The first version stopped at once, and the fault run's planned switchover tripped it: the new primary took writes 300 ms before the replicas were
 repointed. Hence 3 s of grace, during which the majority rule still holds everything back.
+
+## The fault run
+
+`MysqlFaultTest` takes its expected transactions from `SHOW BINLOG EVENTS` on the final primary, so none of our decoding is in the oracle. Every
+value starts with its column's name, and every DDL statement carries the resulting column list in a comment. With `-Dschemalog.faultCount=112`,
+seed 1, on two shards and one busy machine: 8 each of 14 kinds, 12 failovers that lost transactions, 112,429 transactions, 210 schema changes,
+17,780 views, 2.5 million row events and 22 mirrors, with no violation. It has pauses and kills, but no partition and no power loss.
+
+What the scenarios and shorter runs found before that:
+
+- A resynchronization that changed no definition logged an empty schema change, at which all three members halted. So would an empty database.
+  The tailer now checks each change against the history before it proposes it.
+- A fast poll of the executed set saw a promoted server's first write before the slow poll saw its new role, so the write was never counted.
+- A wrong guess: a replica's conversion error looked like broken crash recovery in MySQL. The harness had rebuilt a former primary under its old
+  `server_id`, so it skipped its own earlier events.

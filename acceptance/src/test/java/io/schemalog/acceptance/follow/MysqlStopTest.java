@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.follow;
 
+import io.schemalog.protocol.control.SourceStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -114,6 +115,17 @@ final class MysqlStopTest {
 
     assertThat(shard.waitUntilStopped()).contains("two primaries", gtid);
     assertThat(shard.readRows()).noneMatch(row -> row.contains("new primary"));
+
+    shard.run("cluster", "down").requireSuccess();
+    former.execute("INSERT INTO shop.item VALUES (3, 'while stopped')");
+    shard.run("cluster", "up").requireSuccess();
+    shard.waitForStatus(status -> !status.pendingGtids().isEmpty());
+    assertThat(shard.readRows()).noneMatch(row -> row.contains("while stopped"));
+    assertThat(shard.getStatus().problem()).contains("two primaries");
+
+    shard.execute("SET GLOBAL super_read_only = ON");
+    shard.waitForStatus(status -> status.state() == SourceStatus.State.FOLLOWING);
+    assertThat(shard.readRows()).last().isEqualTo("{\"id\":3,\"name\":\"while stopped\"}");
   }
 
   @Test

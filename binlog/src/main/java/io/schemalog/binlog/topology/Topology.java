@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public record Topology(List<Observation> servers) {
   public static final int NO_SERVER = -1;
 
+  private static final String SECOND_PRIMARY_PREFIX = "two primaries: ";
+
   /**
    * One server.
    *
@@ -75,12 +77,17 @@ public record Topology(List<Observation> servers) {
     return null;
   }
 
-  /** Describes a second primary that takes writes beside {@code primary}, or returns null. */
-  public @Nullable String findSecondPrimary(int primary) {
+  /**
+   * Describes a second primary that takes writes beside {@code primary}, or returns null.
+   *
+   * @param stopReason the shard's; it shows that an earlier leader has seen such writes
+   */
+  public @Nullable String findSecondPrimary(int primary, @Nullable String stopReason) {
+    boolean isKnown = stopReason != null && stopReason.startsWith(SECOND_PRIMARY_PREFIX);
     for (int server = 0; server < servers.size(); server++) {
       GtidSet diverged = findDivergedSet(server, primary);
-      if (servers.get(server).tookWrites() && !diverged.isEmpty()) {
-        return "two primaries: %s has committed %s, which %s lacks; make one of them read-only"
+      if ((isKnown || servers.get(server).tookWrites()) && !diverged.isEmpty()) {
+        return SECOND_PRIMARY_PREFIX + "%s has committed %s, which %s lacks; make one of them read-only"
             .formatted(servers.get(server).address(), diverged, servers.get(primary).address());
       }
     }
