@@ -155,3 +155,16 @@ tests:
       - expr: count by (node, shard, rollout, reader) (ALERTS{alertname="SchemalogReaderLagging", alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{reader="1"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'schemalog_mysql_source_state{shard="0",state="stopped"}', values: '1x60'}
+      - {series: 'schemalog_mysql_source_state{shard="1",state="following"}', values: '1x60'}
+      - {series: 'schemalog_mysql_pending_seconds{shard="0"}', values: '9x60'}
+      - {series: 'schemalog_mysql_pending_seconds{shard="1"}', values: '11x60'}
+    promql_expr_test:
+      - expr: count by (shard) (ALERTS{alertname="SchemalogMysqlNotFollowed", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{shard="0"}', value: 1}]
+      - expr: count by (shard) (ALERTS{alertname="SchemalogMysqlChangePending", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{shard="1"}', value: 1}]

@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.follow;
 
-import io.schemalog.protocol.control.SourceStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.PositionPrunedException;

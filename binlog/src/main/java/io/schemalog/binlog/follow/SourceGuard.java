@@ -56,7 +56,8 @@ final class SourceGuard {
       } else if (attachedIndex == context.progress().getResyncIndex() && !isAttaching) {
         throw new IOException("the shard is to be resynchronized");
       }
-      String secondPrimary = topology.findSecondPrimary(source, context.applied().get().stopReason());
+      String secondPrimary =
+          topology.findSecondPrimary(source, context.applied().get().stopReason());
       if (secondPrimary != null) {
         throw new UnfollowableException(secondPrimary);
       }

@@ -87,8 +87,9 @@ public record Topology(List<Observation> servers) {
     for (int server = 0; server < servers.size(); server++) {
       GtidSet diverged = findDivergedSet(server, primary);
       if ((isKnown || servers.get(server).tookWrites()) && !diverged.isEmpty()) {
-        return SECOND_PRIMARY_PREFIX + "%s has committed %s, which %s lacks; make one of them read-only"
-            .formatted(servers.get(server).address(), diverged, servers.get(primary).address());
+        return SECOND_PRIMARY_PREFIX
+            + "%s has committed %s, which %s lacks; make one of them read-only"
+                .formatted(servers.get(server).address(), diverged, servers.get(primary).address());
       }
     }
     return null;

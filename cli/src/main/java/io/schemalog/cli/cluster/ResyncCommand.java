@@ -69,7 +69,9 @@ final class ResyncCommand implements Runnable {
         status = sendRequest(control, new ControlRequest.Resynchronize(attachedIndex));
       }
       System.out.println(
-          "Shard " + shard + " follows MySQL again. Start its readers anew, with '--from snapshot'.");
+          "Shard "
+              + shard
+              + " follows MySQL again. Start its readers anew, with '--from snapshot'.");
     }
   }
 
