@@ -48,7 +48,8 @@ repointed. Hence 3 s of grace, during which the majority rule still holds everyt
 `MysqlFaultTest` takes its expected transactions from `SHOW BINLOG EVENTS` on the final primary, so none of our decoding is in the oracle. Every
 value starts with its column's name, and every DDL statement carries the resulting column list in a comment. With `-Dschemalog.faultCount=112`,
 seed 1, on two shards and one busy machine: 8 each of 14 kinds, 12 failovers that lost transactions, 112,429 transactions, 210 schema changes,
-17,780 views, 2.5 million row events and 22 mirrors, with no violation. It has pauses and kills, but no partition and no power loss.
+17,780 views, 2.5 million row events and 22 mirrors, with no violation. Seed 2 had 14 such failovers and 133,958 transactions, and no violation
+either. The run has pauses and kills, but no partition and no power loss.
 
 What the scenarios and shorter runs found before that:
 
