@@ -29,6 +29,9 @@ SCHEMALOG = Path(__file__).resolve().parent.parent / "bin" / "schemalog"
 # Release 0.3.0 refuses nothing during the first minute of traffic.
 WARM_UP_SECONDS = 62
 
+# Release 0.3.0 refuses the light load only if the 64 clients send most of the statements.
+LIGHT_RATE = int(os.environ.get("LIGHT_RATE", "2000"))
+
 
 @dataclass(frozen=True)
 class Case:
@@ -139,7 +142,7 @@ def measure_overload(cluster: Cluster) -> str:
 
 def measure_isolation(cluster: Cluster) -> str:
     slows_shard = cluster.case.workload == "multi_shard"
-    light = f"--workload {'hot_shard' if slows_shard else 'steady'} --rate 2000 --connections 64 --no-overload-retry"
+    light = f"--workload {'hot_shard' if slows_shard else 'steady'} --rate {LIGHT_RATE} --connections 64 --no-overload-retry"
     heavy = f"--workload {cluster.case.workload} --rate 2000 --connections 64 --pool-size 64 --pool-timeout 1s"
     alone = cluster.run_load(light, 8, 6)
     with ThreadPoolExecutor() as executor:

@@ -128,7 +128,7 @@ final class ScanQueue {
       waitStartNanos = loop.nanoTime();
       long maxWaitNanos =
           Math.min(
-              Math.max(TARGET_LATENCY_NANOS - 2 * costNanos, 2 * costNanos) - waitedNanos,
+              Math.max(TARGET_LATENCY_NANOS - 2 * costNanos, 3 * costNanos / 2) - waitedNanos,
               deadlineNanos - waitStartNanos - costNanos);
       if (maxWaitNanos > 0 && target.tryAddWaiter(this)) {
         costClass = target;
