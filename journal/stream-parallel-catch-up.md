@@ -53,6 +53,20 @@ library alone took 1.1 and 1.2 µs an event, and with JSON 3.4 and 5.0 µs; the 
 | Skipping rows on the event loop, instead of decoding them | 0.18 to 0.17 µs: nothing. The guess was allocation; the look-up dominates. |
 | A pipe of 1 MB, with the JSON change and the parallel collector | 0.17 to 0.42 million a second at a load average of 45 to 80, in runs that did not alternate |
 
+## The first event of every shard
+
+With several event loops, each lifted the limit of one batch a shard as soon as its own shards had connected, and their backlog competed
+with the other loops' handshakes. A reader also tried a shard's servers in random order, for two handshakes on average, although the
+first member led 177 of 256 shards. Now the limit is common to all loops, and the first attempt assumes that leader.
+
+| 256 packed shards, TLS, 8 cores of a busy machine, the class archive; alternating | Every shard after | CPU |
+|---|---|---|
+| Before | 1.53, 1.58, 1.93, 1.61 s | 5.7 to 7.7 s |
+| Both changes, not separated | 1.32, 1.29, 1.25, 1.29 s | 4.5 to 5.2 s |
+| Also 20 times higher thresholds for C2; not kept | 1.31, 1.48, 1.31, 1.19 s | 3.5 to 4.7 s |
+
+About 1 s of each passes before the first event of any shard. Without the archive it took 1.95 s.
+
 ## Other codecs
 
 | 128 KB slices, busy machine | Bytes | Compress, µs | Decompress, µs |

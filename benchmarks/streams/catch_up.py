@@ -114,10 +114,18 @@ def consume_log(cluster, options, interface):
 
 
 def time_first_events(cluster, options):
-    # The first run of an installation creates the command's class archive.
     positions = ",".join(f"{shard}:1:{options.tables + 1}" for shard in range(options.shards))
-    for _ in range(options.resumes):
-        time_resume(cluster, "resume", positions, options.shards)
+    for run in range(options.resumes):
+        name = "resume" if run else "first resume, perhaps without the command's class archive"
+        time_resume(cluster, name, positions, options.shards)
+        # The first run of an installation creates the archive in the background.
+        installation = pathlib.Path(SCHEMALOG).resolve().parents[1]
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline and any(
+            (installation / parent / "class-data/stream.jsa.partial").exists()
+            for parent in [".", "cli/target"]
+        ):
+            time.sleep(0.2)
 
 
 def kill_stream_replica(cluster):
@@ -190,7 +198,7 @@ def parse_options():
     parser.add_argument("--end", type=int, help="the epoch second at which the log ends")
     parser.add_argument("--host", help="generate only for the servers on this host")
     parser.add_argument("--interfaces", nargs="*", choices=INTERFACES, default=list(INTERFACES))
-    parser.add_argument("--resumes", type=int, default=3, help="timings of the first events")
+    parser.add_argument("--resumes", type=int, default=4, help="timings of the first events")
     parser.add_argument("--cores", help="of the consumer, such as 0-7")
     parser.add_argument(
         "--kill-after", type=float, help="seconds until the consumer is killed; local: a server too"

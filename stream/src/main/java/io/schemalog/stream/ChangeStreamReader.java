@@ -64,7 +64,7 @@ public final class ChangeStreamReader implements AutoCloseable {
     consumed = new ConsumedState(start);
     ReaderOptions.Subscription subscription = options.resolveSubscription(start.shards().size());
     EventDecoder decoder = new EventDecoder(subscription.filter());
-    loops.forEach(loop -> groups.add(new ShardReaderGroup(loop, subscription, decoder)));
+    loops.forEach(loop -> groups.add(new ShardReaderGroup(loop, subscription, decoder, groups)));
     start
         .shards()
         .forEach((shard, from) -> {

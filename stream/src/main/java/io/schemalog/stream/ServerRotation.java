@@ -27,9 +27,16 @@ final class ServerRotation {
   private final List<NodeName> fallbacks = new ArrayList<>();
   private final Backoff backoff = new Backoff(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
 
-  ServerRotation(int shard) {
+  /**
+   * The first round assumes that the first member leads, as it mostly does, since each wrong guess
+   * costs a handshake.
+   */
+  ServerRotation(int shard, boolean needsPrimary) {
     this.shard = shard;
-    startRound(null);
+    for (int leader = 0; leader < NodeName.MEMBER_COUNT; leader++) {
+      int member = needsPrimary ? leader : NodeName.getStreamMember(leader);
+      round.add(new Attempt(NodeName.server(shard, member), false, Duration.ZERO));
+    }
   }
 
   /** Starts afresh, leaving {@code excluded} out of the first round. */

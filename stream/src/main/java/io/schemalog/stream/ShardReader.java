@@ -67,7 +67,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     this.window =
         new ReceiveWindow(shard, group.options.windowBytes(), () -> loop.execute(this::sendCredit));
     this.cursor = new ShardCursor(start, group.options, window, group.decoder, deliveries::add);
-    this.rotation = new ServerRotation(shard);
+    this.rotation = new ServerRotation(shard, cursor.needsPrimary());
     this.attempt = rotation.nextAttempt();
   }
 

@@ -3,16 +3,16 @@ package io.schemalog.stream;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One event loop's part of a reader: its shards, what they share, and their common timer.
  *
- * <p>While shards are still connecting, each may send one batch only. Otherwise the backlog of the
- * first shards competes with the handshakes of the last for this one thread.
+ * <p>While shards of any group are still connecting, each may send one batch only. Otherwise the backlog of the
+ * first shards competes with the handshakes of the last.
  */
 final class ShardReaderGroup {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(ShardReader.TICK_MILLIS);
@@ -22,12 +22,17 @@ final class ShardReaderGroup {
   final EventDecoder decoder;
 
   private final List<ShardReader> readers = new ArrayList<>();
-  private final Set<Integer> connectedShards = new HashSet<>();
+  private final Set<Integer> connectedShards = ConcurrentHashMap.newKeySet();
+
+  /** All groups of the reader, including this one. */
+  private final List<ShardReaderGroup> groups;
+
   private int connectedCountAtLastTick;
   private boolean connecting = true;
   private volatile boolean closed;
 
-  ShardReaderGroup(EventLoop loop, ReaderOptions.Subscription options, EventDecoder decoder) {
+  ShardReaderGroup(EventLoop loop, ReaderOptions.Subscription options, EventDecoder decoder, List<ShardReaderGroup> groups) {
+    this.groups = groups;
     this.loop = loop;
     this.options = options;
     this.decoder = decoder;
@@ -58,8 +63,10 @@ final class ShardReaderGroup {
   }
 
   void onSubscribed(int shard) {
-    if (connecting && connectedShards.add(shard) && connectedShards.size() == readers.size()) {
-      finishConnecting();
+    if (connecting
+        && connectedShards.add(shard)
+        && groups.stream().allMatch(group -> group.connectedShards.size() == group.readers.size())) {
+      groups.forEach(group -> group.loop.execute(group::finishConnecting));
     }
   }
 
@@ -68,12 +75,11 @@ final class ShardReaderGroup {
       return;
     }
     // A shard that is down must not hold back the others.
-    if (connecting
-        && !connectedShards.isEmpty()
-        && connectedShards.size() == connectedCountAtLastTick) {
+    int connectedCount = groups.stream().mapToInt(group -> group.connectedShards.size()).sum();
+    if (connecting && connectedCount > 0 && connectedCount == connectedCountAtLastTick) {
       finishConnecting();
     }
-    connectedCountAtLastTick = connectedShards.size();
+    connectedCountAtLastTick = connectedCount;
     readers.forEach(ShardReader::onTick);
     loop.schedule(TICK_INTERVAL, this::tick);
   }
