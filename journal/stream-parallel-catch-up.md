@@ -65,7 +65,8 @@ first member led 177 of 256 shards. Now the limit is common to all loops, and th
 | Both changes, not separated | 1.32, 1.29, 1.25, 1.29 s | 4.5 to 5.2 s |
 | Also 20 times higher thresholds for C2; not kept | 1.31, 1.48, 1.31, 1.19 s | 3.5 to 4.7 s |
 
-About 1 s of each passes before the first event of any shard. Without the archive it took 1.95 s.
+About 1 s of each passes before the first event of any shard. Without the archive it took 1.60 to 1.95 s. Later runs, beside a test run, took
+1.41 to 1.95 s, and an archive with `-XX:+AOTClassLinking` gained nothing over them (1.60 to 2.10 s).
 
 ## Other codecs
 

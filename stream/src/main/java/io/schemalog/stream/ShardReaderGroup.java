@@ -11,8 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * One event loop's part of a reader: its shards, what they share, and their common timer.
  *
- * <p>While shards of any group are still connecting, each may send one batch only. Otherwise the backlog of the
- * first shards competes with the handshakes of the last.
+ * <p>While shards of any group are still connecting, each may send one batch only. Otherwise the
+ * backlog of the first shards competes with the handshakes of the last.
  */
 final class ShardReaderGroup {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(ShardReader.TICK_MILLIS);
@@ -31,7 +31,11 @@ final class ShardReaderGroup {
   private boolean connecting = true;
   private volatile boolean closed;
 
-  ShardReaderGroup(EventLoop loop, ReaderOptions.Subscription options, EventDecoder decoder, List<ShardReaderGroup> groups) {
+  ShardReaderGroup(
+      EventLoop loop,
+      ReaderOptions.Subscription options,
+      EventDecoder decoder,
+      List<ShardReaderGroup> groups) {
     this.groups = groups;
     this.loop = loop;
     this.options = options;
@@ -65,7 +69,8 @@ final class ShardReaderGroup {
   void onSubscribed(int shard) {
     if (connecting
         && connectedShards.add(shard)
-        && groups.stream().allMatch(group -> group.connectedShards.size() == group.readers.size())) {
+        && groups.stream()
+            .allMatch(group -> group.connectedShards.size() == group.readers.size())) {
       groups.forEach(group -> group.loop.execute(group::finishConnecting));
     }
   }
