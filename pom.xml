@@ -31,6 +31,7 @@
     <module>workload</module>
     <module>examples</module>
     <module>kafka</module>
+    <module>kafka/test-runtime</module>
     <module>cli</module>
     <module>acceptance</module>
   </modules>
@@ -38,6 +39,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <!-- Records carry encoded rows as byte arrays, enum ordinals are never stored, and Netty reports
          write failures through the pipeline rather than through the returned future. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
@@ -185,11 +187,6 @@
         <groupId>io.schemalog</groupId>
         <artifactId>schemalog-kafka</artifactId>
         <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.apache.kafka</groupId>
-        <artifactId>connect-api</artifactId>
-        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -90,10 +90,19 @@
       <artifactId>schemalog-kafka</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Only for the build order: nodes run on this module's class path, which must not have Kafka. -->
     <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>connect-api</artifactId>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-kafka-test-runtime</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
       <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>

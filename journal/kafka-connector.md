@@ -1,27 +1,42 @@
 # The Kafka Connect connector
 
-## Offsets
+Connect stores, for each source partition, the offset of the last record whose predecessors are all acknowledged. It does so on a
+timer, so after a crash any earlier record's offset can be the stored one, or none. Nothing here was decided by timing.
 
-Connect stores one offset for each source partition, and only with a record. A partition is a shard, so the number of tasks can change.
-A record's offset is the last whole transaction at or before it. Heartbeat records carry the offsets that no row does: the end of a
-snapshot, and the progress of a filtered shard.
+| Question | Rejected | Chosen |
+|---|---|---|
+| Source partition | The task, with one checkpoint for its shards: a change of `tasks.max` would invalidate it. | The shard. |
+| A record's offset | Its own position. Rows of a transaction share one, so a restart would skip the remaining rows. | The checkpoint of `AcknowledgementTracker` after that event, which also handles MySQL transactions that span positions. |
+| Start `now` | A worker killed before its first offset commit would start at a later "now", and skip changes. | A fixed time. |
+| Readers | One for each task. A shard that waits for an offset commit would stall the others. | One for each shard, on the task's event loop. It costs a definition cache for each shard, and a 20 ms sleep when all are idle. |
 
 ## A repeated snapshot
 
-A worker dies after writing snapshot row X, X is deleted, and the next snapshot lacks it: the mirror keeps X for ever. The command has
-a marker that tells its consumer to discard the shard, but Kafka's sinks know none.
+The stream's contract is that a consumer discards a shard's rows when its snapshot restarts. A Kafka sink cannot, so a row that the
+first attempt wrote and that was deleted before the second would stay for ever.
 
-| Option | Result |
-|---|---|
-| Resume the stream from the first snapshot's position | Converges, but first overwrites new rows with old ones, under old column names |
-| Send the deletes since the first attempt, then the snapshot | Exact. Chosen. |
-| Take the first attempt's position from the snapshot's own records | Connect commits offsets up to a minute after the records, so it may be lost |
+- A truncate record was rejected: it would also remove the other shards' rows.
+- Replaying deletes from the earliest retained position was rejected: without an offset, a first start cannot be told from a restart.
+- Chosen: commit the first attempt's position before any row, and send the changes from there to the next attempt's position ahead
+  of that attempt. A first snapshot therefore waits for one offset commit, and its position must still be retained.
 
-So the task first commits a position that precedes any snapshot, and waits until it reads that back. This delays the first snapshot by
-up to `offset.flush.interval.ms`. There is no `now` start, since it would be lost in the same way.
+## Types
 
-## Required fields
+`BIGINT UNSIGNED` is a `Decimal`, Debezium's `precise` mode, since its default `int64` overflows. Nullable columns have no schema
+default, because `Struct.get` and `JsonConverter` would replace a stored NULL with it.
 
-The first version made `NOT NULL DEFAULT 'EUR'` a required field with that default, as Debezium does. The JDBC sink added it as
-`LONGTEXT NOT NULL` without the default, and then failed on a row from a shard that the rollout had not reached. One database never
-sends an older schema after a newer one; shards do. All fields outside the key are now optional.
+## Wrong guesses
+
+`NOT NULL DEFAULT 'EUR'` was first a required field with that default, as in Debezium. The JDBC sink added it as `LONGTEXT NOT NULL`
+without the default, and then failed on a row from a shard that the rollout had not reached. One database never sends an older
+schema after a newer one; shards do. All fields outside the key are now optional, and a `CHAR` or `VARCHAR` with a default names its
+source type, so that the sink keeps the default.
+
+An update of a primary key was assumed to arrive as a delete and an insert. From MySQL it is one update, which left the old key in the
+mirror. The connector now splits it.
+
+An earlier implementation (last commit 85e32da3) had one reader for each task, and replayed only deletes, inside one `poll` call.
+One shard that was down delayed the first snapshots of its whole task, and a long replay was held in memory.
+
+The first comparison of a MySQL table with its mirror failed on `BIT`, `YEAR` and `DOUBLE`. The stored values were equal: the test
+read the two sides with different JDBC drivers.

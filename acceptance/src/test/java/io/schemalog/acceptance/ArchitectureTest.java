@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -94,6 +95,12 @@ final class ArchitectureTest {
         .beFreeOfCycles()
         .ignoreDependency(equivalentTo(Main.class), alwaysTrue())
         .check(CLASSES);
+  }
+
+  /** The test class path, which is also that of the nodes that tests start, includes the CLI's. */
+  @Test
+  void kafkaIsNotOnTheClassPath() {
+    assertThat(ClassLoader.getSystemResource("org/apache/kafka")).isNull();
   }
 
   @Test

@@ -22,8 +22,6 @@ public enum ExternalTool {
   CHROMIUM("", "chromium", "--version"),
   DBD_MARIADB("", "perl", "-MDBD::MariaDB", "-e", "1"),
   DJANGO("", "python3", "-c", "import django, MySQLdb"),
-  /** A directory that {@code .ci/kafka/install} has filled. */
-  KAFKA("", "sh", "-c", "ls \"$KAFKA_HOME\"/libs/kafka_* \"$KAFKA_HOME\"/plugins/debezium-jdbc"),
   KNEX("", "node", "--eval", "require('knex'); require('mysql2')"),
   MARIADB_CONNECTOR_C("", "python3", "-c", "import ctypes; ctypes.CDLL('libmariadb.so.3')"),
   /** MySQL's own client. Debian installs MariaDB's, which has other options, under this name. */

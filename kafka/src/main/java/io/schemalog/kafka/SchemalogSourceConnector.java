@@ -1,48 +1,46 @@
 package io.schemalog.kafka;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.ShardRanges;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.source.SourceConnector;
 
-/** Divides a cluster's shards among tasks. Offsets belong to shards, so their number may change. */
+/** Divides a cluster's shards among tasks. Offsets are by shard, so the division can change. */
 public final class SchemalogSourceConnector extends SourceConnector {
   static final String VERSION =
-      Objects.requireNonNullElse(
+      requireNonNullElse(
           SchemalogSourceConnector.class.getPackage().getImplementationVersion(), "unknown");
 
   private Map<String, String> properties = Map.of();
   private int shardCount;
 
   @Override
-  public void start(Map<String, String> properties) {
-    this.properties = Map.copyOf(properties);
-    shardCount =
-        ClusterDirectory.open(ConnectorOptions.parse(properties).clusterDirectory())
-            .config()
-            .shardCount();
+  public void start(Map<String, String> connectorProperties) {
+    properties = connectorProperties;
+    shardCount = new ConnectorSettings(properties).openDirectory().config().shardCount();
   }
 
   @Override
   public List<Map<String, String>> taskConfigs(int maxTasks) {
     int taskCount = Math.min(maxTasks, shardCount);
-    return IntStream.range(0, taskCount)
-        .mapToObj(task -> {
-          List<Integer> shards =
-              IntStream.range(task * shardCount / taskCount, (task + 1) * shardCount / taskCount)
-                  .boxed()
-                  .toList();
-          Map<String, String> config = new HashMap<>(properties);
-          config.put(SchemalogSourceTask.SHARDS, ShardRanges.format(shards));
-          return config;
-        })
-        .toList();
+    List<Map<String, String>> tasks = new ArrayList<>();
+    while (tasks.size() < taskCount) {
+      Map<String, String> task = new HashMap<>(properties);
+      task.put(
+          ConnectorSettings.TASK_SHARDS,
+          IntStream.iterate(tasks.size(), shard -> shard < shardCount, shard -> shard + taskCount)
+              .mapToObj(Integer::toString)
+              .collect(joining(",")));
+      tasks.add(task);
+    }
+    return tasks;
   }
 
   @Override
@@ -52,7 +50,7 @@ public final class SchemalogSourceConnector extends SourceConnector {
 
   @Override
   public ConfigDef config() {
-    return ConnectorOptions.createDefinition();
+    return new ConfigDef(ConnectorSettings.DEFINITION);
   }
 
   @Override

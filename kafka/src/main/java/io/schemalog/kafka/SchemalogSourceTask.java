@@ -2,50 +2,154 @@ package io.schemalog.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.kafka.record.RecordFactory;
+import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.kafka.shard.ShardPoller;
 import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.StreamRefusedException;
+import io.schemalog.stream.UnloggedChangeException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Connect's handle on a {@link RecordSource}. */
+/** Reads some shards on one event loop. Connect calls the methods on the task's thread. */
 public final class SchemalogSourceTask extends SourceTask {
-  static final String SHARDS = "task.shards";
+  private static final Logger LOGGER = LoggerFactory.getLogger(SchemalogSourceTask.class);
+  private static final Duration IDLE_DELAY = Duration.ofMillis(20);
+  private static final Duration COMMIT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  private @Nullable RecordSource source;
+  /** A poll reads no further shard once it has this many records. */
+  private static final int MAX_POLL_RECORDS = 2048;
+
+  /** By shard, least recently polled first. */
+  private final SequencedMap<Integer, ShardPoller> pollers = new LinkedHashMap<>();
+
+  private @Nullable NettyEventLoop loop;
+  private @Nullable RecordFactory recordFactory;
+  private Deadline nextCommitCheck = Deadline.after(Duration.ZERO);
+  private volatile @Nullable Throwable loopFailure;
 
   @Override
   public void start(Map<String, String> properties) {
-    ConnectorOptions options = ConnectorOptions.parse(properties);
-    source =
-        new RecordSource(
-            options,
-            ClusterDirectory.open(options.clusterDirectory()).config(),
-            ShardRanges.parse(requireNonNull(properties.get(SHARDS))),
-            context.offsetStorageReader());
-  }
-
-  @Override
-  public List<SourceRecord> poll() throws InterruptedException {
+    ConnectorSettings settings = new ConnectorSettings(properties);
+    ClusterDirectory directory = settings.openDirectory();
+    recordFactory =
+        new RecordFactory(
+            settings.getString(ConnectorSettings.TOPIC_PREFIX),
+            directory.config().getDatabase(),
+            settings.getBoolean(ConnectorSettings.TOMBSTONES));
+    List<Integer> shards =
+        Arrays.stream(requireNonNull(properties.get(ConnectorSettings.TASK_SHARDS)).split(","))
+            .map(Integer::valueOf)
+            .toList();
+    Map<Integer, ShardOffset> offsets = readOffsets(shards);
+    loop = NettyEventLoop.start(directory, Credential.STREAM, "schemalog-source");
+    loop.setFailureHandler(cause -> loopFailure = cause);
     try {
-      return requireNonNull(source).poll();
+      for (int shard : shards) {
+        pollers.put(
+            shard,
+            new ShardPoller(
+                loop,
+                directory.config(),
+                shard,
+                () -> settings.createReaderOptions(shards.size()),
+                offsets.get(shard),
+                Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL))));
+      }
     } catch (StreamRefusedException e) {
-      throw RecordSource.describeRefusal(e);
+      throw explainRefusal(e);
     }
   }
 
   @Override
+  public List<SourceRecord> poll() throws InterruptedException {
+    if (loopFailure != null) {
+      throw new ConnectException("the stream reader's event loop has failed", loopFailure);
+    }
+    checkCommits();
+    RecordFactory records = requireNonNull(recordFactory);
+    try {
+      for (int remaining = pollers.size();
+          remaining > 0 && records.getRecordCount() < MAX_POLL_RECORDS;
+          remaining--) {
+        Map.Entry<Integer, ShardPoller> next = pollers.firstEntry();
+        pollers.putLast(next.getKey(), next.getValue());
+        next.getValue().poll(records);
+      }
+    } catch (StreamRefusedException e) {
+      throw explainRefusal(e);
+    }
+    if (records.getRecordCount() == 0) {
+      Thread.sleep(IDLE_DELAY);
+    }
+    return records.drainRecords();
+  }
+
+  @Override
   public void stop() {
-    if (source != null) {
-      source.close();
+    pollers.values().forEach(ShardPoller::close);
+    if (loop != null) {
+      loop.close();
     }
   }
 
   @Override
   public String version() {
     return SchemalogSourceConnector.VERSION;
+  }
+
+  private void checkCommits() {
+    if (!nextCommitCheck.hasPassed()) {
+      return;
+    }
+    List<Integer> shards =
+        pollers.keySet().stream()
+            .filter(shard -> requireNonNull(pollers.get(shard)).isAwaitingCommit())
+            .toList();
+    if (!shards.isEmpty()) {
+      LOGGER.info("The snapshots of shards {} wait for the worker's next offset commit", shards);
+      readOffsets(shards)
+          .forEach((shard, offset) -> requireNonNull(pollers.get(shard)).onCommitted(offset));
+    }
+    nextCommitCheck = Deadline.after(COMMIT_CHECK_INTERVAL);
+  }
+
+  /** Returns the committed offsets of those of {@code shards} that have one. */
+  private Map<Integer, ShardOffset> readOffsets(List<Integer> shards) {
+    Map<Map<String, String>, Map<String, Object>> stored =
+        context
+            .offsetStorageReader()
+            .offsets(shards.stream().map(RecordFactory::createPartition).toList());
+    Map<Integer, ShardOffset> offsets = new HashMap<>();
+    for (int shard : shards) {
+      Map<String, Object> offset = stored.get(RecordFactory.createPartition(shard));
+      if (offset != null) {
+        offsets.put(shard, ShardOffset.parse(shard, offset));
+      }
+    }
+    return offsets;
+  }
+
+  private static ConnectException explainRefusal(StreamRefusedException refusal) {
+    String remedy =
+        refusal instanceof UnloggedChangeException
+            ? "The connector's property for --accept-unlogged is accept.unlogged."
+            : "To start again from a snapshot, stop the connector, delete its offsets (DELETE"
+                + " /connectors/NAME/offsets), empty its sinks and resume it with start=snapshot.";
+    return new ConnectException(refusal.getMessage() + ". " + remedy, refusal);
   }
 }

@@ -1,4 +1,4 @@
-/** A Kafka Connect source connector, whose records have Debezium's shape. */
+/** The Kafka Connect source connector, which docs/kafka.md describes. */
 @NullMarked
 package io.schemalog.kafka;
 

@@ -1,0 +1,74 @@
+package io.schemalog.acceptance.follow;
+
+import static io.schemalog.acceptance.kafka.ConnectCluster.createSinkRequest;
+import static io.schemalog.acceptance.kafka.ConnectCluster.createSourceRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.kafka.ConnectCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Kafka connector on a MySQL shard. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+@Timeout(600)
+final class MysqlKafkaTest {
+  private static final String CREATE_TABLE =
+      """
+      CREATE TABLE invoice (id INT PRIMARY KEY, a TINYINT, b SMALLINT UNSIGNED, c INT UNSIGNED,
+        d BIGINT, e BIGINT UNSIGNED, f DECIMAL(30,10), g FLOAT, h DOUBLE, i BIT(1), j CHAR(3),
+        k MEDIUMTEXT, l VARBINARY(9), m JSON, n ENUM('x','y'), o SET('x','y'), p YEAR, q DATE,
+        r TIME(3), s DATETIME(3), t DATETIME(6), u TIMESTAMP(6) NULL, v INT DEFAULT 7)
+      """;
+  private static final String INSERT =
+      """
+      INSERT invoice VALUES (%d, -128, 65535, 4294967295, -9223372036854775808,
+        18446744073709551615, -12345678901234567890.0123456789, 1.5, -2.25e100, 1, 'EUR', '漢字', 'ab',
+        '{"a": [1]}', 'y', 'x,y', 2027, '1969-12-31', '23:59:58.123', '1960-01-02 03:04:05.678',
+        '2027-01-07 12:00:00.123456', '2027-01-07 12:00:00.000001', NULL)
+      """;
+  private static final String QUERY = "SELECT * FROM invoice ORDER BY id";
+
+  @Test
+  void sinkStoresTheSameValuesFromASnapshotAndFromTheBinaryLog(@TempDir Path directory)
+      throws Exception {
+    try (var connect = new ConnectCluster(directory.resolve("kafka"));
+        var shard = new FollowedShard(Files.createDirectory(directory.resolve("shard")));
+        Connection source = connectToDatabase(shard, "shop");
+        Connection target = connectToDatabase(shard, "mirror");
+        Statement statement = target.createStatement()) {
+      statement.execute(CREATE_TABLE);
+      shard.execute(CREATE_TABLE, INSERT.formatted(1), INSERT.formatted(2));
+      shard.startCluster();
+      connect.createConnector(createSourceRequest(shard.cluster), Map.of());
+      connect.createConnector(createSinkRequest(target), Map.of("topics", "market.shop.invoice"));
+      assertThat(connect.waitUntilMirrored(source, QUERY, target, QUERY)).hasSize(2);
+
+      shard.execute(
+          INSERT.formatted(3),
+          "UPDATE invoice SET id = 4 WHERE id = 2",
+          // This transaction is larger than a log entry.
+          "INSERT invoice (id, k) WITH RECURSIVE s (n) AS (SELECT 101 UNION ALL SELECT n + 1 FROM s"
+              + " WHERE n < 200) SELECT n, REPEAT('x', 20000) FROM s");
+      assertThat(connect.waitUntilMirrored(source, QUERY, target, QUERY)).hasSize(103);
+    }
+  }
+
+  private static Connection connectToDatabase(FollowedShard shard, String database)
+      throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:mysql://127.0.0.1:%d/%s?createDatabaseIfNotExist=true"
+            .formatted(shard.mysql.getPrimary().getPort(), database),
+        "root",
+        "");
+  }
+}

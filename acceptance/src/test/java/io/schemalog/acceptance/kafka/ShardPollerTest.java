@@ -1,0 +1,162 @@
+package io.schemalog.acceptance.kafka;
+
+import static io.schemalog.acceptance.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.kafka.shard.ShardPoller;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The connector's offsets, against one real shard. Each test has a table of its own. */
+final class ShardPollerTest {
+  private static TestCluster cluster;
+  private static NettyEventLoop loop;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start(1, 1);
+    loop = NettyEventLoop.start(cluster.getDirectory(), Credential.STREAM, "test");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    loop.close();
+    cluster.close();
+  }
+
+  @Test
+  void restartAfterAnyRecordRepeatsItsWholeTransactionUnlessItIsTheLast() throws Exception {
+    createTable("transactions");
+    try (Run first = new Run("transactions", null)) {
+      first.commitSnapshotPosition();
+      first.pollUntil(() -> !first.offsets.getLast().needsSnapshot());
+      cluster.execute(
+          "orders",
+          "INSERT INTO transactions VALUES (4), (5), (6)",
+          "INSERT INTO transactions VALUES (7), (8)");
+      first.pollUntil(() -> first.events.contains("INSERT 8"));
+
+      List<String> firstEvents = new ArrayList<>();
+      for (ShardOffset offset : first.rowOffsets.subList(3, 7)) {
+        try (Run resumed = new Run("transactions", offset)) {
+          resumed.pollUntil(() -> resumed.events.contains("INSERT 8"));
+          firstEvents.add(resumed.events.getFirst());
+        }
+      }
+      assertThat(firstEvents).containsExactly("INSERT 4", "INSERT 4", "INSERT 7", "INSERT 7");
+    }
+  }
+
+  @Test
+  void repeatedSnapshotIsPrecededByTheChangesSinceTheFirstAttempt() throws Exception {
+    createTable("repeated");
+    ShardOffset interrupted;
+    try (Run first = new Run("repeated", null)) {
+      first.commitSnapshotPosition();
+      first.pollUntil(() -> first.events.size() == 3);
+      assertThat(first.rowOffsets).allMatch(ShardOffset::needsSnapshot);
+      interrupted = first.rowOffsets.getLast();
+    }
+    cluster.execute("orders", "DELETE FROM repeated WHERE id = 1");
+
+    try (Run second = new Run("repeated", interrupted)) {
+      second.pollUntil(() -> second.events.contains("SNAPSHOT 3"));
+      cluster.execute("orders", "INSERT INTO repeated VALUES (4)");
+      second.pollUntil(() -> second.events.contains("INSERT 4"));
+      assertThat(second.events).containsExactly("DELETE 1", "SNAPSHOT 2", "SNAPSHOT 3", "INSERT 4");
+      assertThat(second.rowOffsets.getFirst()).isEqualTo(interrupted);
+      assertThat(second.rowOffsets.getLast().needsSnapshot()).isFalse();
+    }
+  }
+
+  @Test
+  void heartbeatAdvancesTheOffsetWhileOnlyOtherTablesChange() throws Exception {
+    try (Run run = new Run("absent", null)) {
+      run.commitSnapshotPosition();
+      run.pollUntil(() -> !run.offsets.getLast().needsSnapshot());
+      long index = run.getLastIndex();
+      createTable("unselected");
+      run.pollUntil(() -> run.getLastIndex() >= index + 2);
+      assertThat(run.events).isEmpty();
+    }
+  }
+
+  private static void createTable(String name) throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE " + name + " (id BIGINT PRIMARY KEY)",
+        "INSERT INTO " + name + " VALUES (1), (2), (3)");
+  }
+
+  /** One task's life, and what it has delivered. */
+  private static final class Run implements ShardPoller.Listener, AutoCloseable {
+    final List<String> events = new ArrayList<>();
+    final List<ShardOffset> rowOffsets = new ArrayList<>();
+    final List<ShardOffset> offsets = new ArrayList<>();
+    private final ShardPoller poller;
+
+    Run(String table, ShardOffset stored) throws Exception {
+      poller =
+          new ShardPoller(
+              loop,
+              cluster.getDirectory().config(),
+              0,
+              () -> new ReaderOptions("test").from(StartPoint.SNAPSHOT).tables(List.of(table)),
+              stored == null ? null : ShardOffset.parse(0, stored.toMap()),
+              Duration.ofMillis(1));
+    }
+
+    /** Also checks that no row precedes the commit. */
+    void commitSnapshotPosition() {
+      pollUntil(poller::isAwaitingCommit);
+      int[] pollCount = {0};
+      pollUntil(() -> ++pollCount[0] == 25);
+      assertThat(events).isEmpty();
+      assertThat(offsets).singleElement().matches(ShardOffset::needsSnapshot);
+      poller.onCommitted(ShardOffset.parse(0, offsets.getFirst().toMap()));
+    }
+
+    void pollUntil(BooleanSupplier condition) {
+      waitUntil(
+          "the expected events are polled",
+          () -> {
+            poller.poll(this);
+            return condition.getAsBoolean();
+          });
+    }
+
+    long getLastIndex() {
+      return offsets.getLast().checkpoint().findPosition(0).index();
+    }
+
+    @Override
+    public void onEvent(ChangeEvent event, ShardOffset previous, ShardOffset next) {
+      ChangeEvent.RowChanged row = (ChangeEvent.RowChanged) event;
+      events.add(row.operation() + " " + row.latestImage().get("id"));
+      rowOffsets.add(next);
+      offsets.add(next);
+    }
+
+    @Override
+    public void onHeartbeat(ShardOffset offset) {
+      offsets.add(offset);
+    }
+
+    @Override
+    public void close() {
+      poller.close();
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.schemalog.kafka;
+
+import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
+
+import io.schemalog.protocol.cluster.ClusterConfigException;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigException;
+
+/** The connector's properties. The constructor throws {@link ConfigException} for invalid ones. */
+final class ConnectorSettings extends AbstractConfig {
+  static final String CLUSTER_DIRECTORY = "cluster.directory";
+  static final String TOPIC_PREFIX = "topic.prefix";
+  static final String TABLES = "tables";
+  static final String START = "start";
+  static final String NEW_NAMES = "new.names";
+  static final String ACCEPT_UNLOGGED = "accept.unlogged";
+  static final String TOMBSTONES = "tombstones.on.delete";
+  static final String HEARTBEAT_INTERVAL = "heartbeat.interval.ms";
+
+  /** Set by the connector for each task: its shards, separated by commas. */
+  static final String TASK_SHARDS = "task.shards";
+
+  static final ConfigDef DEFINITION =
+      new ConfigDef()
+          .define(
+              CLUSTER_DIRECTORY,
+              ConfigDef.Type.STRING,
+              NO_DEFAULT_VALUE,
+              createValidator(value -> openDirectory((String) value)),
+              Importance.HIGH,
+              "The directory with cluster.yaml, secrets/stream.secret and, with TLS, ca.pem.")
+          .define(
+              TOPIC_PREFIX,
+              ConfigDef.Type.STRING,
+              NO_DEFAULT_VALUE,
+              createValidator(value -> checkTopicPrefix((String) value)),
+              Importance.HIGH,
+              "Rows go to the topic PREFIX.DATABASE.TABLE, and schema changes to PREFIX.")
+          .define(
+              TABLES,
+              ConfigDef.Type.LIST,
+              "*",
+              createValidator(value -> new ReaderOptions(TABLES).tables(toStrings(value))),
+              Importance.HIGH,
+              "Globs of table names, in which * is any text and ? any character.")
+          .define(
+              START,
+              ConfigDef.Type.STRING,
+              "snapshot",
+              createValidator(value -> parseStart((String) value)),
+              Importance.HIGH,
+              "Where a shard without an offset starts: snapshot, earliest or a time.")
+          .define(
+              NEW_NAMES,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether a column renamed with --keep-old-names has its new name at once.")
+          .define(
+              ACCEPT_UNLOGGED,
+              ConfigDef.Type.LIST,
+              "",
+              createValidator(
+                  value -> new ReaderOptions(TABLES).acceptUnloggedChanges(toStrings(value))),
+              Importance.LOW,
+              "Globs of tables to read although MySQL changes their rows without events.")
+          .define(
+              TOMBSTONES,
+              ConfigDef.Type.BOOLEAN,
+              true,
+              Importance.LOW,
+              "Whether a record with a null value follows each delete.")
+          .define(
+              HEARTBEAT_INTERVAL,
+              ConfigDef.Type.INT,
+              10_000,
+              ConfigDef.Range.atLeast(1),
+              Importance.LOW,
+              "How often a shard's offset advances while only unselected tables change.");
+
+  ConnectorSettings(Map<String, String> properties) {
+    super(DEFINITION, properties, false);
+  }
+
+  ClusterDirectory openDirectory() {
+    return openDirectory(getString(CLUSTER_DIRECTORY));
+  }
+
+  /** Returns the options of the reader of one of a task's {@code shardCount} shards. */
+  ReaderOptions createReaderOptions(int shardCount) {
+    return new ReaderOptions("kafka-" + getString(TOPIC_PREFIX))
+        .from(parseStart(getString(START)))
+        .tables(getList(TABLES))
+        .newNames(getBoolean(NEW_NAMES))
+        .acceptUnloggedChanges(getList(ACCEPT_UNLOGGED))
+        .bufferBytes(ReaderOptions.DEFAULT_BUFFER_BYTES / shardCount);
+  }
+
+  private static ClusterDirectory openDirectory(String path) {
+    if (!Path.of(path).isAbsolute()) {
+      throw new InvalidPathException(path, "expected an absolute path");
+    }
+    Path clusterFile = ClusterDirectory.getClusterFile(Path.of(path));
+    if (!clusterFile.toFile().exists()) {
+      throw new IllegalArgumentException(clusterFile + " does not exist on this worker");
+    }
+    ClusterDirectory directory = ClusterDirectory.open(Path.of(path));
+    directory.getSecret(Credential.STREAM);
+    return directory;
+  }
+
+  private static void checkTopicPrefix(String prefix) {
+    if (!prefix.matches("\\w[\\w.-]{0,49}")) {
+      throw new IllegalArgumentException(
+          "expected 1 to 50 ASCII letters, digits, '_' and, except at the start, '.' and '-'");
+    }
+  }
+
+  /** There is no {@code now}: a restart before the first committed offset would skip changes. */
+  private static StartPoint parseStart(String text) {
+    try {
+      return switch (text) {
+        case "snapshot" -> StartPoint.SNAPSHOT;
+        case "earliest" -> StartPoint.EARLIEST;
+        default -> new StartPoint.Time(OffsetDateTime.parse(text).toInstant());
+      };
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "expected snapshot, earliest or a time such as 2027-01-07T12:00:00Z", e);
+    }
+  }
+
+  private static List<String> toStrings(Object list) {
+    return ((List<?>) list).stream().map(String::valueOf).toList();
+  }
+
+  private static ConfigDef.Validator createValidator(Consumer<Object> check) {
+    return (name, value) -> {
+      if (value == null) {
+        throw new ConfigException(name + " needs a value");
+      }
+      try {
+        check.accept(value);
+      } catch (IllegalArgumentException | ClusterConfigException e) {
+        throw new ConfigException(name, value, e.getMessage());
+      }
+    };
+  }
+}

@@ -1,0 +1,227 @@
+package io.schemalog.kafka.record;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.kafka.shard.ShardPoller;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.TableOperation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the events of a task's shards to records, and collects them. Not thread-safe. */
+public final class RecordFactory implements ShardPoller.Listener {
+  static final Schema SOURCE =
+      SchemaBuilder.struct()
+          .name("io.schemalog.kafka.Source")
+          .field("connector", Schema.STRING_SCHEMA)
+          .field("name", Schema.STRING_SCHEMA)
+          .field("ts_ms", Schema.INT64_SCHEMA)
+          .field("snapshot", Schema.STRING_SCHEMA)
+          .field("db", Schema.STRING_SCHEMA)
+          .field("table", Schema.STRING_SCHEMA)
+          .field("shard", Schema.INT32_SCHEMA)
+          .field("position", Schema.STRING_SCHEMA)
+          .field("row", Schema.OPTIONAL_INT64_SCHEMA)
+          .field("gtid", Schema.OPTIONAL_STRING_SCHEMA)
+          .field("fingerprint", Schema.OPTIONAL_STRING_SCHEMA)
+          .build();
+
+  private static final Schema SCHEMA_CHANGE_KEY =
+      SchemaBuilder.struct()
+          .name("io.schemalog.kafka.SchemaChangeKey")
+          .field("databaseName", Schema.STRING_SCHEMA)
+          .build();
+  private static final Schema HEARTBEAT_KEY =
+      SchemaBuilder.struct()
+          .name("io.debezium.connector.common.ServerNameKey")
+          .field("serverName", Schema.STRING_SCHEMA)
+          .build();
+  private static final Schema HEARTBEAT =
+      SchemaBuilder.struct()
+          .name("io.debezium.connector.common.Heartbeat")
+          .field("ts_ms", Schema.INT64_SCHEMA)
+          .build();
+  private static final Pattern ESCAPED_CHARACTERS = Pattern.compile("[^A-Za-z0-9_-]+");
+  private static final int MAX_CACHED_SCHEMAS = 20_000;
+
+  private record SchemaKey(String table, TableDefinition definition) {}
+
+  private final String topicPrefix;
+  private final String database;
+  private final boolean emitsTombstones;
+  private final Map<SchemaKey, TableSchema> schemas = new HashMap<>();
+  private List<SourceRecord> records = new ArrayList<>();
+
+  // Most records of a transaction or snapshot have the offset of the record before them.
+  private @Nullable ShardOffset lastOffset;
+  private Map<String, Object> lastOffsetMap = Map.of();
+
+  public RecordFactory(String topicPrefix, String database, boolean emitsTombstones) {
+    this.topicPrefix = topicPrefix;
+    this.database = database;
+    this.emitsTombstones = emitsTombstones;
+  }
+
+  /** Returns the source partition under which Connect stores the offset of {@code shard}. */
+  public static Map<String, String> createPartition(int shard) {
+    return Map.of("shard", Integer.toString(shard));
+  }
+
+  public int getRecordCount() {
+    return records.size();
+  }
+
+  /** Returns the records that were created since the last call. */
+  public List<SourceRecord> drainRecords() {
+    List<SourceRecord> drained = records;
+    records = new ArrayList<>();
+    return drained;
+  }
+
+  @Override
+  public void onEvent(ChangeEvent event, ShardOffset previous, ShardOffset next) {
+    switch (event) {
+      case ChangeEvent.RowChanged row -> addRow(row, previous, next);
+      case ChangeEvent.SchemaChanged change -> addSchemaChange(change, next);
+      default -> throw new IllegalArgumentException("event has no record format: " + event);
+    }
+  }
+
+  @Override
+  public void onHeartbeat(ShardOffset offset) {
+    addRecord(
+        offset,
+        "__debezium-heartbeat." + topicPrefix,
+        new Struct(HEARTBEAT_KEY).put("serverName", topicPrefix),
+        new Struct(HEARTBEAT).put("ts_ms", System.currentTimeMillis()));
+  }
+
+  /** An update that changes the primary key, as MySQL logs it, becomes a delete and an insert. */
+  private void addRow(ChangeEvent.RowChanged row, ShardOffset previous, ShardOffset next) {
+    TableSchema table = getSchema(row.table(), row.definition());
+    Struct before = row.before() == null ? null : table.convertRow(row.before());
+    Struct after = row.after() == null ? null : table.convertRow(row.after());
+    Struct oldKey = before == null ? null : table.extractKey(before);
+    Struct newKey = after == null ? null : table.extractKey(after);
+    if (after == null || (oldKey != null && !oldKey.equals(newKey))) {
+      Struct delete = createEnvelope(row, table, before, null, after == null);
+      ShardOffset offset = after == null ? next : previous;
+      if (emitsTombstones && oldKey != null) {
+        addRecord(previous, table.topic, oldKey, delete);
+        addRecord(offset, table.topic, oldKey, null);
+      } else {
+        addRecord(offset, table.topic, oldKey, delete);
+      }
+      before = null;
+    }
+    if (after != null) {
+      addRecord(next, table.topic, newKey, createEnvelope(row, table, before, after, true));
+    }
+  }
+
+  private Struct createEnvelope(
+      ChangeEvent.RowChanged row,
+      TableSchema table,
+      @Nullable Struct before,
+      @Nullable Struct after,
+      boolean isLastOfEvent) {
+    Struct source =
+        createSource(row, row.timestampMillis(), row.table(), row.gtid())
+            .put("row", row.rowNumber())
+            .put("fingerprint", table.fingerprint);
+    Struct envelope =
+        new Struct(table.envelopeSchema)
+            .put("before", before)
+            .put("after", after)
+            .put("source", source)
+            .put("ts_ms", System.currentTimeMillis());
+    if (row.operation() == ChangeEvent.Operation.SNAPSHOT) {
+      source.put("snapshot", "true");
+      return envelope.put("op", "r");
+    }
+    return envelope
+        .put("op", before == null ? "c" : after == null ? "d" : "u")
+        .put(
+            "transaction",
+            new Struct(TableSchema.TRANSACTION)
+                .put("id", requireNonNullElse(row.gtid(), source.getString("position")))
+                .put("last", isLastOfEvent && row.lastInTransaction()));
+  }
+
+  private void addSchemaChange(ChangeEvent.SchemaChanged change, ShardOffset offset) {
+    String tables = change.operations().stream().map(TableOperation::name).collect(joining(","));
+    Struct source = createSource(change, change.timestampMillis(), tables, change.gtid());
+    addRecord(
+        offset,
+        topicPrefix,
+        new Struct(SCHEMA_CHANGE_KEY).put("databaseName", database),
+        SchemaChangeValue.create(change, database, source));
+  }
+
+  private Struct createSource(
+      ChangeEvent event, long timestampMillis, String table, @Nullable String gtid) {
+    return new Struct(SOURCE)
+        .put("connector", "schemalog")
+        .put("name", topicPrefix)
+        .put("ts_ms", timestampMillis)
+        .put("snapshot", "false")
+        .put("db", database)
+        .put("table", table)
+        .put("shard", event.position().shard())
+        .put("position", event.position().toString())
+        .put("gtid", gtid);
+  }
+
+  private void addRecord(
+      ShardOffset offset, String topic, @Nullable Struct key, @Nullable Struct value) {
+    if (!offset.equals(lastOffset)) {
+      lastOffset = offset;
+      lastOffsetMap = offset.toMap();
+    }
+    records.add(
+        new SourceRecord(
+            createPartition(offset.checkpoint().shards().firstKey()),
+            lastOffsetMap,
+            topic,
+            key == null ? null : key.schema(),
+            key,
+            value == null ? null : value.schema(),
+            value));
+  }
+
+  private TableSchema getSchema(String table, TableDefinition definition) {
+    if (schemas.size() > MAX_CACHED_SCHEMAS) {
+      schemas.clear();
+    }
+    return schemas.computeIfAbsent(
+        new SchemaKey(table, definition),
+        _ ->
+            new TableSchema(
+                String.join(".", topicPrefix, escapeName(database), escapeName(table)),
+                definition));
+  }
+
+  /** Replaces each dot, and each character that a topic name cannot have, with _uXXXX. */
+  private static String escapeName(String name) {
+    return ESCAPED_CHARACTERS
+        .matcher(name)
+        .replaceAll(match ->
+            match
+                .group()
+                .chars()
+                .mapToObj(unit -> "_u" + HexFormat.of().toHexDigits((char) unit))
+                .collect(joining()));
+  }
+}

@@ -1,0 +1,84 @@
+package io.schemalog.kafka.record;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.stream.Row;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.connect.data.Field;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.jspecify.annotations.Nullable;
+
+/** The topic and the Connect schemas of one version of a table. Immutable. */
+final class TableSchema {
+  static final Schema TRANSACTION =
+      SchemaBuilder.struct()
+          .name("io.schemalog.kafka.Transaction")
+          .optional()
+          .field("id", Schema.STRING_SCHEMA)
+          .field("last", Schema.BOOLEAN_SCHEMA)
+          .build();
+
+  final String topic;
+  final String fingerprint;
+  final Schema envelopeSchema;
+
+  /** Null if the table has no primary key. */
+  final @Nullable Schema keySchema;
+
+  private final TableDefinition definition;
+  private final List<ColumnSchema> columns = new ArrayList<>();
+  private final Schema rowSchema;
+
+  TableSchema(String topic, TableDefinition definition) {
+    this.topic = topic;
+    this.definition = definition;
+    fingerprint = definition.fingerprint().toString();
+    String namespace = topic.replace('-', '_');
+    SchemaBuilder row = SchemaBuilder.struct().name(namespace + ".Value").optional();
+    for (Column column : definition.columns()) {
+      boolean isInKey = definition.primaryKeyOrdinals().contains(columns.size());
+      columns.add(new ColumnSchema(column, isInKey));
+      row.field(column.name(), columns.getLast().getSchema());
+    }
+    rowSchema = row.build();
+    SchemaBuilder key = SchemaBuilder.struct().name(namespace + ".Key");
+    for (int ordinal : definition.primaryKeyOrdinals()) {
+      key.field(definition.columns().get(ordinal).name(), columns.get(ordinal).getSchema());
+    }
+    keySchema = key.fields().isEmpty() ? null : key.build();
+    envelopeSchema =
+        SchemaBuilder.struct()
+            .name(namespace + ".Envelope")
+            .field("before", rowSchema)
+            .field("after", rowSchema)
+            .field("source", RecordFactory.SOURCE)
+            .field("transaction", TRANSACTION)
+            .field("op", Schema.STRING_SCHEMA)
+            .field("ts_ms", Schema.OPTIONAL_INT64_SCHEMA)
+            .build();
+  }
+
+  Struct convertRow(Row row) {
+    Struct struct = new Struct(rowSchema);
+    RowCursor cursor = row.open(new RowCursor());
+    for (Field field : rowSchema.fields()) {
+      Object value = cursor.next().getValue(definition.columnTypes().get(field.index()));
+      struct.put(field, columns.get(field.index()).convertValue(value));
+    }
+    return struct;
+  }
+
+  /** Returns the key of {@code row}, a result of {@link #convertRow}, if the table has one. */
+  @Nullable Struct extractKey(Struct row) {
+    if (keySchema == null) {
+      return null;
+    }
+    Struct key = new Struct(keySchema);
+    keySchema.fields().forEach(field -> key.put(field, row.get(field.name())));
+    return key;
+  }
+}

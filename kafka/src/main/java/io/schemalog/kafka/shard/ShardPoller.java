@@ -1,0 +1,187 @@
+package io.schemalog.kafka.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.stream.AcknowledgementTracker;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.EventBatch;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import io.schemalog.stream.StreamRefusedException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one shard, and gives each event an offset from which a restart skips nothing after it.
+ *
+ * <p>A sink cannot discard one shard's rows when a snapshot repeats, so it would keep those that
+ * were deleted between the attempts. Therefore the first attempt's position is committed before any
+ * row is delivered, and each later attempt is preceded by the changes since the previous one.
+ *
+ * <p>Not thread-safe.
+ */
+public final class ShardPoller implements AutoCloseable {
+  /** Receives the output of {@link #poll}, in order. */
+  public interface Listener {
+    /**
+     * {@code previous} applies until all records of {@code event} are stored, then {@code next}.
+     */
+    void onEvent(ChangeEvent event, ShardOffset previous, ShardOffset next);
+
+    /** The offset has advanced without an event. */
+    void onHeartbeat(ShardOffset offset);
+  }
+
+  private final EventLoop loop;
+  private final ClusterConfig cluster;
+  private final int shard;
+  private final Supplier<ReaderOptions> options;
+  private final long heartbeatIntervalNanos;
+  private final ChangeStreamReader reader;
+  private final AcknowledgementTracker tracker;
+  private final Queue<ChangeEvent> pendingEvents = new ArrayDeque<>();
+
+  private long eventCount;
+  private ShardOffset offset;
+  private ShardOffset deliveredOffset;
+  private long heartbeatDueNanos = System.nanoTime();
+  private boolean awaitingCommit;
+  private @Nullable Replay replay;
+
+  /** The changes between an incomplete snapshot and the next one, which is at {@code end}. */
+  private record Replay(ChangeStreamReader reader, LogPosition end) {}
+
+  /**
+   * Starts to read {@code shard} at {@code stored}, or without it at the start of {@code options},
+   * which returns a new object for each call.
+   */
+  public ShardPoller(
+      EventLoop loop,
+      ClusterConfig cluster,
+      int shard,
+      Supplier<ReaderOptions> options,
+      @Nullable ShardOffset stored,
+      Duration heartbeatInterval)
+      throws StreamRefusedException {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.shard = shard;
+    this.options = options;
+    heartbeatIntervalNanos = heartbeatInterval.toNanos();
+    ReaderOptions start = options.get().shards(List.of(shard));
+    if (stored != null) {
+      Checkpoint checkpoint = stored.checkpoint();
+      start.resume(
+          stored.needsSnapshot()
+              ? createCheckpoint(checkpoint.clusterId(), StartPoint.SNAPSHOT)
+              : checkpoint);
+    }
+    reader = ChangeStreamReader.open(loop, cluster, start);
+    tracker = new AcknowledgementTracker(reader.getCheckpoint());
+    offset = stored != null ? stored : new ShardOffset(reader.getCheckpoint(), false);
+    deliveredOffset = offset;
+  }
+
+  /** Passes the events that have arrived to {@code listener}, without blocking. */
+  public void poll(Listener listener) throws StreamRefusedException, InterruptedException {
+    if (replay != null) {
+      pollReplay(replay, listener);
+    } else if (pendingEvents.isEmpty() && !awaitingCommit) {
+      List<ChangeEvent> events = reader.poll(Duration.ZERO);
+      StartPoint next = requireNonNull(reader.getCheckpoint().shards().get(shard));
+      tracker.add(new EventBatch(shard, events, next, List.of()));
+      pendingEvents.addAll(events);
+      advanceOffset();
+    }
+    while (!pendingEvents.isEmpty() && replay == null && !awaitingCommit) {
+      ChangeEvent event = pendingEvents.remove();
+      ShardOffset previous = offset;
+      tracker.acknowledge(++eventCount);
+      advanceOffset();
+      switch (event) {
+        case ChangeEvent.SnapshotStarted started -> startSnapshot(started.position());
+        case ChangeEvent.SnapshotCompleted _, ChangeEvent.ChangePassed _ -> {}
+        case ChangeEvent.RowChanged _, ChangeEvent.SchemaChanged _ -> {
+          listener.onEvent(event, previous, offset);
+          deliveredOffset = offset;
+        }
+      }
+    }
+    if (offset.needsSnapshot() != deliveredOffset.needsSnapshot()
+        || (System.nanoTime() - heartbeatDueNanos >= 0 && !offset.equals(deliveredOffset))) {
+      listener.onHeartbeat(offset);
+      deliveredOffset = offset;
+      heartbeatDueNanos = System.nanoTime() + heartbeatIntervalNanos;
+    }
+  }
+
+  /** Returns whether {@link #poll} delivers nothing until {@link #onCommitted}. */
+  public boolean isAwaitingCommit() {
+    return awaitingCommit;
+  }
+
+  /** Reports the offset that a restart would now resume from. */
+  public void onCommitted(ShardOffset committed) {
+    awaitingCommit &= !committed.equals(offset);
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+    if (replay != null) {
+      replay.reader().close();
+    }
+  }
+
+  private void advanceOffset() {
+    Checkpoint checkpoint = tracker.getCheckpoint();
+    if (checkpoint.findPosition(shard) != null) {
+      offset = new ShardOffset(checkpoint, false);
+    }
+  }
+
+  private void startSnapshot(LogPosition position) throws StreamRefusedException {
+    if (offset.needsSnapshot()) {
+      ReaderOptions changes = options.get().resume(offset.checkpoint()).untilNow(true);
+      replay = new Replay(ChangeStreamReader.open(loop, cluster, changes), position);
+    } else {
+      offset = createSnapshotOffset(position);
+      awaitingCommit = true;
+    }
+  }
+
+  private void pollReplay(Replay running, Listener listener)
+      throws StreamRefusedException, InterruptedException {
+    for (ChangeEvent event : running.reader().poll(Duration.ZERO)) {
+      if (event.position().index() <= running.end().index()
+          && !(event instanceof ChangeEvent.ChangePassed)) {
+        listener.onEvent(event, offset, offset);
+      }
+    }
+    if (running.reader().isFinished()) {
+      running.reader().close();
+      replay = null;
+      offset = createSnapshotOffset(running.end());
+    }
+  }
+
+  private ShardOffset createSnapshotOffset(LogPosition position) {
+    return new ShardOffset(
+        createCheckpoint(cluster.clusterId(), new StartPoint.After(position)), true);
+  }
+
+  private Checkpoint createCheckpoint(String clusterId, StartPoint start) {
+    return new Checkpoint(clusterId, new TreeMap<>(Map.of(shard, start)), Map.of());
+  }
+}

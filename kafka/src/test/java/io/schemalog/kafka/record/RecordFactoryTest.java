@@ -1,0 +1,116 @@
+package io.schemalog.kafka.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.Row;
+import io.schemalog.stream.StartPoint;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.junit.jupiter.api.Test;
+
+final class RecordFactoryTest {
+  private static final LogPosition POSITION = new LogPosition(3, 1, 9);
+  private static final List<Column> COLUMNS = List.of(Column.of(1, "id", ColumnType.BIGINT, false));
+  private static final TableDefinition KEYED =
+      TableDefinition.of(COLUMNS, List.of(IndexDefinition.primaryKey(1)));
+  private static final ShardOffset PREVIOUS = createOffset(new LogPosition(3, 1, 8));
+  private static final ShardOffset NEXT = createOffset(POSITION);
+
+  private final RecordFactory factory = new RecordFactory("market", "orders", true);
+
+  @Test
+  void onlyTheTombstoneOfADeleteAdvancesTheOffset() {
+    List<SourceRecord> records = convertDelete("invoice", KEYED);
+
+    assertThat(records.stream().map(record -> ShardOffset.parse(3, record.sourceOffset())))
+        .containsExactly(PREVIOUS, NEXT);
+    assertThat(records.getLast().value()).isNull();
+    assertThat(records.getLast().key()).hasToString("Struct{id=7}");
+    assertThat(records.getFirst().sourcePartition()).isEqualTo(Map.of("shard", "3"));
+    assertThat(records.getFirst().valueSchema().name()).isEqualTo("market.orders.invoice.Envelope");
+  }
+
+  @Test
+  void updateOfThePrimaryKeyIsADeleteATombstoneAndAnInsert() {
+    Row before = Row.of(KEYED, Map.of("id", 7L));
+    Row after = Row.of(KEYED, Map.of("id", 8L));
+    factory.onEvent(
+        new ChangeEvent.RowChanged(
+            POSITION, 0, true, 5, "invoice", ChangeEvent.Operation.UPDATE, before, after),
+        PREVIOUS,
+        NEXT);
+
+    List<SourceRecord> records = factory.drainRecords();
+    assertThat(records.stream().map(record -> ((Struct) record.key()).get("id")))
+        .containsExactly(7L, 7L, 8L);
+    assertThat(records.getFirst().value().toString()).contains("op=d", "last=false");
+    assertThat(records.getLast().value().toString()).contains("op=c", "last=true");
+    assertThat(records.stream().map(record -> ShardOffset.parse(3, record.sourceOffset())))
+        .containsExactly(PREVIOUS, PREVIOUS, NEXT);
+  }
+
+  @Test
+  void tableWithoutAKeyHasNoTombstoneAndItsNameIsEscaped() {
+    assertThat(convertDelete("a.漢$", TableDefinition.of(COLUMNS, List.of())))
+        .singleElement()
+        .satisfies(record -> {
+          assertThat(record.topic()).isEqualTo("market.orders.a_u002e_u6f22_u0024");
+          assertThat(record.key()).isNull();
+          assertThat(record.sourceOffset()).isEqualTo(NEXT.toMap());
+        });
+  }
+
+  @Test
+  void statementGoesToTheSchemaChangeTopic() {
+    var table = new ChangeEvent.ChangedTable("invoice", null, KEYED, null);
+    factory.onEvent(
+        new ChangeEvent.SchemaChanged(POSITION, 5, "c1", "CREATE ...", "r1", List.of(table)),
+        PREVIOUS,
+        NEXT);
+
+    SourceRecord record = factory.drainRecords().getFirst();
+    Struct value = (Struct) record.value();
+    value.validate();
+    assertThat(record.topic()).isEqualTo("market");
+    assertThat(value.toString())
+        .contains("type=CREATE,id=\"orders\".\"invoice\"", "primaryKeyColumnNames=[id]")
+        .contains("typeName=BIGINT", "rollout=r1", "position=3:1:9");
+  }
+
+  @Test
+  void editedOffsetIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ShardOffset.parse(3, Map.of("position", "3:1:9")))
+        .withMessageContaining("the offset of shard 3 needs");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ShardOffset.parse(2, NEXT.toMap()))
+        .withMessage("the offset of shard 2 has a checkpoint of shards [3]");
+  }
+
+  private List<SourceRecord> convertDelete(String table, TableDefinition definition) {
+    Row row = Row.of(definition, Map.of("id", 7L));
+    factory.onEvent(
+        new ChangeEvent.RowChanged(
+            POSITION, 0, true, 5, table, ChangeEvent.Operation.DELETE, row, null),
+        PREVIOUS,
+        NEXT);
+    return factory.drainRecords();
+  }
+
+  private static ShardOffset createOffset(LogPosition position) {
+    Map<Integer, StartPoint> shards = Map.of(3, new StartPoint.After(position));
+    return new ShardOffset(new Checkpoint("cluster", new TreeMap<>(shards), Map.of()), false);
+  }
+}
