@@ -1,7 +1,7 @@
 # The Kafka Connect connector
 
 Connect stores, for each source partition, the offset of the last record whose predecessors are all acknowledged. It does so on a
-timer, so after a crash any earlier record's offset can be the stored one, or none. Nothing here was decided by timing.
+timer, so after a crash any earlier record's offset can be the stored one, or none.
 
 | Question | Rejected | Chosen |
 |---|---|---|
@@ -24,6 +24,18 @@ first attempt wrote and that was deleted before the second would stay for ever.
 
 `BIGINT UNSIGNED` is a `Decimal`, Debezium's `precise` mode, since its default `int64` overflows. Nullable columns have no schema
 default, because `Struct.get` and `JsonConverter` would replace a stored NULL with it.
+
+## Throughput
+
+A snapshot of 400,000 rows of five columns from 4 shards over TLS, with one task and `JsonConverter`, timed from the connector's
+creation to its last committed offset. Everything ran on one 32-core machine with a load average of 20 to 50 from other work.
+
+| Producer | Three runs | Topic size | The task's thread, in a few stack samples |
+|---|---|---|---|
+| Connect's defaults | Each unfinished after about 70 s | 1,005 MB | Mostly waits for the producer's buffer: a 16 KB batch holds six records |
+| `batch.size=262144` and `lz4`, measured only together | 16.9, 11.4 and 10.5 s | 30 MB | In Connect's converter and data classes |
+
+The manual's configuration has both properties.
 
 ## Wrong guesses
 
