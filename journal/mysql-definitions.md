@@ -24,10 +24,11 @@ seeds failed 28 times.
 - `CREATE TABLE ... SELECT` and a table with a generated key are logged as the server's own text, with backslash escapes even under
   `NO_BACKSLASH_ESCAPES`. Under `ANSI` that text has no table options, so replicas get another table than the primary. That stops a shard.
 - `CONVERT TO CHARACTER SET` keeps the bytes of `ENUM` labels: `é` becomes `Ã©`, or invalid. Also a stop.
+- The hidden column of a functional index is not always last.
 - A generated key stays first whatever `FIRST` says. A label loses the characters that its set lacks.
 - An unchanged JSON column in a partial update is a patch of no operations, whose base can be empty.
 - An added index can take the name of the foreign key's index that it displaces, so asking for that name alone was wrong.
-- The stand-in's conversions of `FLOAT` to text, and of text to `BIT`, are not always MySQL's. Those are now marked as unlogged.
+- The stand-in's conversions of `FLOAT` to text, and of text to `BIT` and `JSON`, are not always MySQL's. Those are now marked as unlogged.
 
 Five findings were taken out of the generator, and are limits in the manual, because the log does not determine them or only MySQL's optimizer
 does: constants in expressions are rewritten to the column's type (`n <> 77` becomes `n <> 1977` for a `YEAR`); a query's table keeps other
@@ -53,3 +54,12 @@ MySQL log one, so the code was deleted (last in 5ee56f8), and such an event stop
 on a second connection waits only for writers. A read view does not cover definitions: an instant swap of two column names would return
 mislabelled values with no error. So tables are locked against DDL in groups, and the log is checked for changes before a group is read.
 Locking all tables for the whole snapshot would stall the replica, and its queries, at the first DDL.
+
+## CPU beside Debezium
+
+At a load average of 45 to 130 on 32 cores, 3 million rows cost 22.8 µs each against Debezium's 40.2 and 39.6: 19.2 in the nodes and 3.6 in the
+consumer. The members' optimizing compiler was waiting for idle cores, which protects queries that they do not answer. Without that gate the
+tailer's thread fell from 8.3 to 2.4 s, but compiling took 18 s, so this run gained almost nothing (22.0 and 22.4 µs). The gate stays off, since a
+member runs for longer. Of the nodes' 61 s in that run, about 26 are compilers, 7 the router's start, 12 the event loops and 5 the
+collector. The 60-consumer and one-row figures are from before that change. Not tried: a warm measurement, a larger young generation, and
+several transactions in one log entry, which one-row transactions need.

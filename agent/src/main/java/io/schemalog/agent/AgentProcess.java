@@ -31,7 +31,6 @@ public final class AgentProcess {
       System.exit(2);
     }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
-    OptimizerScheduler.start();
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
     List<NodeName> names = Arrays.stream(arguments).skip(1).map(NodeName::parse).toList();
     Supplier<CompletableFuture<Void>> stop;

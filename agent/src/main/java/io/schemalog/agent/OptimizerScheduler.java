@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * a random time, sooner on an idler machine, and all stop when it is busy. See
  * journal/cold-start.md.
  */
-final class OptimizerScheduler {
+public final class OptimizerScheduler {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   /** CPU time in an interval, below which a process has no load. */
@@ -29,7 +29,8 @@ final class OptimizerScheduler {
   private int loadedIntervalCount;
   private boolean isOpen;
 
-  static void start() {
+  /** Called once, by a process that answers queries. */
+  public static void start() {
     OptimizerGate gate = new OptimizerGate();
     gate.setOpen(false);
     Thread.ofPlatform()

@@ -1,6 +1,7 @@
 package io.schemalog.server;
 
 import io.schemalog.agent.AgentProcess;
+import io.schemalog.agent.OptimizerScheduler;
 
 /** Runs stand-in servers until the process is terminated. */
 public final class ServerMain {
@@ -8,6 +9,7 @@ public final class ServerMain {
 
   /** Takes the cluster directory and the servers' names. */
   public static void main(String[] arguments) throws InterruptedException {
+    OptimizerScheduler.start();
     AgentProcess.run(arguments, StandInBackend::create);
   }
 }

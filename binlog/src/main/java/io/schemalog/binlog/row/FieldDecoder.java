@@ -17,6 +17,7 @@ import java.util.Arrays;
 final class FieldDecoder {
   private final ColumnType type;
   private final TypeKind kind;
+  private final boolean isHidden;
 
   /** The bytes of a fixed-width value, or of a string's length. */
   private final int width;
@@ -25,8 +26,9 @@ final class FieldDecoder {
   private final byte[][] labels;
   private final TextDecoder textDecoder;
 
-  FieldDecoder(ColumnType type, ServerFacts server) {
-    this.type = type;
+  FieldDecoder(MappedColumn column, ServerFacts server) {
+    type = column.type();
+    isHidden = column.isHidden();
     kind = type.kind();
     labels = type.labels().stream().map(label -> label.getBytes(UTF_8)).toArray(byte[][]::new);
     width =
@@ -108,8 +110,12 @@ final class FieldDecoder {
     }
   }
 
+  boolean isHidden() {
+    return isHidden;
+  }
+
   boolean isJson() {
-    return kind == TypeKind.JSON;
+    return kind == TypeKind.JSON && !isHidden;
   }
 
   /** Transcodes a partial update of the JSON value at {@code oldOffset} in the same event. */

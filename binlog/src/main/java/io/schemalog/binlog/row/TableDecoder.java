@@ -27,7 +27,6 @@ public final class TableDecoder {
 
   private final String table;
   private final FieldDecoder[] fields;
-  private final int visibleCount;
 
   /** Where the last image has each value, which a partial update refers to. */
   private final int[] valueOffsets;
@@ -46,13 +45,9 @@ public final class TableDecoder {
     this.table = table;
     fields =
         columns.stream()
-            .map(column -> new FieldDecoder(column.type(), server))
+            .map(column -> new FieldDecoder(column, server))
             .toArray(FieldDecoder[]::new);
     valueOffsets = new int[fields.length];
-    visibleCount = definition.columns().size();
-    if (columns.subList(0, visibleCount).stream().anyMatch(MappedColumn::isHidden)) {
-      throw new MalformedDataException("a hidden column precedes a declared one");
-    }
   }
 
   public String getTable() {
@@ -103,7 +98,7 @@ public final class TableDecoder {
     for (int ordinal = 0; ordinal < fields.length; ordinal++) {
       if (isSet(body.array(), bitmap, ordinal)) {
         present[count++] = fields[ordinal];
-      } else if (ordinal < visibleCount) {
+      } else if (!fields[ordinal].isHidden()) {
         throw new UnfollowableException(
             "a row image lacks column "
                 + (ordinal + 1)
@@ -115,8 +110,7 @@ public final class TableDecoder {
 
   /** Returns the offset of a bitmap that says which of the JSON columns have partial updates. */
   private int readPatchBitmap(EventReader body) {
-    int jsonCount =
-        (int) Arrays.stream(fields, 0, visibleCount).filter(FieldDecoder::isJson).count();
+    int jsonCount = (int) Arrays.stream(fields).filter(FieldDecoder::isJson).count();
     return (body.readPackedLong() & 1) == 0
         ? NO_PATCHES
         : body.skip(Math.ceilDiv(jsonCount, Byte.SIZE));
@@ -131,12 +125,11 @@ public final class TableDecoder {
     ByteWriter image = buffers.image;
     image.clear();
     int nullBitmap = body.skip(Math.ceilDiv(present.length, Byte.SIZE));
-    int length = 0;
     int jsonIndex = 0;
     for (int index = 0; index < present.length; index++) {
+      int start = image.size();
       boolean isPatch =
           patchBitmap != NO_PATCHES
-              && index < visibleCount
               && present[index].isJson()
               && isSet(body.array(), patchBitmap, jsonIndex++);
       if (isSet(body.array(), nullBitmap, index)) {
@@ -147,10 +140,12 @@ public final class TableDecoder {
         valueOffsets[index] = body.position();
         present[index].writeField(body, image, buffers.field);
       }
-      length = index < visibleCount ? image.size() : length;
+      if (present[index].isHidden()) {
+        image.truncate(start);
+      }
     }
-    output.writeVarInt(length);
-    output.writeRaw(image.array(), 0, length);
+    output.writeVarInt(image.size());
+    output.writeRaw(image.array(), 0, image.size());
   }
 
   private static boolean isSet(byte[] bytes, int bitmapOffset, int index) {

@@ -115,9 +115,9 @@ final class TableMap {
             .toList();
     // Without a primary key, MySQL logs a unique key whose columns are NOT NULL.
     List<Integer> loggedIds =
-        keyOrdinals.stream()
-            .filter(ordinal -> ordinal < expected.size())
-            .map(ordinal -> definition.columns().get(ordinal).id())
+        loggedKey.stream()
+            .map(definition::findColumn)
+            .map(column -> column == null ? 0 : column.id())
             .toList();
     boolean isUniqueKey =
         definition.indexes().stream()

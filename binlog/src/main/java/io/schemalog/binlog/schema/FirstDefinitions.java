@@ -8,6 +8,7 @@ import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
@@ -22,6 +23,7 @@ import io.schemalog.sql.parser.SqlDialect;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -144,8 +146,17 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
     return changes;
   }
 
-  /** Ignores ids and lineages, which MySQL does not have. */
+  /** Ignores ids and lineages, which MySQL does not have, and the order of indexes. */
   private static boolean hasSameText(TableDefinition known, TableDefinition shown) {
-    return CreateTableText.format("", known).equals(CreateTableText.format("", shown));
+    return formatWithSortedIndexes(known).equals(formatWithSortedIndexes(shown));
+  }
+
+  private static String formatWithSortedIndexes(TableDefinition table) {
+    List<IndexDefinition> indexes =
+        table.indexes().stream().sorted(Comparator.comparing(IndexDefinition::name)).toList();
+    return CreateTableText.format(
+        "",
+        TableDefinition.of(
+            table.columns(), indexes, table.constraints(), table.collation(), table.comment()));
   }
 }

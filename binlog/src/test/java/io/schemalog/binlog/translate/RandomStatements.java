@@ -8,6 +8,7 @@ import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -140,6 +141,7 @@ final class RandomStatements {
             ? "k"
             : values.pick(table.constraints().stream().map(Constraint::name).toList());
     String position = values.pick("", "", " FIRST", " AFTER `" + otherColumn + "`");
+    boolean isTimestamp = table.findColumn(column).type().kind() == TypeKind.TIMESTAMP;
     // Expressions read n. It stays an integer, since MySQL rewrites their constants to its type.
     String definition =
         column.equals("n")
@@ -155,7 +157,11 @@ final class RandomStatements {
           "ALTER `"
               + column
               + "` "
-              + values.pick("SET DEFAULT 1", "DROP DEFAULT", "SET VISIBLE", "SET INVISIBLE");
+              + values.pick(
+                  "SET DEFAULT 1",
+                  isTimestamp ? "SET DEFAULT 0" : "DROP DEFAULT",
+                  "SET VISIBLE",
+                  "SET INVISIBLE");
       case 11, 12 ->
           values.pick(
               "ADD INDEX (`" + column + "`)",

@@ -30,7 +30,8 @@ final class SchemaOracle {
           FROM information_schema.tables WHERE table_schema = 'orders' AND table_type = 'BASE TABLE'
           """,
           """
-          SELECT table_name, ordinal_position, column_name, column_type, collation_name, is_nullable,
+          SELECT table_name, ROW_NUMBER() OVER (PARTITION BY table_name ORDER BY ordinal_position),
+            column_name, column_type, collation_name, is_nullable,
             IF(data_type = 'timestamp', LEFT(column_default, 4), column_default),
             IF(column_default IS NULL, TRIM(REPLACE(extra, 'DEFAULT_GENERATED', '')), extra),
             column_comment, srs_id

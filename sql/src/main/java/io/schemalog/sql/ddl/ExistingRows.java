@@ -159,6 +159,7 @@ final class ExistingRows {
     Collation collation = type.collation();
     return type.kind() != TypeKind.SPATIAL
         && type.kind() != TypeKind.BIT
+        && type.kind() != TypeKind.JSON
         && (collation == null || CONVERTIBLE_CHARSETS.contains(collation.charset()));
   }
 
