@@ -1,8 +1,11 @@
 package io.schemalog.acceptance.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mysql.cj.conf.PropertySet;
+import com.mysql.cj.protocol.StandardSocketFactory;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.launcher.ClusterInitializer;
@@ -10,6 +13,7 @@ import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -81,12 +85,23 @@ final class RollingRestartTest {
     }
   }
 
+  /** Keeps urgent data in the stream, as a device that clears the urgent flag does. */
+  public static final class InlineSocketFactory extends StandardSocketFactory {
+    @Override
+    protected Socket createSocket(PropertySet properties) {
+      Socket socket = new Socket();
+      assertThatCode(() -> socket.setOOBInline(true)).doesNotThrowAnyException();
+      return socket;
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"tls=auto", "tls=always"})
-  void connectionThatIsIdleUntilTheRouterHasStoppedGetsTheShutdownError(String tls)
+  @ValueSource(booleans = {false, true})
+  void connectionThatIsIdleUntilTheRouterHasStoppedGetsTheShutdownError(boolean usesTls)
       throws Exception {
-    try (TestCluster cluster = TestCluster.start(1, 2, tls);
-        Connection connection = cluster.connect(1, "orders");
+    Class<?> sockets = usesTls ? InlineSocketFactory.class : StandardSocketFactory.class;
+    try (TestCluster cluster = TestCluster.start(1, 2, usesTls ? "tls=always" : "tls=auto");
+        Connection connection = cluster.connect(1, "orders", "socketFactory=" + sockets.getName());
         Statement statement = connection.createStatement()) {
       ProcessHandle router = cluster.getNodes().findProcess(NodeName.router(1)).orElseThrow();
       router.destroy();

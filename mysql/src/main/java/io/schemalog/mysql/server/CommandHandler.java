@@ -43,6 +43,10 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final MemoryBudget budget;
   private final int maxPacketLength;
+
+  /** Connector/J does, except with TLS, whose unread records never count as available. */
+  private final boolean discardsEarlyInput;
+
   private final ClientConnection connection;
   private final SessionHandler session;
   private final PreparedStatements statements;
@@ -62,6 +66,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       Function<ClientConnection, SessionHandler> sessionFactory) {
     this.channel = channel;
     this.maxPacketLength = server.getLimits().maxPacketLength();
+    this.discardsEarlyInput = handshake.isConnectorJ() && server.getTlsHandlers() == null;
     this.budget = server.getBufferBudget();
     this.connection = new ClientConnection(channel, connectionId, handshake, server, this);
     this.statements = new PreparedStatements(connection, server);
@@ -86,7 +91,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       return false;
     }
     session.rollBackTransaction();
-    if (hasTimedOut && connection.isConnectorJ()) {
+    if (hasTimedOut && discardsEarlyInput) {
       UrgentData.sendMark(channel);
     }
     connection.beginCommand(1, /* binary= */ false);

@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.netty.channel.Channel;
 import io.netty.channel.unix.UnixChannel;
-import io.netty.handler.ssl.SslHandler;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -22,11 +21,10 @@ final class UrgentData {
 
   private UrgentData() {}
 
-  /** Does nothing with TLS, whose unread records are never available, or without epoll. */
+  /** Does nothing without epoll. */
   @SuppressWarnings("restricted")
   static void sendMark(Channel channel) {
-    if (!(channel instanceof UnixChannel socket)
-        || channel.pipeline().get(SslHandler.class) != null) {
+    if (!(channel instanceof UnixChannel socket)) {
       return;
     }
     Linker linker = Linker.nativeLinker();
