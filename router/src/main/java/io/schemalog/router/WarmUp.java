@@ -19,7 +19,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -66,7 +65,7 @@ final class WarmUp {
             finished.completeOnTimeout(null, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             ShardView shard = view.getShardView(0);
             if (shard != null && shard.catalog().size() >= MIN_TABLE_COUNT) {
-              readTables(List.copyOf(shard.catalog().toSortedMap().entrySet()));
+              readTables(List.copyOf(shard.catalog().toSortedMap().keySet()));
             }
           } finally {
             finished.complete(null);
@@ -79,7 +78,7 @@ final class WarmUp {
     return finished.isDone() || hasClients.getAsBoolean();
   }
 
-  private void readTables(List<Map.Entry<String, TableDefinition>> tables) {
+  private void readTables(List<String> tables) {
     String password = UUID.randomUUID().toString();
     MysqlServer server = new MysqlServer(_ -> password, null, ServerLimits.DEFAULT, Runnable::run);
     InetAddress host = InetAddress.getLoopbackAddress();
@@ -94,7 +93,7 @@ final class WarmUp {
             try (BlockingSession session = new BlockingSession(thread, endpoint, DATABASE)) {
               for (int index;
                   !isOver() && (index = nextTableIndex.getAndIncrement()) < tables.size(); ) {
-                readRow(session, index, tables.get(index).getKey(), tables.get(index).getValue());
+                readRow(session, index % view.getShardCount(), tables.get(index));
               }
             }
           });
@@ -104,14 +103,19 @@ final class WarmUp {
   }
 
   /** Finds a key on one shard, and reads its row from the primary and from a replica. */
-  private void readRow(BlockingSession session, int index, String name, TableDefinition table) {
+  private void readRow(BlockingSession session, int shard, String name) {
+    ShardView shardView = view.getShardView(shard);
+    TableDefinition table = shardView == null ? null : shardView.catalog().find(name);
+    if (table == null) {
+      // The error would count in the metrics, and so towards an alert.
+      return;
+    }
     String column = quoteIdentifier(table.getShardingColumn().name());
     String from = " FROM `" + DATABASE + "%s`.";
     try {
-      String shard = ":" + index % view.getShardCount();
       List<List<String>> keys =
           session.execute(
-              "SELECT " + column + from.formatted(shard) + quoteIdentifier(name) + " LIMIT 1");
+              "SELECT " + column + from.formatted(":" + shard) + quoteIdentifier(name) + " LIMIT 1");
       // Only digits are copied into a statement.
       if (!keys.isEmpty()
           && keys.getFirst().getFirst().matches("\\d+")
