@@ -65,10 +65,7 @@ final class DatagramTest {
   @BeforeEach
   void waitUntilReadsUseDatagrams() {
     AtomicInteger datagramCount = new AtomicInteger();
-    observeDatagrams(content -> {
-      datagramCount.incrementAndGet();
-      return content;
-    });
+    observeDatagrams(countDatagrams(datagramCount));
     TestCluster.waitUntil(
         "a read takes three datagrams",
         () -> {
@@ -98,6 +95,18 @@ final class DatagramTest {
   void readsSurviveLostDuplicatedAndLateDatagrams() throws SQLException {
     setFaults(new DatagramFaults(0.05, 0.3, Duration.ofMillis(200)));
     assertReadsSeeWrites(READ_COUNT);
+  }
+
+  @Test
+  void serversAnswerNoReplayedDatagram() throws SQLException {
+    AtomicInteger requestCount = new AtomicInteger();
+    AtomicInteger responseCount = new AtomicInteger();
+    setFaults(
+        new DatagramFaults(0, 1, Duration.ofMillis(20), countDatagrams(requestCount)),
+        new DatagramFaults(0, 0, Duration.ZERO, countDatagrams(responseCount)));
+    assertReadsSeeWrites(READ_COUNT);
+    // A read causes a relay and a response, and an accepted copy would double both.
+    assertThat(responseCount.get()).isPositive().isLessThan(3 * requestCount.get());
   }
 
   @Test
@@ -145,11 +154,22 @@ final class DatagramTest {
     setFaults(new DatagramFaults(0, 0, Duration.ZERO, observer));
   }
 
+  private static UnaryOperator<byte[]> countDatagrams(AtomicInteger datagramCount) {
+    return content -> {
+      datagramCount.incrementAndGet();
+      return content;
+    };
+  }
+
   private static void setFaults(DatagramFaults faults) {
+    setFaults(faults, faults);
+  }
+
+  private static void setFaults(DatagramFaults requestFaults, DatagramFaults responseFaults) {
     for (NodeName server : NodeName.serversOf(0)) {
       for (String source : network.listSources(server)) {
-        network.setDatagramFaults(source, server.toString(), faults);
-        network.setDatagramFaults(server.toString(), source, faults);
+        network.setDatagramFaults(source, server.toString(), requestFaults);
+        network.setDatagramFaults(server.toString(), source, responseFaults);
       }
     }
   }
