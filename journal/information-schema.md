@@ -61,4 +61,8 @@ The prediction of a prepared query's labels had the same fault on the query loop
 The child keeps a mirror of the tables, and each request carries only those that changed since its last one. Two children may run, so that a runaway query
 delays no other. The cost is a JVM's start for the first query after an idle minute, and its memory meanwhile.
 
+At first the wait in the queue counted towards the timeout. In an overload each query then started just before its deadline and ended a healthy engine, so the
+two now have a timeout each. The router also kept each query's parsed nodes, which no budget charged: 100 prepared queries of 64 KB exhausted a heap of 128 MB.
+It now keeps the text alone. A long query was also parsed a second time on the query loop, which 60 of them stalled for 15 s on a busy machine; the worker's result is now used.
+
 `SHOW TABLES` sorted every name on the query loop, and filtered afterwards. It now filters first, and it runs on a thread, like `SHOW COLUMNS` and `SHOW CREATE TABLE`.

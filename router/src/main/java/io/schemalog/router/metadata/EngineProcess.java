@@ -56,7 +56,7 @@ final class EngineProcess {
             Long.toString(ProcessHandle.current().pid()),
             Long.toString(limits.maxResultBytes()));
     // These may choose another collector, or an agent with the router's port.
-    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS").forEach(builder.environment()::remove);
+    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS").forEach(builder.environment()::remove);
     try {
       process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
       input = new DataInputStream(process.getInputStream());
@@ -77,10 +77,9 @@ final class EngineProcess {
       String sql,
       List<Argument> arguments,
       Collation collation,
-      SchemaSnapshot snapshot,
-      Duration remaining) {
+      SchemaSnapshot snapshot) {
     ByteWriter request = new ByteWriter();
-    scheduleTermination(remaining);
+    scheduleTermination(limits.timeout());
     TableMirror.writeUpdate(mirrored, snapshot, request);
     request.writeString(sql);
     request.writeList(arguments, Argument::encode);

@@ -15,13 +15,17 @@ public final class MetadataQuery {
   private static final int MAX_TEXT_BYTES = 64 * 1024;
 
   private final ShowRewriter.Rewritten source;
-  private final List<Node> nodes;
+  private final List<String> predictedLabels;
+  private final boolean hasLimit;
   private final int parameterCount;
 
+  /** Retains no {@link Node}, since those are far larger than the text that a budget charges. */
   private MetadataQuery(ShowRewriter.Rewritten source) {
     NodeReader reader = new NodeReader(source.sql());
+    List<Node> nodes = reader.readQuery();
     this.source = source;
-    this.nodes = reader.readQuery();
+    this.predictedLabels = new LabelPredictor(source.sql()).predictLabels(nodes);
+    this.hasLimit = Node.findKeyword(nodes, "LIMIT") < nodes.size();
     this.parameterCount = reader.getParameterCount();
   }
 
@@ -82,12 +86,12 @@ public final class MetadataQuery {
   }
 
   /** Returns the result's column labels, or nothing if only the engine can tell. */
-  public List<String> predictLabels() {
-    return new LabelPredictor(source.sql()).predictLabels(nodes);
+  public List<String> getPredictedLabels() {
+    return predictedLabels;
   }
 
   public boolean hasLimit() {
-    return Node.findKeyword(nodes, "LIMIT") < nodes.size();
+    return hasLimit;
   }
 
   /** Returns the database that a SHOW statement names. */

@@ -14,7 +14,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ public final class MetadataService {
   /**
    * The bounds on one query.
    *
-   * @param timeout from submission, so it includes the time in the queue, but not an engine's start
+   * @param timeout of the wait in the queue, and again of the execution. Were it shared, an overload would leave each query a moment, and end an engine for each.
    * @param heapBytes of each engine
    */
   public record Limits(Duration timeout, long maxResultBytes, long heapBytes) {
@@ -78,12 +77,11 @@ public final class MetadataService {
       SchemaSnapshot snapshot) {
     return enqueue(
         queryExecutor,
-        remaining -> {
+        () -> {
           List<Argument> arguments = Arrays.stream(values).map(Argument::of).toList();
           EngineProcess engine = acquireEngine();
           try {
-            return engine.execute(
-                query.getSql(), arguments, connectionCollation, snapshot, remaining);
+            return engine.execute(query.getSql(), arguments, connectionCollation, snapshot);
           } finally {
             idleEngines.addFirst(engine);
           }
@@ -92,20 +90,19 @@ public final class MetadataService {
 
   /** Starts {@code show}, which needs no engine, and whose cost the size of the schema bounds. */
   public CompletableFuture<MetadataResult> submit(Supplier<MetadataResult> show) {
-    return enqueue(showExecutor, _ -> show.get());
+    return enqueue(showExecutor, show);
   }
 
   private CompletableFuture<MetadataResult> enqueue(
-      Executor executor, Function<Duration, MetadataResult> task) {
+      Executor executor, Supplier<MetadataResult> task) {
     long submittedNanos = System.nanoTime();
     try {
       return CompletableFuture.supplyAsync(
           () -> {
-            Duration remaining = limits.timeout().minusNanos(System.nanoTime() - submittedNanos);
-            if (remaining.isNegative()) {
+            if (System.nanoTime() - submittedNanos > limits.timeout().toNanos()) {
               throw createOverloadError();
             }
-            return task.apply(remaining);
+            return task.get();
           },
           executor);
     } catch (RejectedExecutionException e) {

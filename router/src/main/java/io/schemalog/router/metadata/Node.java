@@ -36,9 +36,12 @@ record Node(Kind kind, String text, List<Node> children, int start, int end) {
 
   /** Returns the index of the first of {@code keywords}, or the size of {@code nodes}. */
   static int findKeyword(List<Node> nodes, String... keywords) {
+    List<String> expected = List.of(keywords);
     int index = 0;
-    while (index < nodes.size()
-        && List.of(keywords).stream().noneMatch(nodes.get(index)::isKeyword)) {
+    for (Node node : nodes) {
+      if (node.kind == Kind.KEYWORD && expected.contains(node.text)) {
+        break;
+      }
       index++;
     }
     return index;

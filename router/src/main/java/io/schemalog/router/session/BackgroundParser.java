@@ -10,7 +10,6 @@ import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Parses one connection's long statements on the worker thread. Owned by its event loop. */
 final class BackgroundParser {
@@ -30,7 +29,7 @@ final class BackgroundParser {
    * Runs {@code parse} on the worker, and then {@code continuation} on the event loop. An exception
    * of either becomes the command's reply.
    */
-  <T extends @Nullable Object> void parseText(
+  <T> void parseText(
       Function<QueryParser, T> parse, Consumer<T> continuation) {
     QueryParser parser = new QueryParser(routing.plans(), InstantSource.system());
     CompletableFuture.supplyAsync(() -> parse.apply(parser), routing.mergeExecutor())

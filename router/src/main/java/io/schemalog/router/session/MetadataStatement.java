@@ -1,6 +1,5 @@
 package io.schemalog.router.session;
 
-import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.router.metadata.MetadataQuery;
@@ -12,20 +11,12 @@ import io.schemalog.router.routing.Target;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a query on {@code information_schema}. Owned by the connection's event loop. */
 @SuppressWarnings("ArrayRecordComponent")
 record MetadataStatement(
     SessionContext context, SessionState state, MetadataQuery query, @Nullable Object[] arguments) {
-
-  /** Throws {@code error} unless the UTF-8 text is a {@link MetadataQuery}. */
-  static void requireRecognized(byte[] sql, int offset, int length, Supplier<SqlException> error) {
-    if (MetadataQuery.parse(sql, offset, length) == null) {
-      throw error.get();
-    }
-  }
 
   void execute(Target defaultTarget) {
     String table = query.getRequiredTable();

@@ -9,9 +9,16 @@ import org.jspecify.annotations.Nullable;
 /** A parsed statement that is not a query on a table. {@code action} takes its arguments. */
 record OtherStatement(int parameterCount, List<String> labels, Consumer<@Nullable Object[]> action)
     implements Statement {
+  private static final int LABEL_BYTES = 64;
+
   @Override
   public int getParameterCount() {
     return parameterCount;
+  }
+
+  @Override
+  public long estimateParsedBytes() {
+    return (long) LABEL_BYTES * labels.size();
   }
 
   @Override

@@ -6,50 +6,50 @@ import io.schemalog.router.metadata.MetadataQuery;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses a statement on the thread that owns the given parser. The result is null if the text is
- * not a query on a table, or is one for the metadata engine.
+ * A statement, parsed on the thread that owns the given parser. It is a {@code query} on a table,
+ * one for the {@code metadata} engine, or neither.
  */
-final class QueryText {
-  private QueryText() {}
-
-  static @Nullable Query parse(
+record QueryText<Q>(@Nullable Q query, @Nullable MetadataQuery metadata) {
+  static QueryText<Query> parse(
       QueryParser parser, byte[] sql, int offset, int length, Collation collation) {
     Query query;
     try {
       query = parser.parse(sql, offset, length, collation);
     } catch (SqlException refusal) {
-      MetadataStatement.requireRecognized(sql, offset, length, () -> refusal);
-      return null;
+      return requireMetadataQuery(sql, offset, length, () -> refusal);
     }
-    return query == null || isMetadataQuery(query.databaseName(), sql, offset, length)
-        ? null
-        : query;
+    return classifyQuery(query, query == null ? null : query.databaseName(), sql, offset, length);
   }
 
-  static @Nullable PreparedQuery prepare(
+  static QueryText<PreparedQuery> prepare(
       SessionContext context, QueryParser parser, byte[] sql, int offset, int length) {
     PreparedQuery query;
     try {
       query = context.prepareQuery(parser, sql, offset, length);
     } catch (SqlException refusal) {
-      MetadataStatement.requireRecognized(sql, offset, length, () -> refusal);
-      return null;
+      return requireMetadataQuery(sql, offset, length, () -> refusal);
     }
-    return query == null || isMetadataQuery(query.databaseName(), sql, offset, length)
-        ? null
-        : query;
+    return classifyQuery(query, query == null ? null : query.databaseName(), sql, offset, length);
   }
 
   /** Throws if the statement names {@code information_schema} but is not a query of it. */
-  private static boolean isMetadataQuery(
-      @Nullable String databaseName, byte[] sql, int offset, int length) {
-    if (!MetadataQuery.isInformationSchema(databaseName)) {
-      return false;
+  private static <Q> QueryText<Q> classifyQuery(
+      @Nullable Q query, @Nullable String databaseName, byte[] sql, int offset, int length) {
+    return MetadataQuery.isInformationSchema(databaseName)
+        ? requireMetadataQuery(sql, offset, length, MetadataQuery::createAccessError)
+        : new QueryText<>(query, query == null ? MetadataQuery.parse(sql, offset, length) : null);
+  }
+
+  private static <Q> QueryText<Q> requireMetadataQuery(
+      byte[] sql, int offset, int length, Supplier<SqlException> error) {
+    MetadataQuery metadata = MetadataQuery.parse(sql, offset, length);
+    if (metadata == null) {
+      throw error.get();
     }
-    MetadataStatement.requireRecognized(sql, offset, length, MetadataQuery::createAccessError);
-    return true;
+    return new QueryText<>(null, metadata);
   }
 }

@@ -74,17 +74,18 @@ final class Session implements SessionHandler {
           length);
       return;
     }
-    backgroundParser.<@Nullable Query>parseText(
+    backgroundParser.parseText(
         parser -> QueryText.parse(parser, sql, offset, length, collation),
-        query -> executeParsed(query, sql, offset, length));
+        parsed -> executeParsed(parsed, sql, offset, length));
   }
 
-  private void executeParsed(@Nullable Query query, byte[] sql, int offset, int length) {
+  private void executeParsed(QueryText<Query> parsed, byte[] sql, int offset, int length) {
+    Query query = parsed.query();
     if (query != null) {
       executeQuery(query, state.getTarget());
       return;
     }
-    OtherStatement statement = prepareOther(sql, offset, length);
+    OtherStatement statement = prepareOther(parsed.metadata(), sql, offset, length);
     if (statement.parameterCount() > 0) {
       throw new SqlException(SqlError.SYNTAX_ERROR, "Only a prepared statement can contain '?'");
     }
@@ -99,9 +100,10 @@ final class Session implements SessionHandler {
   }
 
   private Statement createStatement(
-      @Nullable PreparedQuery query, byte[] sql, int offset, int length) {
+      QueryText<PreparedQuery> parsed, byte[] sql, int offset, int length) {
+    PreparedQuery query = parsed.query();
     return query == null
-        ? prepareOther(sql, offset, length)
+        ? prepareOther(parsed.metadata(), sql, offset, length)
         : new QueryStatement(
             context, query, length, state.getVariables().getCollation(), state.getTarget());
   }
@@ -123,9 +125,9 @@ final class Session implements SessionHandler {
       return;
     }
 
-    backgroundParser.<@Nullable PreparedQuery>parseText(
+    backgroundParser.parseText(
         parser -> QueryText.prepare(context, parser, sql, offset, length),
-        query -> listener.accept(createStatement(query, sql, offset, length)));
+        parsed -> listener.accept(createStatement(parsed, sql, offset, length)));
   }
 
   @Override
@@ -158,7 +160,7 @@ final class Session implements SessionHandler {
     state.rollBack();
   }
 
-  private OtherStatement prepareOther(byte[] sql, int offset, int length) {
+  private OtherStatement prepareOther(@Nullable MetadataQuery metadata, byte[] sql, int offset, int length) {
     String text = decodeUtf8(sql, offset, length);
     Target defaultTarget = state.getTarget();
     if (QueryParser.classify(sql, offset, length) == StatementClass.SCHEMA_CHANGE) {
@@ -170,11 +172,10 @@ final class Session implements SessionHandler {
       // The mysql client sends each comment line of a script as a statement.
       return new OtherStatement(0, List.of(), _ -> connection.sendOk(0, 0));
     }
-    MetadataQuery metadata = MetadataQuery.parse(sql, offset, length);
     if (metadata != null) {
       return new OtherStatement(
           metadata.getParameterCount(),
-          metadata.predictLabels(),
+          metadata.getPredictedLabels(),
           values -> new MetadataStatement(context, state, metadata, values).execute(defaultTarget));
     }
     SessionStatementParser parser = new SessionStatementParser(text);

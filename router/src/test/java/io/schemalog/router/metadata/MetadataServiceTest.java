@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -103,7 +104,7 @@ class MetadataServiceTest {
         "SHOW INDEX FROM t1"
       })
   void predictedLabelsAreTheEngines(String sql) {
-    assertThat(parse(sql).predictLabels())
+    assertThat(parse(sql).getPredictedLabels())
         .isEqualTo(execute(SERVICE, sql).fields().stream().map(ResultField::name).toList());
   }
 
@@ -186,6 +187,20 @@ class MetadataServiceTest {
     assertThat(runaway).isNotDone();
   }
 
+  /** Ending the engine at such a query's original deadline would restart it for each query. */
+  @Test
+  void queryThatStartsLateInAnOverloadIsNotCancelled() {
+    MetadataService service = createService(Duration.ofSeconds(3));
+    MetadataQuery scan = parse("SELECT MAX(UPPER(column_name)) FROM ~columns");
+    List<CompletableFuture<SqlError>> errors =
+        IntStream.range(0, 4000)
+            .mapToObj(_ -> service.submit(scan, new Object[0], Collation.SERVER_DEFAULT, SNAPSHOT))
+            .map(result -> result.handle((_, e) -> e == null ? null : ((SqlException) e.getCause()).error()))
+            .toList();
+    assertThat(errors.stream().map(CompletableFuture::join).distinct())
+        .containsOnly(null, SqlError.OVERLOADED);
+  }
+
   @Test
   void refusesDeeplyNestedUnions() {
     String union = "SELECT 1 AS a";
@@ -202,7 +217,7 @@ class MetadataServiceTest {
     for (int depth = 0; depth < 4; depth++) {
       sql = "(SELECT " + "*,".repeat(1999) + "* FROM " + sql + ") t";
     }
-    assertThat(parse("SELECT * FROM " + sql).predictLabels()).isEmpty();
+    assertThat(parse("SELECT * FROM " + sql).getPredictedLabels()).isEmpty();
   }
 
   /** One mirror follows random snapshots, and is compared with each. */
