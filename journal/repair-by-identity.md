@@ -41,5 +41,6 @@ are of table names that were reused on single shards, which the model does far m
 The command reads every shard's whole history, since a swap of two tables with equal definitions shows nowhere else. On 64 packed
 shards of 5,000 tables, each with 10,000 changes, that took 4.8 s against 2.0 s for `schema diff` (one run, on a busy machine).
 
-A shard that has exactly a file's final structure counts as having run all of it. So a swap that also restores the column order, on
-columns of one type, is not noticed if no shard has run it; nothing distinguishes that from a cluster loaded from a later dump.
+At first, a shard with exactly a file's final structure counted as having run all of it. That hid every unrun cut-over or swap that restores
+the structure. Nothing distinguishes such a shard from one loaded from a later dump, so both are now refused unless they record the renames.
+`schema diff` without `--repair` also called swapped tables equal, so it now pays for the histories when it finds no other difference.

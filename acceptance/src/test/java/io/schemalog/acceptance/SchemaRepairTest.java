@@ -63,6 +63,22 @@ final class SchemaRepairTest {
   }
 
   @Test
+  void swapOfEqualTablesIsDrift() throws Exception {
+    String copy = "CREATE TABLE items LIKE item";
+    String swap = "RENAME TABLE item TO spare, items TO item, spare TO items";
+    cluster.execute("orders", copy);
+    assertThat(run("schema", "diff", "--file", writeFile(CREATE, copy, swap)))
+        .contains("may mean another table");
+
+    run("rollout", "cancel", startCanary(swap));
+    assertThat(cluster.runCommand("schema", "diff", "--exit-code").exitStatus()).isOne();
+
+    repair();
+    assertThat(cluster.queryRows("orders", "SELECT COUNT(*) FROM item")).containsExactly("12");
+    run("schema", "diff", "--exit-code");
+  }
+
+  @Test
   void tablesOfUnfinishedRolloutAreLeftAlone() throws SQLException {
     String id = startCanary("ALTER TABLE item ADD note TEXT");
 

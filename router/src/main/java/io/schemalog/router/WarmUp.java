@@ -115,7 +115,11 @@ final class WarmUp {
     try {
       List<List<String>> keys =
           session.execute(
-              "SELECT " + column + from.formatted(":" + shard) + quoteIdentifier(name) + " LIMIT 1");
+              "SELECT "
+                  + column
+                  + from.formatted(":" + shard)
+                  + quoteIdentifier(name)
+                  + " LIMIT 1");
       // Only digits are copied into a statement.
       if (!keys.isEmpty()
           && keys.getFirst().getFirst().matches("\\d+")

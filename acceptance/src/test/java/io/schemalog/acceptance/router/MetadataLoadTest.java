@@ -83,14 +83,15 @@ final class MetadataLoadTest {
       }
       List<Future<?>> clients = new ArrayList<>();
       for (Connection connection : connections) {
-        clients.add(executor.submit(() -> {
-          try (connection) {
-            for (int index = 0; index < repeatCount; index++) {
-              assertThat(TestCluster.queryRows(connection, show)).isEmpty();
-            }
-          }
-          return null;
-        }));
+        clients.add(
+            executor.submit(() -> {
+              try (connection) {
+                for (int index = 0; index < repeatCount; index++) {
+                  assertThat(TestCluster.queryRows(connection, show)).isEmpty();
+                }
+              }
+              return null;
+            }));
       }
       int lookupCount = 0;
       for (; !clients.stream().allMatch(Future::isDone); lookupCount++) {

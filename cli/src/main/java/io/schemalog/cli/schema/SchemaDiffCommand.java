@@ -9,6 +9,7 @@ import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.rollout.UnfinishedRollouts;
 import io.schemalog.sql.ddl.DdlRules;
@@ -22,7 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -74,7 +77,8 @@ final class SchemaDiffCommand implements Callable<Integer> {
       boolean differs =
           printsRepair
               ? printRepair(control, survey, intended, rules, rolloutIds)
-              : printDifferences(survey, intended);
+              : printDifferences(survey, intended)
+                  || printTableSwaps(control, survey, intended, rules);
       List<Integer> silentShards =
           IntStream.range(0, config.shardCount())
               .filter(shard -> !survey.tablesByShard().containsKey(shard))
@@ -139,6 +143,31 @@ final class SchemaDiffCommand implements Callable<Integer> {
     return differs;
   }
 
+  /** Returns whether equal definitions may hide a swap of tables, which only histories show. */
+  private static boolean printTableSwaps(
+      ControlClient control,
+      ClusterSurvey survey,
+      @Nullable IntendedSchema intended,
+      DdlRules rules) {
+    NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard = new TreeMap<>();
+    survey
+        .statuses()
+        .forEach((server, status) -> {
+          if (status.role() == ServerRole.PRIMARY) {
+            tablesByShard.compute(server.shard(), (shard, _) -> survey.tablesByShard().get(shard));
+          }
+        });
+    RepairScript script =
+        new RepairPlanner(
+                ShardHistories.read(control, tablesByShard).shards(), intended, rules, true)
+            .planRepair(Map.of());
+    if (!script.isEmpty()) {
+      System.out.println(
+          "The definitions agree, but a name may mean another table than intended; see 'schema diff --repair'.");
+    }
+    return !script.isEmpty();
+  }
+
   /** Returns whether there is a difference, repairable or not. */
   private boolean printRepair(
       ControlClient control,
@@ -146,7 +175,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
       @Nullable IntendedSchema intended,
       DdlRules rules,
       Map<String, String> earlierRolloutIds) {
-    ShardHistories histories = ShardHistories.read(control, survey);
+    ShardHistories histories = ShardHistories.read(control, survey.tablesByShard());
     Map<String, String> exclusions = new HashMap<>();
     histories
         .changedTables()

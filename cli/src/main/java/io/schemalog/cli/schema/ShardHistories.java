@@ -3,7 +3,6 @@ package io.schemalog.cli.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.HistoryPages;
 import io.schemalog.protocol.control.HistoryItem;
@@ -31,15 +30,16 @@ record ShardHistories(
   private static final int MAX_CONCURRENT_READS = 8;
 
   /** Reads all tables' changes, since a swap of two similar tables shows in no definition. */
-  static ShardHistories read(ControlClient control, ClusterSurvey survey) {
+  static ShardHistories read(
+      ControlClient control, Map<Integer, Map<String, TableDefinition>> tablesByShard) {
     ShardHistories histories =
         new ShardHistories(new ConcurrentSkipListMap<>(), ConcurrentHashMap.newKeySet());
     Map<TableOrigins, TableOrigins> distinctOrigins = new ConcurrentHashMap<>();
     Futures.forEachConcurrently(
-        survey.tablesByShard().keySet(),
+        tablesByShard.keySet(),
         MAX_CONCURRENT_READS,
         shard -> {
-          Map<String, TableDefinition> tables = requireNonNull(survey.tablesByShard().get(shard));
+          Map<String, TableDefinition> tables = requireNonNull(tablesByShard.get(shard));
           TableOrigins origins = histories.readOrigins(control, shard, tables);
           histories.shards.put(
               shard,

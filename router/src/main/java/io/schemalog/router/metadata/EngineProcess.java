@@ -56,7 +56,8 @@ final class EngineProcess {
             Long.toString(ProcessHandle.current().pid()),
             Long.toString(limits.maxResultBytes()));
     // These may choose another collector, or an agent with the router's port.
-    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS").forEach(builder.environment()::remove);
+    List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
+        .forEach(builder.environment()::remove);
     try {
       process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
       input = new DataInputStream(process.getInputStream());
@@ -74,10 +75,7 @@ final class EngineProcess {
   }
 
   MetadataResult execute(
-      String sql,
-      List<Argument> arguments,
-      Collation collation,
-      SchemaSnapshot snapshot) {
+      String sql, List<Argument> arguments, Collation collation, SchemaSnapshot snapshot) {
     ByteWriter request = new ByteWriter();
     scheduleTermination(limits.timeout());
     TableMirror.writeUpdate(mirrored, snapshot, request);

@@ -31,7 +31,8 @@ public final class MetadataService {
   /**
    * The bounds on one query.
    *
-   * @param timeout of the wait in the queue, and again of the execution. Were it shared, an overload would leave each query a moment, and end an engine for each.
+   * @param timeout of the wait in the queue, and again of the execution. Were it shared, an
+   *     overload would leave each query a moment, and end an engine for each.
    * @param heapBytes of each engine
    */
   public record Limits(Duration timeout, long maxResultBytes, long heapBytes) {

@@ -29,8 +29,7 @@ final class BackgroundParser {
    * Runs {@code parse} on the worker, and then {@code continuation} on the event loop. An exception
    * of either becomes the command's reply.
    */
-  <T> void parseText(
-      Function<QueryParser, T> parse, Consumer<T> continuation) {
+  <T> void parseText(Function<QueryParser, T> parse, Consumer<T> continuation) {
     QueryParser parser = new QueryParser(routing.plans(), InstantSource.system());
     CompletableFuture.supplyAsync(() -> parse.apply(parser), routing.mergeExecutor())
         .thenAcceptAsync(

@@ -160,7 +160,8 @@ final class Session implements SessionHandler {
     state.rollBack();
   }
 
-  private OtherStatement prepareOther(@Nullable MetadataQuery metadata, byte[] sql, int offset, int length) {
+  private OtherStatement prepareOther(
+      @Nullable MetadataQuery metadata, byte[] sql, int offset, int length) {
     String text = decodeUtf8(sql, offset, length);
     Target defaultTarget = state.getTarget();
     if (QueryParser.classify(sql, offset, length) == StatementClass.SCHEMA_CHANGE) {

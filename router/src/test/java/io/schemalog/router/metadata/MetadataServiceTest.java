@@ -195,7 +195,8 @@ class MetadataServiceTest {
     List<CompletableFuture<SqlError>> errors =
         IntStream.range(0, 4000)
             .mapToObj(_ -> service.submit(scan, new Object[0], Collation.SERVER_DEFAULT, SNAPSHOT))
-            .map(result -> result.handle((_, e) -> e == null ? null : ((SqlException) e.getCause()).error()))
+            .map(result ->
+                result.handle((_, e) -> e == null ? null : ((SqlException) e.getCause()).error()))
             .toList();
     assertThat(errors.stream().map(CompletableFuture::join).distinct())
         .containsOnly(null, SqlError.OVERLOADED);

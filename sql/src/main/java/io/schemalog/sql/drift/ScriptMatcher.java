@@ -56,7 +56,7 @@ final class ScriptMatcher {
     ScriptMatcher matcher = new ScriptMatcher(actual, states.getLast());
     Set<@Nullable Map<String, String>> closestResults = new HashSet<>();
     int minDistance = Integer.MAX_VALUE;
-    for (List<Item> state : states.reversed()) {
+    for (List<Item> state : states) {
       Map<Item, Item> pairs = matcher.pairWith(state);
       int distance = pairs == null ? Integer.MAX_VALUE : matcher.measureDistance(pairs, state);
       if (pairs == null || distance > minDistance) {
@@ -67,15 +67,12 @@ final class ScriptMatcher {
         closestResults.clear();
       }
       closestResults.add(matcher.followScript(pairs));
-      if (state.equals(states.getLast()) && matcher.hasIntendedStructure(pairs)) {
-        break;
-      }
     }
     Map<String, String> result =
         closestResults.size() == 1 ? closestResults.iterator().next() : null;
     if (result == null) {
       throw new UnrepairableException(
-          "names have been reused, and it is not known which of the file's renames have run");
+          "names have been reused, and it is not known which of the file's renames have run; run them yourself, or pass a dump as --file");
     }
     return result;
   }
@@ -126,15 +123,6 @@ final class ScriptMatcher {
       distance += item.names().size() == 1 || item.hasSameFirstName(pair.getValue()) ? 0 : 1;
     }
     return distance;
-  }
-
-  private boolean hasIntendedStructure(Map<Item, Item> pairs) {
-    return pairs.size() == actual.size()
-        && pairs.size() == intended.size()
-        && pairs.entrySet().stream()
-            .allMatch(pair ->
-                pair.getKey().getName().equals(pair.getValue().getName())
-                    && pair.getKey().shape().equals(pair.getValue().shape()));
   }
 
   /** Returns null if an item that {@code pairs} lacks may be a differently named intended one. */

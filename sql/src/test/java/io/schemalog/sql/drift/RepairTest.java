@@ -103,6 +103,25 @@ class RepairTest {
         .doesNotContain("ALTER");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t CHANGE a b INT, CHANGE b a INT AFTER id",
+        "ALTER TABLE t ADD c INT; ALTER TABLE t DROP b; ALTER TABLE t RENAME COLUMN c TO b",
+        "RENAME TABLE t TO x, u TO t, x TO u",
+        "CREATE TABLE x LIKE t; DROP TABLE t; RENAME TABLE x TO t"
+      })
+  void renamesThatRestoreTheStructureCountAsRunOnlyIfTheyAreRecorded(String renames) {
+    cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE u LIKE t");
+    String file = CREATE + "; CREATE TABLE u LIKE t; " + renames;
+    assertThat(planRepair(file, true))
+        .contains("which of the file's renames")
+        .doesNotContain("ALTER", "RENAME", "DROP");
+
+    cluster.rollOut(ALL_SHARDS, renames.split(";"));
+    assertThat(planRepair(file, true)).isEmpty();
+  }
+
   @Test
   void fileWithDatabaseCollationGivesTheSameDefinitions() {
     String json = "CREATE TABLE t (id INT PRIMARY KEY, c JSON DEFAULT ('{}'))";
