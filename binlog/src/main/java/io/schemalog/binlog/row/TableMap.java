@@ -107,6 +107,12 @@ final class TableMap {
         throw createContradiction("column " + (ordinal + 1), loggedColumn, expectedColumn);
       }
     }
+    // The key's ordinals can count hidden columns that the map omits.
+    if (definition.indexes().stream()
+        .flatMap(index -> index.parts().stream())
+        .anyMatch(part -> part.expression() != null)) {
+      return;
+    }
     List<String> loggedKey =
         keyOrdinals.stream().map(ordinal -> columns.get(ordinal).name()).toList();
     List<String> expectedKey =
