@@ -181,7 +181,12 @@ final class PreparedStatements {
   void abandonExecution(PacketReader packet) {
     int id = packet.readInt4();
     discardLongData(id);
-    readHeader(id, packet);
+    try {
+      readHeader(id, packet);
+    } catch (MalformedDataException _) {
+      // Only a prefix of the packet was kept, which thousands of types exceed. They are now
+      // unknown.
+    }
   }
 
   void reset(int id) {
