@@ -67,3 +67,18 @@ clusters side by side, and its first run was the machine's first use of its memo
 
 A large entry was applied in one event while its table was validated. That was needless: the validation sees each row when it
 is stored, and the change waits for the table's gate. A replica that is still rekeying now finishes that first.
+
+## Steps that remain above 100 ms
+
+The worst latency of a probe on another table, from `benchmarks/extreme-statements.sh`; median of three runs on 32 cores.
+
+| Step | Read | Write |
+|---|---|---|
+| Insert a 16 MB value | 103 ms | 214 ms |
+| 64 clients each read 30 MB | 120 ms | 119 ms |
+| Insert 200,000 rows in one statement | 131 ms | 135 ms |
+| Commit an update of 200,000 rows | 64 ms | 102 ms |
+| Write 400 MB to a table of a million rows | 101 ms | 105 ms |
+| The slowest 1,000 of 10,000 schema changes | 102 ms | 126 ms |
+
+In the first run on a newly started virtual machine, the first two steps took up to 941 ms and 372 ms, and reading the 16 MB value 225 ms.

@@ -69,3 +69,8 @@ pair of definitions. If the rename was pruned, nothing records it, and the colum
 for each column, but makes a reverted canary's fingerprint differ for good and is absent from old logs. Instead a conversion that is no
 widening advances the index that already keeps reads off a replica with a replaced table. It needs no new bytes. The cost: until a replica
 has applied such a change, it serves no column of that table.
+
+## Needless refusals
+
+`LineageModelTest` with 10,000 seeds gave no wrong answer in 2.2 million queries, over five constantly reused names. 0.7% were refused
+although no column that they read had two names.

@@ -63,3 +63,19 @@ tailer's thread fell from 8.3 to 2.4 s, but compiling took 18 s, so this run gai
 member runs for longer. Of the nodes' 61 s in that run, about 26 are compilers, 7 the router's start, 12 the event loops and 5 the
 collector. The 60-consumer and one-row figures are from before that change. Not tried: a warm measurement, a larger young generation, and
 several transactions in one log entry, which one-row transactions need.
+
+## All figures beside Debezium
+
+```sh
+benchmarks/debezium/beside_mysql.py
+```
+
+Both read the same binary log to JSON lines: 3 million rows of 12 columns, 100 in a transaction, after 5,000 tables and 5,000 changes.
+CPU includes the start of every process, for Schemalog three members and a router. The 32-core machine was overloaded.
+
+| | Schemalog | Debezium | Target |
+|---|---|---|---|
+| CPU for a row, one consumer | 22 to 23 µs | 40 µs | 4 times less: **missed** (1.8) |
+| The same for each of 60 consumers (one run) | 4.4 µs | 40 µs, measured for one | 10 times less: **missed** (9) |
+| First event after a consumer resumes | 0.8 to 1.3 s | 13 to 24 s | 1 s: met in one run of three |
+| 400,000 transactions of one row, one consumer | 105 to 108 µs | 102 to 104 µs | |
