@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Compares routers side by side on one cluster with TLS: first their latency at Kiwano's 7,500
+# Compares routers side by side on one cluster with TLS: first their latency at the full load's 7,500
 # queries/s, and then their rate on one saturated core with 3,000 connections. Each variant is a
 # built checkout, optionally followed by JVM options. Router N is pinned to core N.
 #

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A shard at Kiwano's load gets 1,172 requests/s, so nearly every message wakes a process whose caches others have emptied. A point
+A shard at the full load gets 1,172 requests/s, so nearly every message wakes a process whose caches others have emptied. A point
 select is 0.4 µs of work, and cost a shard's three event loops 240 µs and a router's query loop 115 µs.
 
 Unless stated, variants ran at the same time on a 32-core virtual machine with a load average of 60 to 110, one process a server,
@@ -75,7 +75,7 @@ itself: at 19 they would get 1.5% of a contended core, and an overloaded interpr
 
 ## Fewer wake-ups on routers
 
-A query loop at Kiwano's load has an event every 130 µs, and a call takes milliseconds between machines. So the loop may sleep between polls.
+A query loop at the full load has an event every 130 µs, and a call takes milliseconds between machines. So the loop may sleep between polls.
 
 | Router, 3,750 requests/s on one loop | Loop's CPU a request, µs | Wake-ups a request | Read p50, ms |
 |---|---|---|---|

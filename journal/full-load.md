@@ -1,4 +1,4 @@
-# Kiwano's load on separate machines
+# The full load on separate machines
 
 ## Problem
 
@@ -18,7 +18,7 @@ These machines reach each other through a user-space tunnel, one thread on each.
 | 14,000 | 768 | 38,000 | 5.1 to 12.1 | 41 to 88 |
 | 14,000 | 9 | 27,000 | 3.3 to 7.0 | 13 to 21 |
 
-One Kiwano router sends 7,500 requests/s over 768 connections or more, and about 13,000 with term witnesses. So no program
+At the full load, one router sends 7,500 requests/s over 768 connections or more, and about 13,000 with term witnesses. So no program
 meets target 1 here, at any rate. From then on the echo ran at 100 to 200 requests/s beside every load, as its reference.
 
 Packets set the latency. A connection that carries a request every 100 ms pays for a separate acknowledgement, so a round

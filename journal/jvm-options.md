@@ -2,7 +2,7 @@
 
 ## Problem
 
-The first run on separate machines (a quarter of Kiwano: 64 shards, 10 routers, 75,000 queries/s, ten
+The first run on separate machines (a quarter of the full load: 64 shards, 10 routers, 75,000 queries/s, ten
 8-core virtual machines) never caught up: read p50 was 7 s and a third of the requests failed, with no
 wrong answer. One primary's threads showed why. After a minute its optimizing compiler had used 20.9 s
 of CPU, as much as its event loop (21.2 s), and each machine ran 19 such servers. Resident memory was

@@ -37,7 +37,7 @@ more than it costs the router in all three pairs at 32 connections.
 
 ## Choice
 
-`term_witness` is the default. A shard at Kiwano's load sees about one read per millisecond, spread over
+`term_witness` is the default. A shard at the full load sees about one read per millisecond, spread over
 40 routers, so there is little to batch, and a round trip between machines takes over a millisecond of a
 5 ms budget. `read_index` suits a cluster whose routers are short of CPU and close to the servers.
 

@@ -55,7 +55,7 @@ The goal was a few microseconds a request. That was missed.
 In the first run `perf` put 65% of the thread in the kernel and 32% (14 µs) in compiled Java, of which `checkRow` itself was about
 1.3 µs. The MySQL protocol allows one statement at a time on a connection, so each request costs a write, which on loopback runs the
 receiver's TCP path too, and a read. Exact pacing adds a timer wake-up for each arrival. Sending on a coarser tick would save those,
-but would hand the router batches that real clients do not, and flatter it. At Kiwano's rate the generators use about 13 cores.
+but would hand the router batches that real clients do not, and flatter it. At the full load the generators use about 13 cores.
 
 A consumer that caught up on 1.65 million inserts and 80,000 schema events used 6.1 µs of process CPU an event, JVM start included.
 Loading 16 shards of 5,000 tables and 100,000 rows through two routers took 52 s.

@@ -3,7 +3,7 @@
 ## Problem
 
 A router has about 25 µs of CPU for a point select (an eighth of ShardingSphere-Proxy's 204 µs), and its
-four system calls take most of that. Kiwano has 5,000 tables of a few hundred definitions, so a cache
+four system calls take most of that. The target deployment has 5,000 tables of a few hundred definitions, so a cache
 keyed by statement text or by table name holds 5,000 entries for each statement, and a cache that is
 flushed on a schema change is cold during every rollout. Bulk loaders send INSERTs of thousands of rows,
 each of a different length.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Kiwano's 30,000 writes/s are about 120/s per shard, too few to batch. The first version took 2,290 µs of CPU
+The full load's 30,000 writes/s are about 120/s per shard, too few to batch. The first version took 2,290 µs of CPU
 per write over the three processes: 69 cores of a budget of 150.
 
 All figures are from `ReplicationBenchmark` (three JVMs, 200-byte entries, real syncs, a state machine that

@@ -3,7 +3,7 @@
 ## Problem
 
 A point select costs a router 34 µs with four shards on loopback (`router-hot-path.md`), and 110 to 130 µs with 64 or more shards
-on separate machines. One query loop saturated near 7,000 queries/s, below Kiwano's 7,500.
+on separate machines. One query loop saturated near 7,000 queries/s, below the full load's 7,500.
 
 ## Method
 
@@ -45,5 +45,5 @@ of which the witness is 0.6; `primary_read_mode: read_index` removes that part.
 ## Threads
 
 A second loop doubles the connections and halves the traffic of each: 2.52 segments sent per query against 2.15 at 5,000 queries/s (one run each). With few shards it also
-halves the batches. But at a quarter of Kiwano's load on separate machines, read p99 was 31 ms with two loops and 51 ms with one (one run each). So
+halves the batches. But at a quarter of the full load on separate machines, read p99 was 31 ms with two loops and 51 ms with one (one run each). So
 `router_threads` defaults to 2 from 32 shards, and to 1 below. The threshold itself was not measured.

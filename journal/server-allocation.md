@@ -2,7 +2,7 @@
 
 ## Problem
 
-At Kiwano load on separate machines, each server had a young pause of 6.5 ms (median) every 3 s, and a full
+At the full load on separate machines, each server had a young pause of 6.5 ms (median) every 3 s, and a full
 collection of 200 to 500 ms about every 7 minutes. The guess was that 4 KB of garbage per message was at fault, with
 the entry cache, the live tail and request results as the survivors. It was mostly wrong: the allocation profile is
 flat (no site above 5% on the primary), and the survivors came from three other sources.

@@ -40,7 +40,7 @@ heap instead.
 
 ## Result
 
-With the launcher's options, after 340 s at 1,172 requests/s (one Kiwano shard, without stream readers): 91 MB on the
+With the launcher's options, after 340 s at 1,172 requests/s (one shard of the full load, without stream readers): 91 MB on the
 primary, 93 and 97 MB on the replicas. Read p99.9 was 11 ms and the maximum, a full collection, 130 ms.
 
 ## Second round: promoting nothing

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At a Kiwano shard's load (1,170 queries/s, 117 of them writes) three servers used 0.53 cores, although a point select is
+At one shard's share of the full load (1,170 queries/s, 117 of them writes) three servers used 0.53 cores, although a point select is
 0.4 µs of work. The guess was redundant timers and system calls. It was wrong.
 
 Process figures are from one shard with TLS and one router, on 4 cores of a busy 32-core virtual machine. Variants ran at the same time.

@@ -7,7 +7,7 @@ beside queries. On separate machines, streams were 85% of all bytes (236 B an ev
 
 ## Method
 
-`benchmarks/streams/fan_out.py`: 2 shards at Kiwano's rate with TLS and 60 consumers, all on 4 cores of a machine at a load
+`benchmarks/streams/fan_out.py`: 2 shards at the full load with TLS and 60 consumers, all on 4 cores of a machine at a load
 average of 40 to 65, with C1 servers. The readers were patched to the 64 KB receive window that they have with 256 shards, so
 that credit messages are as frequent as at full size. Figures are for one shard and second.
 

@@ -22,7 +22,7 @@ the cost is in messages, not in bytes: one message per event and reader would be
 
 `stream-fan-out.md` and `stream-catch-up.md` supersede this section and the next, and `fan_out.py` replaces the script.
 
-`benchmarks/streams/batch_delay.py --seconds 15`: 2 shards at Kiwano's rate, 60 consumers in one process, 14,000 events/s. CPU
+`benchmarks/streams/batch_delay.py --seconds 15`: 2 shards at the full load, 60 consumers in one process, 14,000 events/s. CPU
 excludes JIT compiler threads. One run each, on a 32-core machine at a load average of 40 to 55, so CPU times are inflated.
 The servers' share is the difference from a run without consumers that came second, on warmer code; trust it to about 0.05 cores.
 

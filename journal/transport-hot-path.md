@@ -12,7 +12,7 @@ receive 0.7 µs. In the profiles below the kernel takes 37 to 53% of the query l
 Java at all would be about twice as fast, and the transport's own Java was worth at most a quarter.
 
 Packets are near their floor too. A router's machine sees 2 for a read, 3 for a write (the response's acknowledgement is the third), and 2 for each heartbeat. By calculation, that
-is 2.2 a query at Kiwano's load. Sending writes and heartbeats as datagrams could save 9%, and would need a new proof for each rule that rests on a connection. Not built.
+is 2.2 a query at the full load. Sending writes and heartbeats as datagrams could save 9%, and would need a new proof for each rule that rests on a connection. Not built.
 
 ## Method
 
@@ -23,7 +23,7 @@ figures are high, but two routers of one build agreed within 2%. A first attempt
 
 | Change, alone | Measured | Kept |
 |---|---|---|
-| `TlsHandler` in place of `SslHandler`, with an iteration's records written back to back | At 4,000 queries/s, loop 133.8 to 125.6 µs and process 144 to 135 (one run). At 12,000 in a separate sandbox with a noisy host, three alternating runs: loop user time 32.9, 36.1, 39.2 to 33.0, 27.9, 33.7. | Yes |
+| `TlsHandler` in place of `SslHandler`, with an iteration's records written back to back | At 4,000 queries/s, loop 133.8 to 125.6 µs and process 144 to 135 (one run). At 12,000 on another virtual machine with a noisy host, three alternating runs: loop user time 32.9, 36.1, 39.2 to 33.0, 27.9, 33.7. | Yes |
 | AES-GCM in place of DTLS | Setting up both ends of 768 associations in a new JVM: 5.8 s of CPU to 0.14 s. Sealing and opening 150 bytes, best of five noisy rounds: 3.1 to 2.4 µs. | Yes |
 | `sendmmsg` and `recvmmsg`, 32 at a time, in C | Send 5.31 to 5.46 µs becomes 5.23 to 5.33; receive 0.74 becomes 0.68. That is 0.2 µs of a query's 60. | No |
 | Short replies handed to `TlsHandler` past the pipeline (commit a6d19c0) | Loop 131.2 and 128.3 to 128.0 and 127.2 µs, with the same user time | No |
