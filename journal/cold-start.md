@@ -50,7 +50,15 @@ reads it too, so it was not touched.
 
 ## Result
 
-RESULT
+`benchmarks/cold-start.sh` at bed8406 and with 0.3.0, on four machines, in alternating order. Read p99 in s, by machine:
+
+| | 0.3.0 | New | Ratio; the target is 0.125 | `cluster up`, s: 0.3.0; new |
+|---|---|---|---|---|
+| Restarted with its tables | 10.3, 10.3, 9.3, 9.2; two runs had about 6,000 failed requests | 1.6, 1.0, 1.6, 1.3 | 0.10 to 0.18 | 48 to 59; 38 to 44 |
+| Straight after loading them | 9.2, 6.6, 6.8, 5.4 | 1.7, 2.6, 1.5, 1.6 | 0.18 to 0.39 | 16 to 23; 17 to 21 |
+
+The new build is under 100 ms after 10 to 15 s, and 0.3.0 after 20 to 40 s. From then until 50 s its p99 is higher than 0.3.0's (about 15 ms against 5), because it is still compiling.
+On a slow machine, d52a7ec took 4.3 s straight after loading. The gate alone gave 1.8 to 2.7 s after a restart, so the warm-up's own gain is about a third.
 
 ## What is left
 
