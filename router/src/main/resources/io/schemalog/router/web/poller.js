@@ -59,13 +59,16 @@ export class Poller {
     if (result.report) {
       this.report = result.report;
       this.#requestTimes = requestTimes;
-      const { table } = result.report;
-      if (table?.versions.length > 1 || (table && this.#shownTable !== null)) {
-        this.#shownTable = table.name;
-      }
+      this.#rememberTable(result.report.table);
     }
     this.#timer = setTimeout(() => this.refresh(), REFRESH_MILLIS);
     this.#onChange();
+  }
+
+  #rememberTable(table) {
+    if (table && (table.versions.length > 1 || this.#shownTable !== null)) {
+      this.#shownTable = table.name;
+    }
   }
 }
 
