@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Chooses the minimum time between a query loop's polls: a tenth of its calls' mean latency, if
  * enough events then share each wake-up. A call waits for two polls, half an interval each on
- * average. Owned by the loop. See journal/cold-path.md.
+ * average. Owned by the loop. See journal/separate-machines-0.4.0.md.
  */
 final class PollInterval {
   static final Duration DEFAULT_MAXIMUM = Duration.ofMillis(1);
@@ -18,8 +18,8 @@ final class PollInterval {
   /** The client's request and the server's response. */
   private static final int EVENTS_PER_CALL = 2;
 
-  /** Below one, the sleeps would add wake-ups. */
-  private static final double MIN_EVENTS_PER_INTERVAL = 1.5;
+  /** With fewer, a loop has CPU time to spare, and the wait only adds latency. */
+  private static final double MIN_EVENTS_PER_INTERVAL = 8;
 
   private static final double SAMPLE_WEIGHT = 0.125;
 

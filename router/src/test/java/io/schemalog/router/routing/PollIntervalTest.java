@@ -13,7 +13,7 @@ class PollIntervalTest {
 
   @Test
   void isOneTenthOfTheLatencyOnASlowNetwork() {
-    assertThat(runLoad(4000, 5000)).isBetween(490_000L, 510_000L);
+    assertThat(runLoad(12_000, 5000)).isBetween(490_000L, 510_000L);
   }
 
   @Test
@@ -22,21 +22,21 @@ class PollIntervalTest {
   }
 
   @Test
-  void isZeroWhileEventsAreTooRareToShareAWakeUp() {
-    assertThat(runLoad(400, 5000)).isZero();
+  void isZeroWhileFewEventsWouldShareAWakeUp() {
+    assertThat(runLoad(4000, 5000)).isZero();
   }
 
   @Test
   void isAtMostTheMaximum() {
-    assertThat(runLoad(4000, 20_000)).isEqualTo(1_000_000);
+    assertThat(runLoad(12_000, 20_000)).isEqualTo(1_000_000);
     interval = new PollInterval(Duration.ZERO, nowNanos);
-    assertThat(runLoad(4000, 20_000)).isZero();
+    assertThat(runLoad(12_000, 20_000)).isZero();
   }
 
   @Test
   void returnsToZeroWhenTheLatencyFalls() {
-    assertThat(runLoad(4000, 5000)).isPositive();
-    assertThat(runLoad(4000, 250)).isZero();
+    assertThat(runLoad(12_000, 5000)).isPositive();
+    assertThat(runLoad(12_000, 250)).isZero();
   }
 
   /** Returns the interval after one second of the load. */
