@@ -44,11 +44,13 @@ final class RevertDataLossTest extends RolloutFixture {
           DECIMAL(6,2) NOT NULL DEFAULT 1  | 1.01
           VARBINARY(9) NOT NULL            | 'x'
           DATETIME(6) DEFAULT NOW(6)       | NOW(6)
+          INT; ALTER TABLE %s ALTER added SET DEFAULT 5             | 5
+          INT DEFAULT 1; ALTER TABLE %s MODIFY added DECIMAL(20,2) DEFAULT 5 | 5
           """)
   void addedColumnIsDroppedOnlyWhileUnwritten(String definition, String value) throws Exception {
     cluster.execute("orders", "CREATE TABLE " + table + " (id INT PRIMARY KEY, n INT)");
     insertOnShard(1, "INSERT INTO " + table + " VALUES (%d, 0)");
-    String sql = "ALTER TABLE " + table + " ADD added " + definition;
+    String sql = "ALTER TABLE " + table + " ADD added " + definition.formatted(table);
     String unwritten = rollOut(sql);
     cluster.execute("orders:1", "UPDATE " + table + " SET n = 1");
     assertThat(revert(unwritten, false)).isEqualTo(RolloutStatus.DONE);

@@ -34,8 +34,14 @@ final class SchemaCheckTest {
           ALTER TABLE invoice MODIFY state VARCHAR(20)       |                  | 1 | breaking: changes the default of column invoice.state from 'new' to NULL
           ALTER TABLE invoice RENAME COLUMN state TO status  |                  | 1 | breaking: renames column
           ALTER TABLE invoice RENAME COLUMN state TO status  | --keep-old-names | 0 | no breaking change
-          ALTER TABLE invoice ADD UNIQUE (state)             |                  | 0 | incompatible: rolls back
+          ALTER TABLE invoice ADD UNIQUE (state)             |                  | 1 | breaking: adds the unique key state
+          ALTER TABLE invoice ADD c INT; CREATE UNIQUE INDEX u ON invoice (c) | | 0 | incompatible: rolls back
+          ALTER TABLE invoice ADD c INT DEFAULT 0; CREATE UNIQUE INDEX u ON invoice (c) | | 1 | breaking: adds the unique key u
+          ALTER TABLE invoice ADD c INT, ADD UNIQUE u (c); ALTER TABLE invoice ALTER c SET DEFAULT 0 | | 1 | breaking: changes the default
+          CREATE TABLE tag (c INT); CREATE UNIQUE INDEX u ON tag (c); ALTER TABLE tag ALTER c SET DEFAULT 0 | | 0 | no breaking change
           ALTER TABLE invoice ADD UNIQUE (state)             | --shards=4       | 1 | line 2:
+          CREATE INDEX i ON invoice (state); /* Down */ DROP INDEX i ON invoice | | 1 | breaking: line 2 undoes the statements before it
+          CREATE INDEX i ON invoice (state); DROP INDEX i ON invoice; ALTER TABLE line ADD c INT | | 0 | no breaking change
           ALTER TABLE invoice DROP missing                   |                  | 1 | line 2:
           """)
   void checksTheUpSection(

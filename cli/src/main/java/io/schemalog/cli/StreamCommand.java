@@ -155,7 +155,7 @@ final class StreamCommand implements Callable<Integer> {
     String database = ClusterDirectory.open(cluster.getPath()).config().getDatabase();
     EventSink sink =
         command != null && file != null
-            ? new CommandSink(command, file, start, database)
+            ? new CommandSink(command, file, reader, database)
             : new StandardOutputSink(file, database);
     CatchUpReporter reporter = new CatchUpReporter();
     int threadCount = Runtime.getRuntime().availableProcessors();

@@ -17,16 +17,23 @@ import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.script.MigrationScript;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What scripts do to the tables that they are resolved against. Confined to one thread. */
 public final class ScriptAnalysis {
   private final Set<String> breakingChanges = new LinkedHashSet<>();
   private final Set<String> rollbacks = new LinkedHashSet<>();
   private final Set<UsageSubject> affected = new LinkedHashSet<>();
+
+  /** A line after which the tables are as they were before the script, having differed. */
+  private int undoingLine;
+
+  private boolean hasNetEffect;
 
   ScriptAnalysis() {}
 
@@ -54,13 +61,23 @@ public final class ScriptAnalysis {
   }
 
   public boolean isBreaking() {
-    return !breakingChanges.isEmpty();
+    return !breakingChanges.isEmpty() || undoesItself();
+  }
+
+  /** Detects a down section whatever comment starts it, if no statement of it is breaking. */
+  private boolean undoesItself() {
+    return breakingChanges.isEmpty() && undoingLine > 0 && !hasNetEffect;
   }
 
   /** Returns up to {@code maxCount} breaking changes, and as many that roll back transactions. */
   public List<String> listNotes(int maxCount) {
     List<String> notes = new ArrayList<>();
     addNotes("breaking", breakingChanges, maxCount, notes);
+    if (undoesItself()) {
+      notes.add(
+          "breaking: line %d undoes the statements before it, as a down section does"
+              .formatted(undoingLine));
+    }
     addNotes("incompatible", rollbacks, maxCount, notes);
     return notes;
   }
@@ -71,22 +88,44 @@ public final class ScriptAnalysis {
   }
 
   void addScript(ParsedScript script, InMemorySchema schema, Instant now) {
+    Map<String, TableVersion> initialTables = Map.copyOf(schema.getTables());
+    Set<String> changedTables = new HashSet<>();
     for (ParsedScript.Step step : script.steps()) {
       try {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
-        addChanges(schema.getTables(), changes);
+        addChanges(initialTables, schema.getTables(), changes);
         if (script.aliasStepCount() > 0) {
           step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
         }
         schema.applyChanges(changes);
+        for (TableChange change : changes) {
+          String name = change.name();
+          if (!hasSameDefinition(initialTables.get(name), schema.getTables().get(name))) {
+            changedTables.add(name);
+          } else if (changedTables.remove(name)) {
+            undoingLine = step.statement().line();
+          }
+        }
       } catch (SqlException e) {
         throw step.addLineTo(e);
       }
     }
+    hasNetEffect |= !changedTables.isEmpty();
   }
 
-  private void addChanges(Map<String, TableVersion> tables, List<TableChange> changes) {
+  private static boolean hasSameDefinition(
+      @Nullable TableVersion initial, @Nullable TableVersion current) {
+    return initial != null && current != null && initial.definition().equals(current.definition());
+  }
+
+  private void addChanges(
+      Map<String, TableVersion> initialTables,
+      Map<String, TableVersion> tables,
+      List<TableChange> changes) {
     List<BreakingChange> found = BreakingChanges.find(tables, changes);
+    if (breakingChanges.isEmpty() && changesOnlyAdditions(initialTables, changes, found)) {
+      found = List.of();
+    }
     found.forEach(change -> breakingChanges.add(change.description()));
     BreakingChanges.forEachAffected(
         tables, changes, (table, column) -> affected.add(new UsageSubject(table, column)));
@@ -99,6 +138,22 @@ public final class ScriptAnalysis {
                 .formatted(alter.name()));
       }
     }
+  }
+
+  /**
+   * Returns whether {@code found} are only changed effects of what the script itself has added,
+   * which no existing statement uses. No table may have been renamed since {@code initialTables}.
+   */
+  private static boolean changesOnlyAdditions(
+      Map<String, TableVersion> initialTables,
+      List<TableChange> changes,
+      List<BreakingChange> found) {
+    return !found.isEmpty()
+        && found.stream().allMatch(change -> change.kind() == BreakingChange.Kind.CHANGED_EFFECT)
+        && BreakingChanges.find(
+                initialTables,
+                changes.stream().filter(change -> initialTables.containsKey(change.name())).toList())
+            .isEmpty();
   }
 
   /** A table without a primary key exists only outside a cluster. */

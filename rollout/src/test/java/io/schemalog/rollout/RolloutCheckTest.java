@@ -18,8 +18,8 @@ class RolloutCheckTest {
       textBlock =
           """
           MODIFY day DATETIME                        | true
-          ADD UNIQUE (id, due)                       | true
-          DROP PRIMARY KEY, ADD PRIMARY KEY (id)     | true
+          ADD UNIQUE (id, day, due)                  | true
+          ADD code INT; CREATE UNIQUE INDEX u ON event (id, code) | true
           MODIFY due DATETIME                        | false
           MODIFY id BIGINT                           | false
           ADD note TEXT AFTER id, ADD INDEX (due)    | false

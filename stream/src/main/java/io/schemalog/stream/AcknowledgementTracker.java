@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class AcknowledgementTracker {
       List<String> passedChangeIds,
       @Nullable String rolloutId) {}
 
+  private final ConsumedState polled;
   private final ConsumedState acknowledged;
   private final Deque<Mark> marks = new ArrayDeque<>();
 
@@ -36,9 +38,10 @@ public final class AcknowledgementTracker {
   private long addedCount;
   private long acknowledgedCount;
 
-  /** {@code start} is the reader's checkpoint before its first poll. */
-  public AcknowledgementTracker(Checkpoint start) {
-    acknowledged = new ConsumedState(start);
+  /** {@code reader} must not have been polled yet. */
+  public AcknowledgementTracker(ChangeStreamReader reader) {
+    polled = reader.consumed;
+    acknowledged = new ConsumedState(reader.getCheckpoint());
   }
 
   /** Must be called for every batch, in the order in which the consumer receives the events. */
@@ -95,6 +98,8 @@ public final class AcknowledgementTracker {
   }
 
   public synchronized Checkpoint getCheckpoint() {
+    // Without it, a start of now would move when the checkpoint is resumed after a reboot.
+    Optional.ofNullable(polled.findStartTime()).ifPresent(acknowledged::setStartTime);
     return acknowledged.toCheckpoint();
   }
 

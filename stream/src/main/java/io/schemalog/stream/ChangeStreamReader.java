@@ -50,7 +50,7 @@ public final class ChangeStreamReader implements AutoCloseable {
   private final BlockingQueue<DeliveryQueue> readyQueues = new LinkedBlockingQueue<>();
 
   /** Guarded by itself during {@link #pollInParallel}. */
-  private final ConsumedState consumed;
+  final ConsumedState consumed;
 
   private final List<ShardReaderGroup> groups = new ArrayList<>();
   private final List<NettyEventLoop> ownedLoops = new ArrayList<>();

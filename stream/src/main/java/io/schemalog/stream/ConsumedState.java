@@ -20,7 +20,7 @@ final class ConsumedState {
   private final String clusterId;
   private final SortedMap<Integer, StartPoint> shards;
   private final SequencedMap<String, PartlyPassedChange> pendingChanges;
-  private boolean hasStartTime;
+  private volatile @Nullable Instant startTime;
 
   ConsumedState(Checkpoint start) {
     clusterId = start.clusterId();
@@ -56,13 +56,18 @@ final class ConsumedState {
 
   /** Records {@code serverTime} for the shards that have not answered yet. */
   void setStartTime(Instant serverTime) {
-    if (!hasStartTime) {
-      hasStartTime = true;
+    if (startTime == null) {
+      startTime = serverTime;
       shards.replaceAll((_, start) ->
           start instanceof StartPoint.Now now
               ? new StartPoint.Now(now.clockId(), now.nanoTime(), serverTime)
               : start);
     }
+  }
+
+  /** Returns the argument of {@link #setStartTime}, or null. May be called from any thread. */
+  @Nullable Instant findStartTime() {
+    return startTime;
   }
 
   Checkpoint toCheckpoint() {

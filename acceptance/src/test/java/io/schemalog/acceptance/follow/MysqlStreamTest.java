@@ -108,7 +108,7 @@ final class MysqlStreamTest {
 
     List<ChangeEvent> events = new ArrayList<>();
     try (ChangeStreamReader reader = ChangeStreamReader.open(shard.cluster, options)) {
-      AcknowledgementTracker tracker = new AcknowledgementTracker(reader.getCheckpoint());
+      AcknowledgementTracker tracker = new AcknowledgementTracker(reader);
       while (!reader.isFinished()) {
         reader.pollInParallel(
             Duration.ofSeconds(1),

@@ -8,11 +8,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.stream.AcknowledgementTracker;
+import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -81,6 +85,22 @@ class StreamExecTest {
         .write(getCheckpointFile());
 
     assertThat(CommandResult.run(createFeedCommand("--exec=wc -l")).exitStatus()).isEqualTo(4);
+  }
+
+  @Test
+  void unconfirmedStartOfNowHasTheServersTime() throws Exception {
+    ReaderOptions options = new ReaderOptions("late").from(StartPoint.now()).untilNow(true);
+    try (ChangeStreamReader reader =
+        ChangeStreamReader.open(cluster.getDirectory().path(), options)) {
+      AcknowledgementTracker tracker = new AcknowledgementTracker(reader);
+      while (!reader.isFinished()) {
+        reader.poll(Duration.ofSeconds(1));
+      }
+
+      assertThat(tracker.getCheckpoint().shards().values())
+          .hasSize(SHARD_COUNT)
+          .allMatch(start -> start instanceof StartPoint.Now now && now.serverTime() != null);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.catalog.value.TypeConversion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,27 +93,38 @@ public final class DataLoss {
     return null;
   }
 
-  /** Returns the value that the column was added with or, failing that, its constant default. */
+  /**
+   * Returns the value that the column was added with or, failing that, its earliest known constant
+   * default. A later default is a value that a statement may have set.
+   */
   private static @Nullable Object findUnwrittenValue(
       SchemaHistory history, String table, Column column) {
+    Column added = column;
     long addedIndex = 0;
     for (TableVersion version : history.getVersions(table)) {
       Column earlier = version.definition().findColumnById(column.id());
-      if (earlier != null && earlier.type().equals(column.type())) {
+      if (earlier != null) {
+        added = earlier;
         addedIndex = version.index();
       } else if (addedIndex != 0) {
         break;
       }
     }
+    Object value =
+        added.defaultValue() instanceof ColumnDefault.Literal literal ? literal.value() : null;
     SavedChange addition = history.findChange(addedIndex);
     TableTransition transition = addition == null ? null : addition.findTable(table);
     for (FillValue fill : transition == null ? List.<FillValue>of() : transition.fillValues()) {
       if (fill.columnId() == column.id()) {
-        return fill.value();
+        value = fill.value();
       }
     }
-    return column.defaultValue() instanceof ColumnDefault.Literal literal
-        ? literal.value()
-        : column.nullable() ? null : NO_VALUE;
+    try {
+      return value == null
+          ? null
+          : TypeConversion.convert(value, added.type(), column.type(), column.name());
+    } catch (SqlException _) {
+      return NO_VALUE;
+    }
   }
 }

@@ -116,7 +116,7 @@ public final class RolloutCommand {
       @Option(
               names = "--allow-breaking",
               description =
-                  "Allows drops, truncation, renames, reordering, narrowing, new required columns, changed defaults and lost unique keys.")
+                  "Allows drops, truncation, renames, reordering, narrowing, new required columns, and changed defaults or unique keys.")
           boolean allowBreaking,
       @Option(
               names = "--keep-old-names",

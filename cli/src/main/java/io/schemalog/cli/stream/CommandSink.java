@@ -2,7 +2,6 @@ package io.schemalog.cli.stream;
 
 import io.schemalog.stream.AcknowledgementTracker;
 import io.schemalog.stream.ChangeStreamReader;
-import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.json.JsonEventWriter;
 import java.io.BufferedReader;
@@ -25,9 +24,9 @@ public final class CommandSink implements EventSink {
   private volatile @Nullable IOException failure;
   private volatile boolean hasClosedInput;
 
-  /** Starts {@code command} in a shell. {@code start} is the reader's first checkpoint. */
+  /** Starts {@code command} in a shell. {@code reader} must not have been polled yet. */
   public CommandSink(
-      String command, CheckpointFile checkpointFile, Checkpoint start, String database)
+      String command, CheckpointFile checkpointFile, ChangeStreamReader reader, String database)
       throws IOException {
     process =
         new ProcessBuilder("sh", "-c", command)
@@ -35,7 +34,7 @@ public final class CommandSink implements EventSink {
             .start();
     PipeCapacity.enlargeLater(process.toHandle(), 0);
     writer = new JsonEventWriter(process.getOutputStream(), database);
-    tracker = new AcknowledgementTracker(start);
+    tracker = new AcknowledgementTracker(reader);
     countReader = Thread.ofPlatform().daemon().name("count-reader").start(this::readCounts);
     checkpointSaver =
         Thread.ofPlatform()

@@ -88,7 +88,7 @@ public final class ShardPoller implements AutoCloseable {
               : checkpoint);
     }
     reader = ChangeStreamReader.open(loop, cluster, start);
-    tracker = new AcknowledgementTracker(reader.getCheckpoint());
+    tracker = new AcknowledgementTracker(reader);
     offset = stored != null ? stored : new ShardOffset(reader.getCheckpoint(), false);
     deliveredOffset = offset;
   }

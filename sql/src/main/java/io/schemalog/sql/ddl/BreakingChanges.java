@@ -67,7 +67,7 @@ public final class BreakingChanges {
         TableDefinition old = requireNonNull(tables.get(alter.sourceName())).definition();
         List<BreakingChange> found = new ArrayList<>();
         findReorder(alter.name(), old, alter.definition(), found);
-        WriteEffects.findLostUniqueKeys(alter.name(), old, alter.definition(), found);
+        WriteEffects.findChangedUniqueKeys(alter.name(), old, alter.definition(), found);
         if (alter.isRename()
             || !found.isEmpty()
             || alter.definition().columns().stream()
@@ -130,7 +130,7 @@ public final class BreakingChanges {
       }
     }
     findReorder(table, old, current, found);
-    WriteEffects.findLostUniqueKeys(table, old, current, found);
+    WriteEffects.findChangedUniqueKeys(table, old, current, found);
     for (Column column : current.columns()) {
       if (isRequired(column) && old.findColumnById(column.id()) == null) {
         String description =

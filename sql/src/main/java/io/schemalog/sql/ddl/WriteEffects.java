@@ -44,8 +44,8 @@ final class WriteEffects {
     }
   }
 
-  /** A key is lost unless a remaining one refuses every duplicate that it refused. */
-  static void findLostUniqueKeys(
+  /** A key counts as removed or added unless a key of the other definition implies it. */
+  static void findChangedUniqueKeys(
       String table, TableDefinition old, TableDefinition current, List<BreakingChange> found) {
     for (IndexDefinition key : old.indexes()) {
       if (key.isUnique() && current.indexes().stream().noneMatch(other -> implies(other, key))) {
@@ -55,6 +55,25 @@ final class WriteEffects {
         found.add(new BreakingChange(Kind.CHANGED_EFFECT, description));
       }
     }
+    for (IndexDefinition key : current.indexes()) {
+      if (key.isUnique()
+          && old.indexes().stream().noneMatch(other -> implies(other, key))
+          && key.parts().stream().noneMatch(part -> isNullInExistingWrites(part, old, current))) {
+        String description =
+            "adds the unique key %s to table %s, so that an upsert can update another row instead of inserting"
+                .formatted(key.name(), table);
+        found.add(new BreakingChange(Kind.CHANGED_EFFECT, description));
+      }
+    }
+  }
+
+  /** No existing statement names an added column, and a key that has a NULL is no duplicate. */
+  private static boolean isNullInExistingWrites(
+      KeyPart part, TableDefinition old, TableDefinition current) {
+    Column column = current.findColumnById(part.columnId());
+    return column != null
+        && old.findColumnById(column.id()) == null
+        && column.defaultValue() instanceof ColumnDefault.Null;
   }
 
   private static boolean implies(IndexDefinition index, IndexDefinition key) {

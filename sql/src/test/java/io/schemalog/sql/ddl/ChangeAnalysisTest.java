@@ -31,7 +31,8 @@ class ChangeAnalysisTest {
         "ALTER TABLE t ADD c INT FIRST, ADD d INT NOT NULL DEFAULT 0, ADD KEY (b), DROP KEY a",
         "ALTER TABLE t MODIFY a BIGINT, MODIFY b TEXT NOT NULL DEFAULT ('')",
         "ALTER TABLE job MODIFY tries DECIMAL(14,2) DEFAULT 3, ALTER code SET DEFAULT 'x'",
-        "ALTER TABLE job DROP KEY by_code, ADD UNIQUE renamed (code(4), id), DROP KEY implied",
+        "ALTER TABLE job DROP KEY by_code, ADD UNIQUE renamed (code, id), DROP KEY implied",
+        "ALTER TABLE job ADD UNIQUE (id, code, state), ADD token INT, ADD UNIQUE (id, token)",
         "ALTER TABLE t MODIFY a DECIMAL(12,2), MODIFY e ENUM('w','x','z','y')",
         "ALTER TABLE tagged MODIFY s SET('x','z','y')"
       })
@@ -65,6 +66,10 @@ class ChangeAnalysisTest {
           ALTER TABLE job MODIFY id INT DEFAULT 0         | CHANGED_EFFECT | from AUTO_INCREMENT to '0'
           ALTER TABLE job MODIFY seen DATETIME DEFAULT NOW() | CHANGED_EFFECT | removes ON UPDATE
           ALTER TABLE job MODIFY seen DATETIME ON UPDATE NOW() | CHANGED_EFFECT | CURRENT_TIMESTAMP to NULL
+          CREATE UNIQUE INDEX by_state ON job (id, state) | CHANGED_EFFECT | adds the unique key by_state
+          ALTER TABLE job ADD n INT DEFAULT 0, ADD UNIQUE by_n (id, n) | CHANGED_EFFECT | adds the unique key by_n
+          ALTER TABLE job DROP KEY by_code, ADD UNIQUE by_code (id, code(4)) | CHANGED_EFFECT | adds the unique key by_code
+          ALTER TABLE job DROP PRIMARY KEY, ADD PRIMARY KEY (id) | CHANGED_EFFECT | adds the unique key PRIMARY
           DROP INDEX by_code ON job                       | CHANGED_EFFECT | unique key by_code
           ALTER TABLE job DROP KEY by_code, ADD KEY by_code (id, code) | CHANGED_EFFECT | unique key by_code
           ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, b) | CHANGED_EFFECT | unique key PRIMARY

@@ -23,6 +23,9 @@ public final class JsonEventWriter {
   /** Guarded by this object. */
   private final OutputStream destination;
 
+  /** Guarded by this object. Later lines would hide the gap from a consumer that counts them. */
+  private boolean hasIncompleteWrite;
+
   private final String database;
   private final Map<TableDefinition, RowTemplate> templates = new ConcurrentHashMap<>();
 
@@ -36,7 +39,10 @@ public final class JsonEventWriter {
     this.database = database;
   }
 
-  /** Writes {@code events} and flushes. Every write to the destination ends with a whole line. */
+  /**
+   * Writes {@code events} and flushes. Every write to the destination ends with a whole line. Once
+   * a call has failed part-way, every later call throws.
+   */
   public void write(List<ChangeEvent> events) throws IOException {
     write(events, () -> {});
   }
@@ -48,12 +54,17 @@ public final class JsonEventWriter {
     Iterator<ChangeEvent> remaining = events.iterator();
     fillBuffer(buffer, lines, remaining);
     synchronized (this) {
+      if (hasIncompleteWrite) {
+        throw new IOException("an earlier write of events has failed");
+      }
+      hasIncompleteWrite = true;
       orderListener.run();
       while (buffer.size() > 0) {
         destination.write(buffer.array(), 0, buffer.size());
         fillBuffer(buffer, lines, remaining);
       }
       destination.flush();
+      hasIncompleteWrite = false;
     }
     if (buffer.array().length > 4 * FLUSH_BYTES) {
       BUFFER.remove();

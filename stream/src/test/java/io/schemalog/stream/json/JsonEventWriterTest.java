@@ -2,6 +2,7 @@ package io.schemalog.stream.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -63,6 +64,22 @@ class JsonEventWriterTest {
             "table":"façture","shard":17,"position":"17:3:902","row":2,"fingerprint":"%s","ts_ms":1000}}
             """
                 .formatted(INVOICE.fingerprint()));
+  }
+
+  @Test
+  void writesNothingAfterAnIncompleteWrite() {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    JsonEventWriter writer = new JsonEventWriter(output);
+    List<ChangeEvent> events = List.of(new ChangeEvent.SnapshotCompleted(POSITION));
+    Runnable failingListener =
+        () -> {
+          throw new IllegalStateException();
+        };
+    assertThatThrownBy(() -> writer.write(events, failingListener))
+        .isInstanceOf(IllegalStateException.class);
+
+    assertThatThrownBy(() -> writer.write(events)).isInstanceOf(IOException.class);
+    assertThat(output.size()).isZero();
   }
 
   @Property
