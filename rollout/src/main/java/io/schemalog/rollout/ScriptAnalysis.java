@@ -152,7 +152,9 @@ public final class ScriptAnalysis {
         && found.stream().allMatch(change -> change.kind() == BreakingChange.Kind.CHANGED_EFFECT)
         && BreakingChanges.find(
                 initialTables,
-                changes.stream().filter(change -> initialTables.containsKey(change.name())).toList())
+                changes.stream()
+                    .filter(change -> initialTables.containsKey(change.name()))
+                    .toList())
             .isEmpty();
   }
 

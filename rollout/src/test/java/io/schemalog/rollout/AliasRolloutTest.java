@@ -72,6 +72,18 @@ class AliasRolloutTest {
   }
 
   @Test
+  void allowBreakingDoesNotPermitATableRename() {
+    cluster.run(() -> {
+      RouterRequest.StartRollout request =
+          new RouterRequest.StartRollout(
+              "RENAME TABLE blue TO red", Duration.ZERO, 0, true, false, true);
+
+      assertThatThrownBy(() -> cluster.startRouter().commands().start(request))
+          .hasMessageContaining("cannot keep the old name of a table");
+    });
+  }
+
+  @Test
   void aliasFollowsItsColumnThroughOtherChangesPruningAndCleanup() {
     cluster.run(() -> {
       Router router = cluster.startRouter();
