@@ -38,6 +38,9 @@ Lock waits needed only a bound. They never occupied the loop, but 3,000 of them 
   first step on the worker is now free too.
 - The estimate was the latest cost. A scan of about 270 ms then alternated between two classes, so that two ran at once. It now changes
   only when the cost is off by half.
+- A scan without an estimate waited for 1.5 times what it had spent. So of two new scans of 1.5 s on an idle table, the second was refused after half a
+  second of work. One that has waited alone now takes the class's second slot. On a simulated clock, two scans of 1.5 to 4 s both finish, in twice their cost;
+  64 different new ones end within 2.9 times their cost from 0.7 s up, but at 0.3 s in 4.1 times, before and after. The measurements below precede this.
 - The first benchmark counted only answers to requests that began after its warm-up. With retries for 10 s, most answers were to earlier ones: it showed 59 to 78%.
   That was corrected together with the estimate, so their gains are not separated.
 

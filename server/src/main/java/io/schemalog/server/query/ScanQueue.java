@@ -130,13 +130,31 @@ final class ScanQueue {
           Math.min(
               Math.max(TARGET_LATENCY_NANOS - 2 * costNanos, 3 * costNanos / 2) - waitedNanos,
               deadlineNanos - waitStartNanos - costNanos);
+      boolean isFirstWaiter = target.countWaiters(table) == 0;
       if (maxWaitNanos > 0 && target.tryAddWaiter(this)) {
         costClass = target;
-        timer = loop.schedule(Duration.ofNanos(maxWaitNanos), this::refuseIfWaiting);
+        timer =
+            loop.schedule(
+                Duration.ofNanos(maxWaitNanos), () -> onWaitTimeout(target, isFirstWaiter));
       } else {
         onRefused.run();
       }
       return false;
+    }
+
+    /**
+     * Without an estimate, the timeout follows from the part of the cost that is spent, and is too
+     * short. So a scan that has waited alone then runs beside the one that it waited for.
+     */
+    private void onWaitTimeout(CostClass current, boolean isFirstWaiter) {
+      if (isFirstWaiter
+          && current.countWaiters(table) == 1
+          && current.hasFreeSlot()
+          && estimateCostNanos() == spentNanos) {
+        current.admit(this);
+      } else {
+        refuseIfWaiting();
+      }
     }
 
     void refuseIfWaiting() {
@@ -179,10 +197,18 @@ final class ScanQueue {
       this.number = number;
     }
 
-    boolean hasRoomFor(String table) {
+    boolean hasFreeSlot() {
       long maxCostNanos = FIRST_CLASS_NANOS << number;
-      int limit = Math.clamp(timeoutNanos / maxCostNanos, 1, MAX_RUNNING_TABLES);
-      return runningTables.size() < limit && !runningTables.contains(table);
+      return runningTables.size() < Math.clamp(timeoutNanos / maxCostNanos, 1, MAX_RUNNING_TABLES);
+    }
+
+    boolean hasRoomFor(String table) {
+      return hasFreeSlot() && !runningTables.contains(table);
+    }
+
+    int countWaiters(String table) {
+      LinkedHashSet<Scan> scans = waiters.get(table);
+      return scans == null ? 0 : scans.size();
     }
 
     boolean tryAddWaiter(Scan scan) {
@@ -195,11 +221,14 @@ final class ScanQueue {
       if (table != null) {
         LinkedHashSet<Scan> scans = requireNonNull(waiters.get(table));
         waiters.putLast(table, scans);
-        Scan next = scans.getFirst();
-        next.stopWaiting(this);
-        runningTables.add(table);
-        next.onAdmitted.run();
+        admit(scans.getFirst());
       }
+    }
+
+    void admit(Scan waiter) {
+      waiter.stopWaiting(this);
+      runningTables.add(waiter.table);
+      waiter.onAdmitted.run();
     }
   }
 }
