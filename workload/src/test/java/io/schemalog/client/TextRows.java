@@ -1,5 +1,7 @@
 package io.schemalog.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.schemalog.mysql.wire.FieldType;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
@@ -14,11 +16,11 @@ public final class TextRows {
     row.beginResult(names.size(), false);
     for (int column = 0; column < names.size(); column++) {
       PacketWriter definition =
-          new PacketWriter().writeZeros(4).writeLengthEncodedString(names.get(column));
+          new PacketWriter().writeZeros(4).writeLengthEncodedBytes(names.get(column).getBytes(UTF_8));
       row.decodeColumn(column, toReader(definition.writeZeros(8).writeInt1(FieldType.VAR_STRING)));
     }
     PacketWriter packet = new PacketWriter();
-    values.forEach(packet::writeLengthEncodedString);
+    values.forEach(value -> packet.writeLengthEncodedBytes(value.getBytes(UTF_8)));
     row.decodeValues(toReader(packet));
     return row;
   }

@@ -160,8 +160,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         }
         if (packet != null) {
           dispatchCommand(packet);
-        } else if (!tryReserve(assembler.getBufferedLength(), ASSEMBLY_EXPANSION)) {
-          assembler.truncatePacket(MemoryBudget.EXEMPT_LENGTH);
+        } else if (!truncated && !tryReserve(assembler.getBufferedLength(), ASSEMBLY_EXPANSION)) {
+          assembler.truncatePacket(
+              Math.max(MemoryBudget.EXEMPT_LENGTH, statements.getMaxHeaderLength()));
           truncated = true;
         }
       }

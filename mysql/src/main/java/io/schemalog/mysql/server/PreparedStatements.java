@@ -21,6 +21,9 @@ final class PreparedStatements {
   /** The cursor flags and the iteration count. A server may always decline to open a cursor. */
   private static final int EXECUTE_OPTIONS_LENGTH = 5;
 
+  /** The command, the statement's id, the options, and the flag that precedes the types. */
+  private static final int EXECUTE_FIXED_LENGTH = 1 + Integer.BYTES + EXECUTE_OPTIONS_LENGTH + 1;
+
   /** Estimates the memory of a statement besides its text. */
   private static final int STATEMENT_OVERHEAD_BYTES = 256;
 
@@ -41,6 +44,7 @@ final class PreparedStatements {
   private final Map<Integer, LongData> longData = new HashMap<>(0);
   private long totalLongDataLength;
   private int executingId;
+  private int maxParameterCount;
 
   PreparedStatements(ClientConnection connection, MysqlServer server) {
     this.connection = connection;
@@ -80,6 +84,7 @@ final class PreparedStatements {
     if (shared.handleCount++ == 0) {
       server.getSharedStatements().put(statement, shared);
     }
+    maxParameterCount = Math.max(maxParameterCount, shared.parameterCount);
     int id =
         states.add(
             shared.getState(
@@ -181,12 +186,12 @@ final class PreparedStatements {
   void abandonExecution(PacketReader packet) {
     int id = packet.readInt4();
     discardLongData(id);
-    try {
-      readHeader(id, packet);
-    } catch (MalformedDataException _) {
-      // Only a prefix of the packet was kept, which thousands of types exceed. They are now
-      // unknown.
-    }
+    readHeader(id, packet);
+  }
+
+  /** Returns how much of a packet {@link #abandonExecution} may need: all before the values. */
+  int getMaxHeaderLength() {
+    return EXECUTE_FIXED_LENGTH + (maxParameterCount + 7) / 8 + Short.BYTES * maxParameterCount;
   }
 
   void reset(int id) {

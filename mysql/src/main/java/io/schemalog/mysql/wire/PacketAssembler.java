@@ -27,7 +27,7 @@ public final class PacketAssembler {
   private int sequence;
   private int skippedLength;
   private int lastPacketLength;
-  private boolean skipping;
+  private int maxKeptLength = Integer.MAX_VALUE;
 
   /**
    * Consumes {@code input} up to the end of the next packet.
@@ -66,25 +66,22 @@ public final class PacketAssembler {
     return lastPacketLength;
   }
 
-  /** Reduces the incomplete packet to its first {@code length} bytes, and skips the rest of it. */
+  /** Keeps only the first {@code length} bytes of the incomplete packet, which may yet arrive. */
   public void truncatePacket(int length) {
-    skipping = true;
-    skippedLength = payloadLength - length;
-    payloadLength = length;
+    maxKeptLength = length;
+    skippedLength += Math.max(0, payloadLength - length);
+    payloadLength = Math.min(payloadLength, length);
     payload = Arrays.copyOf(payload, length);
   }
 
-  private void consumePayload(ByteBuf input, int length) {
-    if (skipping) {
-      input.skipBytes(length);
-      skippedLength += length;
-      return;
-    }
+  private void consumePayload(ByteBuf input, int arrivedLength) {
+    int length = Math.min(arrivedLength, maxKeptLength - payloadLength);
     if (length > payload.length - payloadLength) {
       payload = Arrays.copyOf(payload, Math.max(payloadLength + length, payload.length * 2));
     }
-    input.readBytes(payload, payloadLength, length);
+    input.readBytes(payload, payloadLength, length).skipBytes(arrivedLength - length);
     payloadLength += length;
+    skippedLength += arrivedLength - length;
   }
 
   private boolean readHeader(ByteBuf input, int maxPayloadLength) {
@@ -111,7 +108,7 @@ public final class PacketAssembler {
     lastPacketLength = payloadLength + skippedLength;
     payloadLength = 0;
     skippedLength = 0;
-    skipping = false;
+    maxKeptLength = Integer.MAX_VALUE;
     payload = NO_PAYLOAD;
     return packet;
   }

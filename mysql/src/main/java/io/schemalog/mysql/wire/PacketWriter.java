@@ -109,10 +109,6 @@ public final class PacketWriter {
     return writeLengthEncodedInteger(length).writeBytes(bytes, offset, length);
   }
 
-  public PacketWriter writeLengthEncodedString(String value) {
-    return writeLengthEncodedBytes(value.getBytes(UTF_8));
-  }
-
   public PacketWriter writeNulTerminatedString(String value) {
     return writeString(value).writeInt1(0);
   }

@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,6 +99,36 @@ class CommandTest {
     assertThat(shed.executed).containsExactly("small", "x".repeat(99_999));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 9_000})
+  void theRetryOfAShedExecutionNeedNotRepeatItsTypes(int parameterCount) {
+    MysqlServer server =
+        ScriptedClient.createServer(
+            new ServerLimits(2, 100_000, 3, 800_000, 100_000, Duration.ofSeconds(10)));
+    ScriptedClient running = ScriptedClient.logIn(server);
+    ScriptedClient shed = ScriptedClient.logIn(server);
+    int id = shed.prepareStatement(parameterCount);
+    running.sendQuery(ScriptedClient.SLOW_STATEMENT + "x".repeat(99_000));
+    shed.send(packet -> {
+      packet.writeInt1(Command.STMT_EXECUTE).writeInt4(id).writeZeros(5 + parameterCount / 8);
+      packet.writeInt1(1);
+      for (int index = 0; index < parameterCount; index++) {
+        packet.writeInt2(FieldType.LONGLONG);
+      }
+      packet.writeZeros(Long.BYTES * parameterCount);
+    });
+    shed.expectError(SqlError.OVERLOADED);
+
+    running.connection.sendOk(0, 0);
+    shed.send(packet -> {
+      packet.writeInt1(Command.STMT_EXECUTE).writeInt4(id).writeZeros(5 + parameterCount / 8);
+      packet.writeInt1(0).writeZeros(Long.BYTES * parameterCount);
+    });
+    shed.expectOk();
+    assertThat(shed.executed).hasSize(parameterCount).containsOnly(0L);
+    assertThat(server.getBufferBudget().getReservedBytes()).isZero();
+  }
+
   @Test
   void aClosedConnectionReturnsTheMemoryOfItsPreparedStatements() {
     MysqlServer server = ScriptedClient.createServer();
@@ -157,7 +188,7 @@ class CommandTest {
       beginExecute(packet, id, 0b100, types).writeInt1(-2).writeInt8(-1);
       packet.writeInt1(8).writeInt1(1).writeInt4(2).writeBytes(new byte[] {3, 4, 5});
       packet.writeInt1(11).writeInt2(2027).writeBytes(new byte[] {1, 2, 3, 4, 5}).writeInt4(6);
-      packet.writeLengthEncodedString("é\uFFFD").writeLengthEncodedBytes(new byte[] {-1, 0});
+      packet.writeLengthEncodedBytes("é\uFFFD".getBytes(UTF_8)).writeLengthEncodedBytes(new byte[] {-1, 0});
     });
     client.expectOk();
     assertThat(client.executed)
@@ -199,7 +230,7 @@ class CommandTest {
     client.expectError(SqlError.LIMIT_EXCEEDED);
 
     client.send(
-        packet -> beginExecute(packet, id, 0, FieldType.STRING).writeLengthEncodedString("e"));
+        packet -> beginExecute(packet, id, 0, FieldType.STRING).writeLengthEncodedBytes(new byte[] {'e'}));
     client.expectOk();
     assertThat(client.executed).containsExactly("abcd", "e");
   }

@@ -67,7 +67,11 @@ final class ScriptedClient implements SessionHandler {
   }
 
   static MysqlServer createServer() {
-    return new MysqlServer(Map.of("app", PASSWORD)::get, null, LIMITS, Runnable::run);
+    return createServer(LIMITS);
+  }
+
+  static MysqlServer createServer(ServerLimits limits) {
+    return new MysqlServer(Map.of("app", PASSWORD)::get, null, limits, Runnable::run);
   }
 
   static ScriptedClient logIn() {
