@@ -31,9 +31,7 @@ final class ShardClient {
   private final WriteSequence writes;
   private final ReplicaSelector replicas;
   private final HedgeScheduler hedges;
-
   private final long sessionId;
-
   private final CallList calls = new CallList();
 
   /** Never lowered: {@link RequestId} relies on it. */
@@ -51,7 +49,6 @@ final class ShardClient {
       HedgeScheduler hedges,
       ReceiverTable receivers,
       AdaptiveTimeout pingDelay) {
-
     this.context = context;
     this.number = number;
     this.links =
@@ -61,9 +58,7 @@ final class ShardClient {
     this.writes = new WriteSequence(sessionId);
     this.replicas = new ReplicaSelector(context, number, links);
     this.hedges = hedges;
-
     this.sessionId = sessionId;
-
     this.nextCheckNanos = context.loop().nanoTime();
   }
 
@@ -116,7 +111,6 @@ final class ShardClient {
       return false;
     }
     term = newTerm;
-
     primary = links.get(member);
     replicas.setPrimaryMember(member);
     markAvailable();

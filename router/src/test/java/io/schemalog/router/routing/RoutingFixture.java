@@ -108,14 +108,17 @@ final class RoutingFixture {
 
   /** Passes a statement to the router within the loop's current iteration. */
   CompletableFuture<Outcome> submit(Target target, Transaction transaction, String sql) {
-    byte[] text = sql.getBytes(UTF_8);
-    Query query = new QueryParser(plans, InstantSource.system()).parse(text, 0, text.length);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     router.execute(
-        query,
+        parseQuery(sql),
         new QueryOptions(target, transaction, false),
         result -> assertThat(outcome.complete(result)).isTrue());
     return outcome;
+  }
+
+  Query parseQuery(String sql) {
+    byte[] text = sql.getBytes(UTF_8);
+    return new QueryParser(plans, InstantSource.fixed(Instant.EPOCH)).parse(text, 0, text.length);
   }
 
   static void assertFailed(CompletableFuture<Outcome> outcome, SqlError expected) {
