@@ -40,6 +40,14 @@ Four shards on one busy machine, 2,000 queries/s, with one primary stopped for 1
 | New | 24 | 41 | 11 |
 
 `benchmarks/silent-primary.sh 4 4000 8`, whose pauses cause elections, showed no gain on that machine: the p99 of the shard in failover was
-221 and 86 ms against 111 and 92. Its window includes the first seconds of a cold primary; that this is the cause was not checked.
+221 and 86 ms against 111 and 92.
+Later runs on the same machine, with a load of 20 to 80 on 32 cores, gave 50, 49, 54 and 136 ms against 93 and 96; the first and the last ran beside those two.
+The p99.9 was 179 to 254 against 146 and 169, which is not explained.
+
+In the last run each read of over 20 ms logged its requests. Until the election, about 350 ms into a pause, only a handful did. The others arrived
+between the election and the new primary's first answers, and finished together, 50 to 300 ms later: the replicas decline or differ in their terms, and then only
+one is left, so no hedge can help. With `-Xlog:class+load`, a first-time primary loaded 136 and 150 classes in that interval, mostly to run the writes that had waited,
+on the loop that also serves reads. These reads are 1 to 2% of the window, so the p99 depends on how long that takes. Running the write path on
+replicas beforehand might remove this; it was not built.
 
 Between machines at 7,500 queries/s a router, with the delay at the 97th percentile, 2.7% of reads were hedged against 5.0%, and the routers sent as many datagrams.

@@ -16,7 +16,7 @@ is 2.2 a query at the full load. Sending writes and heartbeats as datagrams coul
 
 ## Method
 
-`benchmarks/router-cpu.sh` runs several routers at once on the same servers, each with 3,000 TLS connections. The machine was shared, with a load of 55 to 70 on 32 cores, so absolute
+`benchmarks/router-cpu.sh` (last in 34bcea7; `saturated-router.sh` replaces it) ran several routers at once on the same servers, each with 3,000 TLS connections. The machine was shared, with a load of 55 to 70 on 32 cores, so absolute
 figures are high, but two routers of one build agreed within 2%. A first attempt, which pinned one router and compared separate runs, varied by more than any effect.
 
 ## Results

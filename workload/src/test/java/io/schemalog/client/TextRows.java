@@ -16,7 +16,9 @@ public final class TextRows {
     row.beginResult(names.size(), false);
     for (int column = 0; column < names.size(); column++) {
       PacketWriter definition =
-          new PacketWriter().writeZeros(4).writeLengthEncodedBytes(names.get(column).getBytes(UTF_8));
+          new PacketWriter()
+              .writeZeros(4)
+              .writeLengthEncodedBytes(names.get(column).getBytes(UTF_8));
       row.decodeColumn(column, toReader(definition.writeZeros(8).writeInt1(FieldType.VAR_STRING)));
     }
     PacketWriter packet = new PacketWriter();

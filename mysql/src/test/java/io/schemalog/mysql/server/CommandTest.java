@@ -1,7 +1,7 @@
 package io.schemalog.mysql.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -188,7 +188,9 @@ class CommandTest {
       beginExecute(packet, id, 0b100, types).writeInt1(-2).writeInt8(-1);
       packet.writeInt1(8).writeInt1(1).writeInt4(2).writeBytes(new byte[] {3, 4, 5});
       packet.writeInt1(11).writeInt2(2027).writeBytes(new byte[] {1, 2, 3, 4, 5}).writeInt4(6);
-      packet.writeLengthEncodedBytes("é\uFFFD".getBytes(UTF_8)).writeLengthEncodedBytes(new byte[] {-1, 0});
+      packet
+          .writeLengthEncodedBytes("é\uFFFD".getBytes(UTF_8))
+          .writeLengthEncodedBytes(new byte[] {-1, 0});
     });
     client.expectOk();
     assertThat(client.executed)
@@ -229,8 +231,8 @@ class CommandTest {
     client.send(packet -> beginExecute(packet, id, 0, FieldType.STRING));
     client.expectError(SqlError.LIMIT_EXCEEDED);
 
-    client.send(
-        packet -> beginExecute(packet, id, 0, FieldType.STRING).writeLengthEncodedBytes(new byte[] {'e'}));
+    client.send(packet ->
+        beginExecute(packet, id, 0, FieldType.STRING).writeLengthEncodedBytes(new byte[] {'e'}));
     client.expectOk();
     assertThat(client.executed).containsExactly("abcd", "e");
   }
