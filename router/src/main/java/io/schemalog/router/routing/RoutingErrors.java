@@ -2,7 +2,6 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.rpc.Futures;
 
@@ -10,10 +9,10 @@ import io.schemalog.protocol.rpc.Futures;
 public final class RoutingErrors {
   private RoutingErrors() {}
 
-  public static SqlException createNoSuchTable(String table) {
+  public static SqlException createNoSuchTable(String database, String table) {
     return new SqlException(
         SqlError.NO_SUCH_TABLE,
-        "Table '" + ClusterDirectory.DATABASE + "." + table + "' doesn't exist");
+        "Table '" + database + "." + table + "' doesn't exist");
   }
 
   /** Returns the SQL error with which a future failed, or error 1105 for any other failure. */

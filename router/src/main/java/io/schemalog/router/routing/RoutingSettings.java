@@ -5,14 +5,16 @@ import java.time.Duration;
 
 /** The cluster's settings that routing reads for every query, parsed once. */
 public record RoutingSettings(
+    String database,
     int shardCount,
     Duration queryTimeout,
     Duration maxReplicaLag,
     Duration maxPollInterval,
     boolean usesDatagrams,
     boolean allowsMultiShardWrites) {
-  public static RoutingSettings of(int shardCount, Settings settings) {
+  public static RoutingSettings of(String database, int shardCount, Settings settings) {
     return new RoutingSettings(
+        database,
         shardCount,
         settings.get(Settings.QUERY_TIMEOUT),
         settings.get(Settings.MAX_REPLICA_LAG),

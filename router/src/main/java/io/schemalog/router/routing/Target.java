@@ -2,7 +2,6 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,29 +18,29 @@ public record Target(int shard, boolean replica) {
   public static final int ALL_SHARDS = -1;
   public static final Target DEFAULT = new Target(ALL_SHARDS, false);
 
-  private static final Pattern FORMAT =
-      Pattern.compile(ClusterDirectory.DATABASE + "(?::(\\d{1,6}))?(?:@(replica|primary))?");
+  private static final Pattern SUFFIX = Pattern.compile("(?::(\\d{1,6}))?(?:@(replica|primary))?");
 
   /** Parses a database name, or throws error 1049. */
-  public static Target parse(String name, int shardCount) {
-    Matcher matcher = FORMAT.matcher(name);
-    if (matcher.matches()) {
+  public static Target parse(String name, RoutingSettings settings) {
+    String database = settings.database();
+    Matcher matcher = SUFFIX.matcher(name);
+    if (name.startsWith(database) && matcher.region(database.length(), name.length()).matches()) {
       int shard = matcher.group(1) == null ? ALL_SHARDS : Integer.parseInt(matcher.group(1));
-      if (shard < shardCount) {
+      if (shard < settings.shardCount()) {
         return new Target(shard, "replica".equals(matcher.group(2)));
       }
     }
     throw new SqlException(
         SqlError.UNKNOWN_DATABASE,
         "Unknown database '%s'; expected %s[:SHARD][@replica], with a shard from 0 to %d"
-            .formatted(name, ClusterDirectory.DATABASE, shardCount - 1));
+            .formatted(name, database, settings.shardCount() - 1));
   }
 
   /** Returns the target of a table that is qualified with {@code database}, or not at all. */
-  public Target resolve(@Nullable String database, int shardCount) {
-    return database == null || database.equals(ClusterDirectory.DATABASE)
+  public Target resolve(@Nullable String database, RoutingSettings settings) {
+    return database == null || database.equals(settings.database())
         ? this
-        : parse(database, shardCount);
+        : parse(database, settings);
   }
 
   public boolean isOneShard() {
@@ -52,9 +51,9 @@ public record Target(int shard, boolean replica) {
     return isOneShard() ? List.of(shard) : IntStream.range(0, shardCount).boxed().toList();
   }
 
-  @Override
-  public String toString() {
-    return ClusterDirectory.DATABASE
+  /** Returns the name that {@link #parse} reads, in a cluster whose database is {@code database}. */
+  public String formatName(String database) {
+    return database
         + (isOneShard() ? ":" + shard : "")
         + (replica ? "@replica" : "");
   }

@@ -2,7 +2,6 @@ package io.schemalog.router.session;
 
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.router.metadata.SchemaSnapshot;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
@@ -20,10 +19,10 @@ import java.util.Set;
 final class Introspection {
   private Introspection() {}
 
-  static LocalResult listDatabases(SessionStatement.ShowDatabases show) {
+  static LocalResult listDatabases(String database, SessionStatement.ShowDatabases show) {
     LocalResult result = new LocalResult(show.labels());
-    return show.filter().test(ClusterDirectory.DATABASE)
-        ? result.addRow(ClusterDirectory.DATABASE)
+    return show.filter().test(database)
+        ? result.addRow(database)
         : result;
   }
 
@@ -53,10 +52,10 @@ final class Introspection {
     return result;
   }
 
-  static LocalResult listColumns(SchemaSnapshot snapshot, SessionStatement.ShowColumns show) {
+  static LocalResult listColumns(SchemaSnapshot snapshot, String database, SessionStatement.ShowColumns show) {
     LocalResult result = new LocalResult(show.labels());
     for (ColumnDescription column :
-        ColumnDescription.describeColumns(getTable(snapshot, show.table().name()))) {
+        ColumnDescription.describeColumns(getTable(snapshot, database, show.table().name()))) {
       if (!show.filter().test(column.field())) {
         continue;
       }
@@ -85,21 +84,21 @@ final class Introspection {
   }
 
   static LocalResult showCreateTable(
-      SchemaSnapshot snapshot, SessionStatement.ShowCreateTable show) {
+      SchemaSnapshot snapshot, String database, SessionStatement.ShowCreateTable show) {
     String table = show.table().name();
     return new LocalResult(show.labels())
-        .addRow(table, CreateTableText.format(table, getTable(snapshot, table)));
+        .addRow(table, CreateTableText.format(table, getTable(snapshot, database, table)));
   }
 
-  static TableDefinition getTable(SchemaSnapshot snapshot, String table) {
+  private static TableDefinition getTable(SchemaSnapshot snapshot, String database, String table) {
     TableDefinition definition = snapshot.findTable(table);
     if (definition == null) {
-      throw RoutingErrors.createNoSuchTable(table);
+      throw RoutingErrors.createNoSuchTable(database, table);
     }
     return definition.withVisibleNames();
   }
 
-  static SchemaSnapshot createSnapshot(ClusterView view, Target target) {
+  static SchemaSnapshot createSnapshot(ClusterView view, String database, Target target) {
     Set<Catalog> catalogs = new LinkedHashSet<>();
     for (int shard : target.listShards(view.getShardCount())) {
       ShardView shardView = view.getShardView(shard);
@@ -107,6 +106,6 @@ final class Introspection {
         catalogs.add(shardView.catalog());
       }
     }
-    return new SchemaSnapshot(target.toString(), List.copyOf(catalogs));
+    return new SchemaSnapshot(target.formatName(database), List.copyOf(catalogs));
   }
 }

@@ -19,6 +19,8 @@ record MetadataStatement(
     SessionContext context, SessionState state, MetadataQuery query, @Nullable Object[] arguments) {
 
   void execute(Target defaultTarget) {
+    // The answers would lack MySQL's foreign keys, checks, engines and views.
+    context.requireStandIns("Queries on information_schema");
     String table = query.getRequiredTable();
     sendResult(
         context,
@@ -27,7 +29,7 @@ record MetadataStatement(
         query.hasLimit() ? Long.MAX_VALUE : state.getVariables().getSelectLimit(),
         snapshot ->
             table != null && snapshot.findTable(table) == null
-                ? CompletableFuture.failedFuture(RoutingErrors.createNoSuchTable(table))
+                ? CompletableFuture.failedFuture(RoutingErrors.createNoSuchTable(context.getSettings().database(), table))
                 : context
                     .getMetadata()
                     .submit(query, arguments, state.getVariables().getCollation(), snapshot));
@@ -61,7 +63,7 @@ record MetadataStatement(
                 return;
               }
               SchemaSnapshot snapshot =
-                  Introspection.createSnapshot(routing.tracker().view(), target);
+                  Introspection.createSnapshot(routing.tracker().view(), routing.settings().database(), target);
               var _ = submit.apply(snapshot).whenCompleteAsync(reply, routing.loop());
             });
   }

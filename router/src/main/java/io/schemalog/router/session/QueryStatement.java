@@ -42,7 +42,7 @@ record QueryStatement(
       return null;
     }
     ResultLayout predicted = null;
-    Target target = defaultTarget.resolve(query.databaseName(), context.getShardCount());
+    Target target = defaultTarget.resolve(query.databaseName(), context.getSettings());
     for (QueryPlan plan : context.getRouter().listPlans(bound, target)) {
       ResultLayout layout = SessionContext.getLayout(plan);
       if (layout.getNames().isEmpty()

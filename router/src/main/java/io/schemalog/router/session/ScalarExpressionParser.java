@@ -133,7 +133,7 @@ final class ScalarExpressionParser {
     }
     ScalarExpression function =
         switch (name) {
-          case "DATABASE", "SCHEMA" -> scope -> scope.defaultTarget().toString();
+          case "DATABASE", "SCHEMA" -> scope -> scope.session().formatTarget(scope.defaultTarget());
           case "VERSION" -> ScalarExpression.ofConstant(MysqlServer.VERSION);
           case "USER", "CURRENT_USER", "SESSION_USER" ->
               scope -> scope.session().getConnection().getUser() + "@%";

@@ -12,7 +12,6 @@ import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.SessionHandler;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.rollout.SchemaChangeService;
 import io.schemalog.router.metadata.MetadataQuery;
 import io.schemalog.router.routing.Outcome;
@@ -132,7 +131,7 @@ final class Session implements SessionHandler {
 
   @Override
   public void useDatabase(String name) {
-    state.setTarget(Target.parse(name, context.getShardCount()));
+    state.setTarget(Target.parse(name, context.getSettings()));
   }
 
   @Override
@@ -179,7 +178,7 @@ final class Session implements SessionHandler {
           metadata.getPredictedLabels(),
           values -> new MetadataStatement(context, state, metadata, values).execute(defaultTarget));
     }
-    SessionStatementParser parser = new SessionStatementParser(text);
+    SessionStatementParser parser = new SessionStatementParser(text, context.getSettings().database());
     SessionStatement statement = parser.parseStatement();
     return new OtherStatement(
         parser.getParameterCount(),
@@ -254,7 +253,7 @@ final class Session implements SessionHandler {
         query.hasLimit()
             ? rowCount
             : (int) Math.min(rowCount, state.getVariables().getSelectLimit());
-    connection.sendRows(layout, ClusterDirectory.DATABASE, query.tableName(), sentCount, rows);
+    connection.sendRows(layout, context.getSettings().database(), query.tableName(), sentCount, rows);
   }
 
   /** As in MySQL, a schema change first commits the open transaction, unless it does not parse. */
@@ -291,7 +290,7 @@ final class Session implements SessionHandler {
   private void requireWritable(Target target) {
     if (target.replica()) {
       throw new SqlException(
-          SqlError.READ_ONLY, "Target '" + target + "' is read-only; use it without @replica");
+          SqlError.READ_ONLY, "Target '" + state.formatTarget(target) + "' is read-only; use it without @replica");
     }
     if (state.isReadOnly()) {
       throw new SqlException(

@@ -16,6 +16,7 @@ import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.rollout.SchemaChangeService;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.usage.UsageRecorder;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.QueryParser;
@@ -102,8 +103,12 @@ public final class SessionContext {
     return usage;
   }
 
+  RoutingSettings getSettings() {
+    return router.getContext().settings();
+  }
+
   int getShardCount() {
-    return router.getContext().settings().shardCount();
+    return getSettings().shardCount();
   }
 
   static ResultLayout getLayout(QueryPlan plan) {

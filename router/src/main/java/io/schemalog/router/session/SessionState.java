@@ -46,7 +46,11 @@ final class SessionState {
    * statement whose default database is {@code defaultTarget}.
    */
   Target resolveTarget(Target defaultTarget, @Nullable String database) {
-    return defaultTarget.resolve(database, router.getContext().settings().shardCount());
+    return defaultTarget.resolve(database, router.getContext().settings());
+  }
+
+  String formatTarget(Target selected) {
+    return selected.formatName(router.getContext().settings().database());
   }
 
   void setTarget(Target newTarget) {

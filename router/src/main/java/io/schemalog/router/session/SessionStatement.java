@@ -1,6 +1,5 @@
 package io.schemalog.router.session;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.sql.parser.TableName;
 import java.util.List;
 import java.util.function.Predicate;
@@ -63,13 +62,11 @@ sealed interface SessionStatement {
     }
   }
 
-  record ShowTables(@Nullable String database, boolean full, Predicate<String> filter)
+  record ShowTables(String label, @Nullable String database, boolean full, Predicate<String> filter)
       implements SessionStatement {
-    private static final String TABLES_LABEL = "Tables_in_" + ClusterDirectory.DATABASE;
-
     @Override
     public List<String> labels() {
-      return full ? List.of(TABLES_LABEL, "Table_type") : List.of(TABLES_LABEL);
+      return full ? List.of(label, "Table_type") : List.of(label);
     }
   }
 

@@ -26,9 +26,10 @@ final class SessionStatementExecutor {
   }
 
   void execute(SessionStatement statement) {
+    String database = context.getSettings().database();
     switch (statement) {
       case SessionStatement.Use use -> {
-        state.setTarget(Target.parse(use.database(), context.getShardCount()));
+        state.setTarget(Target.parse(use.database(), context.getSettings()));
         sendOk();
       }
       case SessionStatement.Begin begin -> state.commit(() -> beginTransaction(begin.readOnly()));
@@ -46,7 +47,7 @@ final class SessionStatementExecutor {
       case SessionStatement.SelectValues select -> send(selectValues(select));
       case SessionStatement.ShowVariables show -> send(listVariables(show));
       case SessionStatement.ShowWarnings show -> send(new LocalResult(show.labels()));
-      case SessionStatement.ShowDatabases show -> send(Introspection.listDatabases(show));
+      case SessionStatement.ShowDatabases show -> send(Introspection.listDatabases(database, show));
       case SessionStatement.ShowShardVersions show ->
           send(
               Introspection.listShardVersions(
@@ -56,10 +57,10 @@ final class SessionStatementExecutor {
               show.database(), snapshot -> Introspection.listTables(snapshot, show));
       case SessionStatement.ShowColumns show ->
           sendFromCurrentViews(
-              show.table().database(), snapshot -> Introspection.listColumns(snapshot, show));
+              show.table().database(), snapshot -> Introspection.listColumns(snapshot, database, show));
       case SessionStatement.ShowCreateTable show ->
           sendFromCurrentViews(
-              show.table().database(), snapshot -> Introspection.showCreateTable(snapshot, show));
+              show.table().database(), snapshot -> Introspection.showCreateTable(snapshot, database, show));
     }
   }
 

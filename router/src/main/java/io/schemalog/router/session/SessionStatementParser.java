@@ -50,10 +50,12 @@ final class SessionStatementParser {
 
   private final String sql;
   private final TokenCursor cursor;
+  private final String database;
   private final ScalarExpressionParser expressions;
   private int nextTransactionAssignmentCount;
 
-  SessionStatementParser(String sql) {
+  SessionStatementParser(String sql, String database) {
+    this.database = database;
     this.sql = sql;
     this.cursor = new TokenCursor(sql);
     this.expressions = new ScalarExpressionParser(cursor);
@@ -80,7 +82,7 @@ final class SessionStatementParser {
       return readSet();
     }
     if (cursor.accept("SHOW")) {
-      return new ShowParser(cursor).readShow();
+      return new ShowParser(cursor).readShow(database);
     }
     if (cursor.acceptAny("DESCRIBE", "DESC")) {
       return new SessionStatement.ShowColumns(cursor.readTableName(), false, _ -> true);

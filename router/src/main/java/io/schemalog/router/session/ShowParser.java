@@ -22,7 +22,7 @@ final class ShowParser {
     this.cursor = cursor;
   }
 
-  SessionStatement readShow() {
+  SessionStatement readShow(String clusterDatabase) {
     if (cursor.accept("SHARD", "VERSIONS")) {
       return new SessionStatement.ShowShardVersions();
     }
@@ -41,7 +41,7 @@ final class ShowParser {
     boolean full = cursor.accept("FULL");
     if (cursor.accept("TABLES")) {
       return new SessionStatement.ShowTables(
-          readDatabase(), full, readFilter(/* ignoreCase= */ false));
+          "Tables_in_" + clusterDatabase, readDatabase(), full, readFilter(/* ignoreCase= */ false));
     }
     if (cursor.acceptAny("COLUMNS", "FIELDS")) {
       cursor.expectAny("FROM", "IN");

@@ -56,7 +56,7 @@ final class RoutingFixture {
     SchemaSubscriber tracker = new SchemaSubscriber(loop, SHARD_COUNT);
     tracker.start();
     RoutingSettings settings =
-        RoutingSettings.of(SHARD_COUNT, clusterSettings.with("query_timeout", "10s"));
+        RoutingSettings.of("orders", SHARD_COUNT, clusterSettings.with("query_timeout", "10s"));
     router =
         new QueryRouter(
             new RoutingContext(

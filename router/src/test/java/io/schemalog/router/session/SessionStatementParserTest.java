@@ -29,7 +29,7 @@ class SessionStatementParserTest {
   void anyTextParsesOrGetsASqlError(@ForAll("tokenSequences") String tail) {
     for (String head : List.of("", "SELECT ", "SET ", "SHOW ")) {
       try {
-        assertThat(new SessionStatementParser(head + tail).parseStatement()).isNotNull();
+        assertThat(new SessionStatementParser(head + tail, "orders").parseStatement()).isNotNull();
       } catch (SqlException e) {
         assertThat(e.error())
             .isIn(SqlError.SYNTAX_ERROR, SqlError.EMPTY_QUERY, SqlError.NOT_SUPPORTED);
@@ -40,7 +40,7 @@ class SessionStatementParserTest {
   @Test
   void aLongExpressionIsRefusedBeforeItCanOverflowTheStack() {
     assertThatThrownBy(
-            () -> new SessionStatementParser("SELECT 1" + "+1".repeat(90_000)).parseStatement())
+            () -> new SessionStatementParser("SELECT 1" + "+1".repeat(90_000), "orders").parseStatement())
         .hasMessageContaining("operands");
   }
 }
