@@ -2,12 +2,17 @@ package io.schemalog.acceptance.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.topology.MysqlLogin;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.workload.mysql.ReplicaSet;
@@ -15,7 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -30,6 +38,15 @@ final class MysqlFollowTest {
   void wrongSettingsAndPrivilegesAreNamedAndNothingIsCreated() throws Exception {
     try (FollowedShard shard = new FollowedShard(directory)) {
       assertThat(shard.runClusterUp("wrong").errors()).contains("Access denied for user");
+
+      // Each unknown account gets one of MySQL's authentication plugins.
+      for (int number = 0; number < 30; number++) {
+        MysqlConnector connector =
+            new MysqlLogin("absent" + number, "wrong", null)
+                .createConnector(shard.mysql.getAddresses().getFirst(), Duration.ofSeconds(30));
+        assertThat(TopologyMonitor.describeFailure(catchException(connector::connect)))
+            .startsWith("Access denied");
+      }
 
       LocalMysql replica = shard.mysql.getReplicas().getFirst();
       replica.execute("SET GLOBAL binlog_row_metadata = MINIMAL, GLOBAL sync_binlog = 0");
@@ -131,6 +148,53 @@ final class MysqlFollowTest {
     }
   }
 
+  @Test
+  void repairRunsOnlyOnItsOwnShardAndNeedsItToFollow() throws Exception {
+    try (FollowedShard shard = new FollowedShard(directory);
+        LocalMysql otherServer =
+            LocalMysql.start(directory.resolve("other"), FreePorts.reservePorts(1))) {
+      String child = "CREATE TABLE child (n INT, text CHAR(1), KEY ((n + 1)), FOREIGN KEY (n) REFERENCES item (id));";
+      shard.execute("ALTER DATABASE shop CHARSET latin1", "ALTER TABLE item CONVERT TO CHARSET latin1", child);
+      shard.startCluster();
+      Path schema =
+          Files.writeString(
+              directory.resolve("schema.sql"),
+              """
+              CREATE TABLE item (id INT PRIMARY KEY, name VARCHAR(20), day DATE DEFAULT '2027-01-01');
+              CREATE TABLE vendor (id INT PRIMARY KEY);
+              CREATE TABLE address (n INT, FOREIGN KEY (n) REFERENCES vendor (id));
+              """
+                  + child);
+      String script =
+          shard.run("schema", "diff", "--file", schema.toString(), "--repair").requireSuccess();
+      assertThat(script).doesNotContain("`child`");
+      String[] statements = script.split(";\n");
+
+      otherServer.execute("CREATE DATABASE shop");
+      assertThatThrownBy(() -> otherServer.execute(statements))
+          .hasMessageContaining("this server is not in shard 0");
+      shard.mysql.getPrimary().execute(statements);
+      shard.waitUntilSaved();
+
+      shard
+          .run("schema", "diff", "--file", schema.toString(), "--repair", "--exit-code")
+          .requireSuccess();
+
+      for (LocalMysql replica : shard.mysql.getReplicas()) {
+        ReplicaSet.setDelay(replica, 3_600);
+      }
+      shard.execute("SET binlog_format = STATEMENT", "INSERT INTO vendor VALUES (1)");
+      shard.waitUntilStopped();
+      CommandResult diff = shard.run("schema", "diff");
+      assertThat(diff.exitStatus()).isOne();
+      assertThat(diff.errors()).contains("shards 0 do not follow MySQL now");
+      assertThat(shard.run("cluster", "resync", "--shard", "0", "--timeout", "1s").exitStatus())
+          .isOne();
+      shard.waitForStatus(status -> status.pendingMillis() >= 1_000);
+      assertThat(shard.run("status").output()).contains("stopped", "for a MySQL replica to execute");
+    }
+  }
+
   private void assertRefusals(FollowedShard shard) throws Exception {
     Path script = Files.writeString(directory.resolve("change.sql"), "ALTER TABLE item ADD a INT;");
     assertThat(shard.run("rollout", "start", "--file", script.toString()).errors())
@@ -140,14 +204,29 @@ final class MysqlFollowTest {
             DriverManager.getConnection(
                 "jdbc:mariadb://"
                     + cluster.config().routers().getFirst().address()
-                    + "/orders?allowPublicKeyRetrieval=true",
+                    + "/shop?allowPublicKeyRetrieval=true",
                 ClusterDirectory.APPLICATION_USER,
                 cluster.getSecret(Credential.APPLICATION));
         Statement statement = connection.createStatement()) {
-      for (String sql : List.of("SELECT * FROM item WHERE id = 1", "DROP TABLE item")) {
+      for (String sql : List.of("SELECT * FROM item WHERE id = 1", "DROP TABLE item", "SELECT * FROM information_schema.table_constraints")) {
         assertThatThrownBy(() -> statement.execute(sql))
             .hasMessageContaining("not supported on a cluster that follows MySQL");
       }
+      assertThat(queryValue(statement, "SHOW DATABASES", "Database")).isEqualTo("shop");
+      statement.execute("USE `shop:0`");
+      assertThat(queryValue(statement, "SELECT DATABASE() AS name", "name")).isEqualTo("shop:0");
+      assertThat(queryValue(statement, "SHOW TABLES", "Tables_in_shop")).isEqualTo("item");
+      assertThatThrownBy(() -> statement.execute("SHOW CREATE TABLE shop.absent"))
+          .hasMessageContaining("Table 'shop.absent' doesn't exist");
+      assertThatThrownBy(() -> statement.execute("USE orders"))
+          .hasMessageContaining("Unknown database 'orders'; expected shop[:SHARD]");
     }
+  }
+
+  private static String queryValue(Statement statement, String sql, String label)
+      throws SQLException {
+    ResultSet rows = statement.executeQuery(sql);
+    assertThat(rows.next()).isTrue();
+    return rows.getString(label);
   }
 }

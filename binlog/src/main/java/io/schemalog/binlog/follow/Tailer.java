@@ -98,6 +98,7 @@ public final class Tailer implements AutoCloseable {
         state,
         applied.stopReason() != null ? applied.stopReason() : waitReason,
         applied.attachedIndex(),
+        applied.state() == null ? "" : applied.state().context().databaseCollation().name(),
         applied.getSavedSet().toString(),
         primary == null ? "" : primary.executed().subtract(applied.getSavedSet()).toString(),
         pending == null

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -30,6 +31,9 @@ public final class TopologyMonitor implements AutoCloseable {
 
   /** How long a new primary may take writes while the replicas still follow the former one. */
   private static final Duration SWITCHOVER_DURATION = Duration.ofSeconds(3);
+
+  /** MySQL hides that an account does not exist by requesting a random authentication plugin. */
+  private static final Set<Integer> AUTHENTICATION_PLUGIN_ERRORS = Set.of(1251, 1524);
 
   private final MysqlShard shard;
   private final List<Poller> pollers = new ArrayList<>();
@@ -176,6 +180,10 @@ public final class TopologyMonitor implements AutoCloseable {
 
   /** Returns the message of {@code failure} without the driver's connection number. */
   public static String describeFailure(Exception failure) {
-    return String.valueOf(failure.getMessage()).replaceFirst("^\\(conn=-?\\d+\\) ", "");
+    String message = String.valueOf(failure.getMessage()).replaceFirst("^\\(conn=-?\\d+\\) ", "");
+    return failure instanceof SQLException error
+            && AUTHENTICATION_PLUGIN_ERRORS.contains(error.getErrorCode())
+        ? "Access denied: the account does not exist, or needs caching_sha2_password (" + message + ")"
+        : message;
   }
 }

@@ -74,19 +74,18 @@ final class SourceOutput {
   }
 
   static String describeShard(int shard, SourceStatus status) {
-    String subject = "shard " + shard;
-    if (status.problem() != null) {
-      return subject + " is " + getStateName(status) + ": " + status.problem();
-    } else if (status.pendingMillis() >= 1_000) {
-      return "%s has waited %d s for a MySQL replica to execute %s"
-          .formatted(
-              subject,
-              status.pendingMillis() / 1_000,
-              status.pendingDdl() == null
-                  ? status.pendingGtids()
-                  : status.pendingDdl().replaceAll("\\s+", " "));
+    String state = "shard " + shard + " is " + getStateName(status);
+    if (status.pendingMillis() < 1_000) {
+      return status.problem() == null ? state : state + ": " + status.problem();
     }
-    return subject + " is " + getStateName(status);
+    // A stopped shard waits too, while it is resynchronized.
+    return "%s has waited %d s for a MySQL replica to execute %s"
+        .formatted(
+            status.problem() == null ? "shard " + shard : state + ": " + status.problem() + "; it",
+            status.pendingMillis() / 1_000,
+            status.pendingDdl() == null
+                ? status.pendingGtids()
+                : status.pendingDdl().replaceAll("\\s+", " "));
   }
 
   /** Adds the field {@code mysql}, unless the cluster has stand-ins. */

@@ -8,6 +8,7 @@ import io.schemalog.cli.SchemaReplayCommand;
 import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.NettyEventLoop;
@@ -66,17 +67,23 @@ final class SchemaDiffCommand implements Callable<Integer> {
   public Integer call() {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ClusterConfig config = loop.getDirectory().config();
-      DdlRules rules =
-          config.findMysql() == null ? DdlRules.forCluster(config.shardCount()) : DdlRules.OFFLINE;
-      IntendedSchema intended = files.isEmpty() ? null : replayFiles(rules);
       ControlClient control = new ControlClient(loop);
+      MysqlSources mysql = config.findMysql();
+      FollowedShards followed =
+          mysql == null ? null : FollowedShards.collect(control, config, mysql);
+      DdlRules rules =
+          followed == null ? DdlRules.forCluster(config.shardCount()) : followed.createRules();
+      IntendedSchema intended = files.isEmpty() ? null : replayFiles(rules);
       // A rollout that ends during the survey has changed only some of the shards in it.
       Map<String, String> rolloutIds =
           printsRepair ? UnfinishedRollouts.readRolloutIdsByTable(control) : Map.of();
       ClusterSurvey survey = ClusterSurvey.collect(control, config);
+      if (followed != null) {
+        survey.tablesByShard().keySet().retainAll(followed.statuses().keySet());
+      }
       boolean differs =
           printsRepair
-              ? printRepair(control, survey, intended, rules, rolloutIds)
+              ? printRepair(control, followed, survey, intended, rules, rolloutIds)
               : printDifferences(survey, intended)
                   || printTableSwaps(control, survey, intended, rules);
       List<Integer> silentShards =
@@ -87,7 +94,10 @@ final class SchemaDiffCommand implements Callable<Integer> {
       if (!silentShards.isEmpty()) {
         throw new CommandException(
             ExitStatus.FAILURE,
-            "shards " + ShardRanges.format(silentShards) + " do not answer and were not compared");
+            "shards %s do not %s and were not compared"
+                .formatted(
+                    ShardRanges.format(silentShards),
+                    followed == null ? "answer" : "follow MySQL now (see 'status')"));
       }
       if (!differs) {
         System.out.printf(
@@ -171,6 +181,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
   /** Returns whether there is a difference, repairable or not. */
   private boolean printRepair(
       ControlClient control,
+      @Nullable FollowedShards followed,
       ClusterSurvey survey,
       @Nullable IntendedSchema intended,
       DdlRules rules,
@@ -189,7 +200,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
     RepairScript script =
         new RepairPlanner(histories.shards(), intended, rules, allowsBreaking)
             .planRepair(exclusions);
-    System.out.print(script.format());
+    System.out.print(followed == null ? script.format() : script.format(followed::formatPreamble));
     if (script.hasOmissions()) {
       System.err.println(
           "Some differences remain after this script; its 'not repaired' comments say why.");

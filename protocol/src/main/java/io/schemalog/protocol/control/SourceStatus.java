@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why the shard is waiting or stopped
  * @param attachedIndex the log entry with the definitions last read from MySQL, or 0 if there is
  *     none
+ * @param databaseCollation the default for new tables, or empty if the database is not known
  * @param savedGtids the transactions that the shard's log covers
  * @param pendingGtids those that the primary has executed beyond them
  * @param pendingMillis how long the next transaction has waited for a replica
@@ -20,6 +21,7 @@ public record SourceStatus(
     State state,
     @Nullable String problem,
     long attachedIndex,
+    String databaseCollation,
     String savedGtids,
     String pendingGtids,
     long pendingMillis,
@@ -63,6 +65,7 @@ public record SourceStatus(
     writer.writeString(state.name());
     writer.writeNullableString(problem);
     writer.writeVarLong(attachedIndex);
+    writer.writeString(databaseCollation);
     writer.writeString(savedGtids);
     writer.writeString(pendingGtids);
     writer.writeVarLong(pendingMillis);
@@ -75,6 +78,7 @@ public record SourceStatus(
         State.valueOf(reader.readString()),
         reader.readNullableString(),
         reader.readVarLong(),
+        reader.readString(),
         reader.readString(),
         reader.readString(),
         reader.readVarLong(),

@@ -17,7 +17,11 @@ public record DdlRules(
     @Nullable LoggedSession session) {
 
   /** Accepts all table DDL, with the defaults of a MySQL 8.4 server. */
-  public static final DdlRules OFFLINE = new DdlRules(true, 1, Collation.SERVER_DEFAULT, null);
+  public static final DdlRules OFFLINE = forMysql(Collation.SERVER_DEFAULT);
+
+  public static DdlRules forMysql(Collation databaseCollation) {
+    return new DdlRules(true, 1, databaseCollation, null);
+  }
 
   public static DdlRules forCluster(int shardCount) {
     return forCluster(shardCount, Collation.SERVER_DEFAULT);

@@ -16,12 +16,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayedDatabases {
   private final Map<String, Collation> collations = new HashMap<>();
+  private final Collation defaultCollation;
 
   /** The collation of the latest {@code CREATE} or {@code ALTER DATABASE}. */
-  private Collation latestCollation = DdlRules.OFFLINE.databaseCollation();
+  private Collation latestCollation;
 
   private @Nullable String currentName;
   private @Nullable String tableDatabaseName;
+
+  /** {@code defaultCollation} is that of a database for which the scripts declare none. */
+  ReplayedDatabases(Collation defaultCollation) {
+    this.defaultCollation = defaultCollation;
+    this.latestCollation = defaultCollation;
+  }
 
   void startScript() {
     currentName = null;
@@ -51,7 +58,7 @@ final class ReplayedDatabases {
         Collations.resolveCollation(
             options.characterSet(),
             options.collation(),
-            isCreate ? DdlRules.OFFLINE.databaseCollation() : getCollation(name),
+            isCreate ? defaultCollation : getCollation(name),
             DdlRules.OFFLINE);
     if (name != null) {
       collations.put(name, latestCollation);
@@ -89,13 +96,13 @@ final class ReplayedDatabases {
   }
 
   DdlRules getRules() {
-    return new DdlRules(true, 1, getCollation(tableDatabaseName), null);
+    return DdlRules.forMysql(getCollation(tableDatabaseName));
   }
 
   private Collation getCollation(@Nullable String name) {
     return name == null
         ? latestCollation
-        : collations.getOrDefault(name, DdlRules.OFFLINE.databaseCollation());
+        : collations.getOrDefault(name, defaultCollation);
   }
 
   private @Nullable String getDefaultName() {

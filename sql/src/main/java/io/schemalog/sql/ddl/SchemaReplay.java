@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the table DDL of migration scripts offline, in order. Confined to one thread. */
 public final class SchemaReplay {
-  private final ReplayedDatabases databases = new ReplayedDatabases();
+  private final ReplayedDatabases databases;
   private final IndirectDdl indirectDdl = new IndirectDdl();
   private final boolean skipsCalls;
   private final Consumer<List<TableChange>> listener;
@@ -32,6 +32,7 @@ public final class SchemaReplay {
 
   /** With {@code skipsCalls}, the caller vouches that no CALL or EXECUTE changes a table. */
   public SchemaReplay(boolean skipsCalls) {
+    this.databases = new ReplayedDatabases(DdlRules.OFFLINE.databaseCollation());
     this.skipsCalls = skipsCalls;
     this.listener = _ -> {};
     this.preferredRules = null;
@@ -42,6 +43,7 @@ public final class SchemaReplay {
    * accept gives the definition that it gives there. {@code listener} gets each one's effects.
    */
   public SchemaReplay(DdlRules clusterRules, Consumer<List<TableChange>> listener) {
+    this.databases = new ReplayedDatabases(clusterRules.databaseCollation());
     this.skipsCalls = false;
     this.listener = listener;
     this.preferredRules = clusterRules;

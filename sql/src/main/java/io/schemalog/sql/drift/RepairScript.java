@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /** The statements and comments of a repair, for each shard. Confined to one thread. */
 public final class RepairScript {
@@ -27,13 +28,18 @@ public final class RepairScript {
     return hasOmissions;
   }
 
-  /** Returns the script for the mysql client. */
+  /** Returns the script for the mysql client, connected to a router. */
   public String format() {
+    return format(shard -> "USE `" + Catalog.DATABASE_NAME + ":" + shard + "`;");
+  }
+
+  /** Returns the script, in which {@code preamble} gives the lines that select each shard. */
+  public String format(IntFunction<String> preamble) {
     StringBuilder text = new StringBuilder();
     linesByShard.forEach((shard, lines) ->
         text.append(
-            "-- shard %d\nUSE `%s:%1$d`;\n%s\n"
-                .formatted(shard, Catalog.DATABASE_NAME, String.join("\n", lines))));
+            "-- shard %d\n%s\n%s\n"
+                .formatted(shard, preamble.apply(shard), String.join("\n", lines))));
     return text.toString();
   }
 

@@ -3,8 +3,10 @@ package io.schemalog.sql.drift;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnLineage;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.LogPosition;
@@ -72,6 +74,13 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
               + String.join(
                   "; ",
                   DefinitionDiff.describeByName(removeIdentity(intended), removeIdentity(result))));
+    }
+    if (actual == null
+        && intended.constraints().stream()
+            .anyMatch(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)) {
+      // The script may create the parent later, and an empty table violates no foreign key.
+      statements.addFirst("SET foreign_key_checks = 0");
+      statements.add("SET foreign_key_checks = 1");
     }
     return new TableRepair(
         statements, actual == null ? List.of() : listLosses(table, actual, target), result);
@@ -163,8 +172,16 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
         int columnId = ordinal < 0 ? part.columnId() : columns.get(ordinal).id();
         parts.add(new KeyPart(columnId, part.prefixLength(), part.descending(), part.expression()));
       }
+      // An index's origin is no difference between shards, so it must not cause a rebuild.
+      IndexDefinition.Origin origin =
+          actual.indexes().stream()
+              .filter(existing -> existing.name().equals(index.name()))
+              .map(IndexDefinition::origin)
+              .findFirst()
+              .orElse(IndexDefinition.Origin.USER);
       indexes.add(
-          new IndexDefinition(index.name(), index.kind(), parts, index.comment(), index.visible()));
+          new IndexDefinition(
+              index.name(), index.kind(), parts, index.comment(), index.visible(), origin));
     }
     return TableDefinition.of(
         columns, indexes, intended.constraints(), intended.collation(), intended.comment());
@@ -218,10 +235,18 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
       } else if (!TypeConversion.isWidening(column.type(), successor.type())) {
         losses.add(
             "narrows %s from %s to %s, which can round or convert its values"
-                .formatted(name, column.type().toSql(), successor.type().toSql()));
+                .formatted(name, formatType(column, successor), formatType(successor, column)));
       }
     }
     return losses;
+  }
+
+  /** Names the collation only if it differs from that of {@code other}. */
+  private static String formatType(Column column, Column other) {
+    Collation collation = column.type().collation();
+    return collation == null || collation.equals(other.type().collation())
+        ? column.type().toSql()
+        : column.type().toSql() + " COLLATE " + collation.name();
   }
 
   private static String getKey(Column column) {

@@ -47,6 +47,13 @@ class RepairTest {
   }
 
   @Test
+  void narrowingOfACharacterSetNamesIt() {
+    cluster.rollOut(ALL_SHARDS, "CREATE TABLE t (id INT PRIMARY KEY, a VARCHAR(5))");
+    assertThat(planRepair("CREATE TABLE t (id INT PRIMARY KEY, a VARCHAR(5) CHARSET ascii)", false))
+        .contains("to varchar(5) COLLATE ascii_general_ci");
+  }
+
+  @Test
   void droppingAndNarrowingNeedTheFlag() {
     cluster.rollOut(
         ALL_SHARDS,

@@ -84,6 +84,7 @@ public final class AlterClauses {
     return from.indexes().contains(index)
         && to.indexes().contains(index)
         && index.parts().stream()
+            .filter(part -> part.expression() == null)
             .map(part -> to.findColumn(requireNonNull(from.findColumnById(part.columnId())).name()))
             .allMatch(namesake -> namesake == null || from.findColumnById(namesake.id()) != null);
   }

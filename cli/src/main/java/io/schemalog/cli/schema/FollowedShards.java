@@ -1,0 +1,51 @@
+package io.schemalog.cli.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Collation;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.render.SqlText;
+import java.util.NavigableMap;
+
+/** The shards that follow MySQL now. The history of any other may differ from its database. */
+record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> statuses) {
+  static FollowedShards collect(ControlClient control, ClusterConfig config, MysqlSources mysql) {
+    NavigableMap<Integer, SourceStatus> statuses =
+        control.getSourceStatuses(config.servers().stream().map(NodeConfig::name).toList());
+    statuses.values().removeIf(status -> status.state() != SourceStatus.State.FOLLOWING);
+    return new FollowedShards(mysql, statuses);
+  }
+
+  /** Returns rules that give a table without a collation that of the lowest shard's database. */
+  DdlRules createRules() {
+    return statuses.values().stream()
+        .map(SourceStatus::databaseCollation)
+        .filter(name -> !name.isEmpty())
+        .findFirst()
+        .map(name -> DdlRules.forMysql(new Collation(name)))
+        .orElse(DdlRules.OFFLINE);
+  }
+
+  /**
+   * Returns the start of a shard's repair. Every shard's database has the same name, so it sets an
+   * invalid {@code sql_mode}, and thereby fails, on a server that lacks the shard's transactions.
+   */
+  String formatPreamble(int shard) {
+    return """
+    -- Run this section alone, on the primary among %s.
+    SET NAMES utf8mb4, time_zone = '+00:00', sql_mode =
+      IF(GTID_SUBSET('%s', @@GLOBAL.gtid_executed), 'STRICT_ALL_TABLES', 'this server is not in shard %d');
+    USE %s;\
+    """
+        .formatted(
+            mysql.shards().get(shard),
+            requireNonNull(statuses.get(shard)).savedGtids(),
+            shard,
+            SqlText.quoteIdentifier(mysql.database()));
+  }
+}
