@@ -79,3 +79,13 @@ CPU includes the start of every process, for Schemalog three members and a route
 | The same for each of 60 consumers (one run) | 4.4 µs | 40 µs, measured for one | 10 times less: **missed** (9) |
 | First event after a consumer resumes | 0.8 to 1.3 s | 13 to 24 s | 1 s: met in one run of three |
 | 400,000 transactions of one row, one consumer | 105 to 108 µs | 102 to 104 µs | |
+
+## Found by a review
+
+- An update of a primary key was one event, so a consumer that upserts by key kept the old row. The decoder now splits it, as the stand-in
+  does, and the connector's own split is deleted.
+- A table copy outside strict mode zeroes invalid dates. Marking every such `ALTER TABLE` would refuse the readers of most tables at each
+  added column, wherever `sql_mode` is empty. So only the forms that can copy are marked. `old_alter_table` is not logged, and stays undetected.
+- Routers answered `information_schema` without foreign keys, checks, engines and views. It is refused now; MySQL has the answer.
+- `schema diff --repair` had never run on MySQL. It crashed on a functional index, rebuilt each foreign key's index, and assumed `utf8mb4`.
+  Afterwards, MySQL refused one statement in the repairs of 29 random drifts: it dropped a column that an unrepaired foreign key referenced.

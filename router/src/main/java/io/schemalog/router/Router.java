@@ -90,7 +90,8 @@ final class Router {
 
     boolean followsMysql = config.findMysql() != null;
     PlanCache plans = new PlanCache();
-    RoutingSettings settings = RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
+    RoutingSettings settings =
+        RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
     // One thread, so that only one large result at a time has working copies.
     Executor resultWorker =

@@ -153,8 +153,12 @@ final class MysqlFollowTest {
     try (FollowedShard shard = new FollowedShard(directory);
         LocalMysql otherServer =
             LocalMysql.start(directory.resolve("other"), FreePorts.reservePorts(1))) {
-      String child = "CREATE TABLE child (n INT, text CHAR(1), KEY ((n + 1)), FOREIGN KEY (n) REFERENCES item (id));";
-      shard.execute("ALTER DATABASE shop CHARSET latin1", "ALTER TABLE item CONVERT TO CHARSET latin1", child);
+      String child =
+          "CREATE TABLE child (n INT, text CHAR(1), KEY ((n + 1)), FOREIGN KEY (n) REFERENCES item (id));";
+      shard.execute(
+          "ALTER DATABASE shop CHARSET latin1",
+          "ALTER TABLE item CONVERT TO CHARSET latin1",
+          child);
       shard.startCluster();
       Path schema =
           Files.writeString(
@@ -191,7 +195,8 @@ final class MysqlFollowTest {
       assertThat(shard.run("cluster", "resync", "--shard", "0", "--timeout", "1s").exitStatus())
           .isOne();
       shard.waitForStatus(status -> status.pendingMillis() >= 1_000);
-      assertThat(shard.run("status").output()).contains("stopped", "for a MySQL replica to execute");
+      assertThat(shard.run("status").output())
+          .contains("stopped", "for a MySQL replica to execute");
     }
   }
 
@@ -208,7 +213,11 @@ final class MysqlFollowTest {
                 ClusterDirectory.APPLICATION_USER,
                 cluster.getSecret(Credential.APPLICATION));
         Statement statement = connection.createStatement()) {
-      for (String sql : List.of("SELECT * FROM item WHERE id = 1", "DROP TABLE item", "SELECT * FROM information_schema.table_constraints")) {
+      for (String sql :
+          List.of(
+              "SELECT * FROM item WHERE id = 1",
+              "DROP TABLE item",
+              "SELECT * FROM information_schema.table_constraints")) {
         assertThatThrownBy(() -> statement.execute(sql))
             .hasMessageContaining("not supported on a cluster that follows MySQL");
       }

@@ -21,12 +21,17 @@ public final class TableDecoder {
   public static final class Buffers {
     private final ByteWriter image = new ByteWriter(1024);
     private final ByteWriter field = new ByteWriter(1024);
+    private final ByteWriter oldKey = new ByteWriter();
+    private final ByteWriter key = new ByteWriter();
   }
 
   private static final int NO_PATCHES = -1;
 
   private final String table;
   private final FieldDecoder[] fields;
+
+  /** By the ordinal of a declared column. */
+  private final boolean[] isKeyColumn;
 
   /** Where the last image has each value, which a partial update refers to. */
   private final int[] valueOffsets;
@@ -48,6 +53,8 @@ public final class TableDecoder {
             .map(column -> new FieldDecoder(column, server))
             .toArray(FieldDecoder[]::new);
     valueOffsets = new int[fields.length];
+    isKeyColumn = new boolean[definition.columns().size()];
+    definition.primaryKeyOrdinals().forEach(ordinal -> isKeyColumn[ordinal] = true);
   }
 
   public String getTable() {
@@ -55,7 +62,8 @@ public final class TableDecoder {
   }
 
   /**
-   * Appends the rows of an event as encoded {@link RowImages}, and returns their count.
+   * Appends the rows of an event as encoded {@link RowImages}, and returns their count. An update
+   * of the primary key becomes a delete and an insert, so that a consumer can store rows by key.
    *
    * @param body after the table id
    */
@@ -73,18 +81,26 @@ public final class TableDecoder {
     FieldDecoder[] afterFields = hasBefore && hasAfter ? readPresentFields(body) : firstFields;
     int rowCount = 0;
     for (; body.remaining() > 0; rowCount++) {
+      int flagsOffset = output.size();
       output.writeByte(
           (hasBefore ? RowImages.HAS_BEFORE : 0) | (hasAfter ? RowImages.HAS_AFTER : 0));
       if (hasBefore) {
-        writeImage(firstFields, NO_PATCHES, body, output, buffers);
+        decodeImage(firstFields, NO_PATCHES, body, buffers.oldKey, buffers);
+        writeImage(buffers.image, output);
       }
       if (hasAfter) {
-        writeImage(
+        decodeImage(
             afterFields,
             eventType == EventTypes.PARTIAL_UPDATE_ROWS ? readPatchBitmap(body) : NO_PATCHES,
             body,
-            output,
+            buffers.key,
             buffers);
+        if (hasBefore && !haveEqualBytes(buffers.oldKey, buffers.key)) {
+          output.array()[flagsOffset] = RowImages.HAS_BEFORE;
+          output.writeByte(RowImages.HAS_AFTER);
+          rowCount++;
+        }
+        writeImage(buffers.image, output);
       }
     }
     return rowCount;
@@ -116,16 +132,15 @@ public final class TableDecoder {
         : body.skip(Math.ceilDiv(jsonCount, Byte.SIZE));
   }
 
-  private void writeImage(
-      FieldDecoder[] present,
-      int patchBitmap,
-      EventReader body,
-      ByteWriter output,
-      Buffers buffers) {
+  /** Fills {@code buffers.image}, and {@code key} with the fields of the primary key. */
+  private void decodeImage(
+      FieldDecoder[] present, int patchBitmap, EventReader body, ByteWriter key, Buffers buffers) {
     ByteWriter image = buffers.image;
     image.clear();
+    key.clear();
     int nullBitmap = body.skip(Math.ceilDiv(present.length, Byte.SIZE));
     int jsonIndex = 0;
+    int ordinal = 0;
     for (int index = 0; index < present.length; index++) {
       int start = image.size();
       boolean isPatch =
@@ -142,8 +157,17 @@ public final class TableDecoder {
       }
       if (present[index].isHidden()) {
         image.truncate(start);
+      } else if (isKeyColumn[ordinal++]) {
+        key.writeRaw(image.array(), start, image.size() - start);
       }
     }
+  }
+
+  private static boolean haveEqualBytes(ByteWriter first, ByteWriter second) {
+    return Arrays.equals(first.array(), 0, first.size(), second.array(), 0, second.size());
+  }
+
+  private static void writeImage(ByteWriter image, ByteWriter output) {
     output.writeVarInt(image.size());
     output.writeRaw(image.array(), 0, image.size());
   }

@@ -183,7 +183,9 @@ public final class TopologyMonitor implements AutoCloseable {
     String message = String.valueOf(failure.getMessage()).replaceFirst("^\\(conn=-?\\d+\\) ", "");
     return failure instanceof SQLException error
             && AUTHENTICATION_PLUGIN_ERRORS.contains(error.getErrorCode())
-        ? "Access denied: the account does not exist, or needs caching_sha2_password (" + message + ")"
+        ? "Access denied: the account does not exist, or needs caching_sha2_password ("
+            + message
+            + ")"
         : message;
   }
 }

@@ -10,6 +10,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.protocol.change.SourceRecord;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,46 @@ final class TransactionFollowTest {
     assertThat(database.formatRows("t"))
         .containsExactly(
             "[PT-1.25S, 18446744073709551615, 2021-02-31, 2020-00-00 01:02:03.4, 0000-00-00 00:00:00, 0, [97, 0, 0], €\u0081, 1000-01-01, ]");
+  }
+
+  @Test
+  void splitsAnUpdateOfThePrimaryKey(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (v INT, a INT, KEY ((v + 1)))",
+        "ALTER TABLE t ADD b CHAR(1), ADD PRIMARY KEY (b, a)",
+        "INSERT t VALUES (0, 1, 'x'), (0, 2, 'x'), (0, 3, 'x')",
+        "UPDATE t SET v = 1, b = IF(a = 2, 'X', b) ORDER BY a");
+
+    assertThat(database.records.getLast().batches().getFirst().decodeRows())
+        .extracting(row -> row.before() == null ? "c" : row.after() == null ? "d" : "u")
+        .containsExactly("u", "d", "c", "u");
+  }
+
+  @Test
+  void marksACopyThatZeroesInvalidDates(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (id INT PRIMARY KEY, n INT, d DATETIME)");
+    List<String> copies =
+        List.of(
+            "MODIFY n BIGINT",
+            "ALGORITHM = COPY",
+            "ADD m INT, ALGORITHM COPY",
+            "ADD CHECK (n > 0)",
+            "PARTITION BY HASH (id)",
+            "REMOVE PARTITIONING",
+            "DROP PRIMARY KEY",
+            "ENGINE = MyISAM",
+            "ENGINE = InnoDB");
+    for (String clause : Stream.concat(copies.stream(), Stream.of("ADD k INT", "FORCE")).toList()) {
+      database.executeAndCheck(
+          "SET sql_mode = 'ALLOW_INVALID_DATES'",
+          "REPLACE t (id, n, d) VALUES (1, 1, '2021-02-31')",
+          "SET sql_mode = ''",
+          "ALTER TABLE t " + clause);
+    }
+
+    assertThat(database.unloggedCauses)
+        .hasSameSizeAs(copies)
+        .containsOnly("t: copying dates outside strict mode");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.schemalog.kafka.record;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -108,26 +109,19 @@ public final class RecordFactory implements ShardPoller.Listener {
         new Struct(HEARTBEAT).put("ts_ms", System.currentTimeMillis()));
   }
 
-  /** An update that changes the primary key, as MySQL logs it, becomes a delete and an insert. */
   private void addRow(ChangeEvent.RowChanged row, ShardOffset previous, ShardOffset next) {
     TableSchema table = getSchema(row.table(), row.definition());
     Struct before = row.before() == null ? null : table.convertRow(row.before());
     Struct after = row.after() == null ? null : table.convertRow(row.after());
-    Struct oldKey = before == null ? null : table.extractKey(before);
-    Struct newKey = after == null ? null : table.extractKey(after);
-    if (after == null || (oldKey != null && !oldKey.equals(newKey))) {
-      Struct delete = createEnvelope(row, table, before, null, after == null);
-      ShardOffset offset = after == null ? next : previous;
-      if (emitsTombstones && oldKey != null) {
-        addRecord(previous, table.topic, oldKey, delete);
-        addRecord(offset, table.topic, oldKey, null);
-      } else {
-        addRecord(offset, table.topic, oldKey, delete);
-      }
-      before = null;
-    }
-    if (after != null) {
-      addRecord(next, table.topic, newKey, createEnvelope(row, table, before, after, true));
+    Struct key = table.extractKey(after == null ? requireNonNull(before) : after);
+    boolean hasTombstone = emitsTombstones && after == null && key != null;
+    addRecord(
+        hasTombstone ? previous : next,
+        table.topic,
+        key,
+        createEnvelope(row, table, before, after));
+    if (hasTombstone) {
+      addRecord(next, table.topic, key, null);
     }
   }
 
@@ -135,8 +129,7 @@ public final class RecordFactory implements ShardPoller.Listener {
       ChangeEvent.RowChanged row,
       TableSchema table,
       @Nullable Struct before,
-      @Nullable Struct after,
-      boolean isLastOfEvent) {
+      @Nullable Struct after) {
     Struct source =
         createSource(row, row.timestampMillis(), row.table(), row.gtid())
             .put("row", row.rowNumber())
@@ -157,7 +150,7 @@ public final class RecordFactory implements ShardPoller.Listener {
             "transaction",
             new Struct(TableSchema.TRANSACTION)
                 .put("id", requireNonNullElse(row.gtid(), source.getString("position")))
-                .put("last", isLastOfEvent && row.lastInTransaction()));
+                .put("last", row.lastInTransaction()));
   }
 
   private void addSchemaChange(ChangeEvent.SchemaChanged change, ShardOffset offset) {

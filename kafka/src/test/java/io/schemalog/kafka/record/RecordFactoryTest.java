@@ -43,25 +43,6 @@ final class RecordFactoryTest {
   }
 
   @Test
-  void updateOfThePrimaryKeyIsADeleteATombstoneAndAnInsert() {
-    Row before = Row.of(KEYED, Map.of("id", 7L));
-    Row after = Row.of(KEYED, Map.of("id", 8L));
-    factory.onEvent(
-        new ChangeEvent.RowChanged(
-            POSITION, 0, true, 5, "invoice", ChangeEvent.Operation.UPDATE, before, after),
-        PREVIOUS,
-        NEXT);
-
-    List<SourceRecord> records = factory.drainRecords();
-    assertThat(records.stream().map(record -> ((Struct) record.key()).get("id")))
-        .containsExactly(7L, 7L, 8L);
-    assertThat(records.getFirst().value().toString()).contains("op=d", "last=false");
-    assertThat(records.getLast().value().toString()).contains("op=c", "last=true");
-    assertThat(records.stream().map(record -> ShardOffset.parse(3, record.sourceOffset())))
-        .containsExactly(PREVIOUS, PREVIOUS, NEXT);
-  }
-
-  @Test
   void tableWithoutAKeyHasNoTombstoneAndItsNameIsEscaped() {
     assertThat(convertDelete("a.漢$", TableDefinition.of(COLUMNS, List.of())))
         .singleElement()

@@ -56,7 +56,10 @@ abstract class PlannedCall extends ShardCall {
     Query query = part.query();
     TableDefinition definition = view.findTable(query.tableName());
     if (definition == null) {
-      confirmError(RoutingErrors.createNoSuchTable(shard.getContext().settings().database(), query.tableName()), view);
+      confirmError(
+          RoutingErrors.createNoSuchTable(
+              shard.getContext().settings().database(), query.tableName()),
+          view);
       return false;
     }
     SqlException mismatch = findRoutingMismatch(definition);

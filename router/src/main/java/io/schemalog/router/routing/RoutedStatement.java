@@ -50,7 +50,8 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     }
     TableDefinition definition = router.findDefinition(query.tableName());
     if (definition == null) {
-      failAfterRefresh(RoutingErrors.createNoSuchTable(context.settings().database(), query.tableName()));
+      failAfterRefresh(
+          RoutingErrors.createNoSuchTable(context.settings().database(), query.tableName()));
       return;
     }
     Route route;

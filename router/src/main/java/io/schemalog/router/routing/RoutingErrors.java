@@ -11,8 +11,7 @@ public final class RoutingErrors {
 
   public static SqlException createNoSuchTable(String database, String table) {
     return new SqlException(
-        SqlError.NO_SUCH_TABLE,
-        "Table '" + database + "." + table + "' doesn't exist");
+        SqlError.NO_SUCH_TABLE, "Table '" + database + "." + table + "' doesn't exist");
   }
 
   /** Returns the SQL error with which a future failed, or error 1105 for any other failure. */

@@ -51,10 +51,10 @@ public record Target(int shard, boolean replica) {
     return isOneShard() ? List.of(shard) : IntStream.range(0, shardCount).boxed().toList();
   }
 
-  /** Returns the name that {@link #parse} reads, in a cluster whose database is {@code database}. */
+  /**
+   * Returns the name that {@link #parse} reads, in a cluster whose database is {@code database}.
+   */
   public String formatName(String database) {
-    return database
-        + (isOneShard() ? ":" + shard : "")
-        + (replica ? "@replica" : "");
+    return database + (isOneShard() ? ":" + shard : "") + (replica ? "@replica" : "");
   }
 }

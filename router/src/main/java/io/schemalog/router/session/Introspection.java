@@ -21,9 +21,7 @@ final class Introspection {
 
   static LocalResult listDatabases(String database, SessionStatement.ShowDatabases show) {
     LocalResult result = new LocalResult(show.labels());
-    return show.filter().test(database)
-        ? result.addRow(database)
-        : result;
+    return show.filter().test(database) ? result.addRow(database) : result;
   }
 
   static LocalResult listShardVersions(ClusterView view, SessionStatement.ShowShardVersions show) {
@@ -52,7 +50,8 @@ final class Introspection {
     return result;
   }
 
-  static LocalResult listColumns(SchemaSnapshot snapshot, String database, SessionStatement.ShowColumns show) {
+  static LocalResult listColumns(
+      SchemaSnapshot snapshot, String database, SessionStatement.ShowColumns show) {
     LocalResult result = new LocalResult(show.labels());
     for (ColumnDescription column :
         ColumnDescription.describeColumns(getTable(snapshot, database, show.table().name()))) {

@@ -29,7 +29,8 @@ record MetadataStatement(
         query.hasLimit() ? Long.MAX_VALUE : state.getVariables().getSelectLimit(),
         snapshot ->
             table != null && snapshot.findTable(table) == null
-                ? CompletableFuture.failedFuture(RoutingErrors.createNoSuchTable(context.getSettings().database(), table))
+                ? CompletableFuture.failedFuture(
+                    RoutingErrors.createNoSuchTable(context.getSettings().database(), table))
                 : context
                     .getMetadata()
                     .submit(query, arguments, state.getVariables().getCollation(), snapshot));
@@ -63,7 +64,8 @@ record MetadataStatement(
                 return;
               }
               SchemaSnapshot snapshot =
-                  Introspection.createSnapshot(routing.tracker().view(), routing.settings().database(), target);
+                  Introspection.createSnapshot(
+                      routing.tracker().view(), routing.settings().database(), target);
               var _ = submit.apply(snapshot).whenCompleteAsync(reply, routing.loop());
             });
   }

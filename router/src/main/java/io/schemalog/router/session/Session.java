@@ -178,7 +178,8 @@ final class Session implements SessionHandler {
           metadata.getPredictedLabels(),
           values -> new MetadataStatement(context, state, metadata, values).execute(defaultTarget));
     }
-    SessionStatementParser parser = new SessionStatementParser(text, context.getSettings().database());
+    SessionStatementParser parser =
+        new SessionStatementParser(text, context.getSettings().database());
     SessionStatement statement = parser.parseStatement();
     return new OtherStatement(
         parser.getParameterCount(),
@@ -253,7 +254,8 @@ final class Session implements SessionHandler {
         query.hasLimit()
             ? rowCount
             : (int) Math.min(rowCount, state.getVariables().getSelectLimit());
-    connection.sendRows(layout, context.getSettings().database(), query.tableName(), sentCount, rows);
+    connection.sendRows(
+        layout, context.getSettings().database(), query.tableName(), sentCount, rows);
   }
 
   /** As in MySQL, a schema change first commits the open transaction, unless it does not parse. */
@@ -290,7 +292,8 @@ final class Session implements SessionHandler {
   private void requireWritable(Target target) {
     if (target.replica()) {
       throw new SqlException(
-          SqlError.READ_ONLY, "Target '" + state.formatTarget(target) + "' is read-only; use it without @replica");
+          SqlError.READ_ONLY,
+          "Target '" + state.formatTarget(target) + "' is read-only; use it without @replica");
     }
     if (state.isReadOnly()) {
       throw new SqlException(

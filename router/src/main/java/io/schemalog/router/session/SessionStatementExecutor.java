@@ -57,10 +57,12 @@ final class SessionStatementExecutor {
               show.database(), snapshot -> Introspection.listTables(snapshot, show));
       case SessionStatement.ShowColumns show ->
           sendFromCurrentViews(
-              show.table().database(), snapshot -> Introspection.listColumns(snapshot, database, show));
+              show.table().database(),
+              snapshot -> Introspection.listColumns(snapshot, database, show));
       case SessionStatement.ShowCreateTable show ->
           sendFromCurrentViews(
-              show.table().database(), snapshot -> Introspection.showCreateTable(snapshot, database, show));
+              show.table().database(),
+              snapshot -> Introspection.showCreateTable(snapshot, database, show));
     }
   }
 

@@ -41,7 +41,10 @@ final class ShowParser {
     boolean full = cursor.accept("FULL");
     if (cursor.accept("TABLES")) {
       return new SessionStatement.ShowTables(
-          "Tables_in_" + clusterDatabase, readDatabase(), full, readFilter(/* ignoreCase= */ false));
+          "Tables_in_" + clusterDatabase,
+          readDatabase(),
+          full,
+          readFilter(/* ignoreCase= */ false));
     }
     if (cursor.acceptAny("COLUMNS", "FIELDS")) {
       cursor.expectAny("FROM", "IN");

@@ -39,8 +39,8 @@ class SessionStatementParserTest {
 
   @Test
   void aLongExpressionIsRefusedBeforeItCanOverflowTheStack() {
-    assertThatThrownBy(
-            () -> new SessionStatementParser("SELECT 1" + "+1".repeat(90_000), "orders").parseStatement())
+    assertThatThrownBy(() ->
+            new SessionStatementParser("SELECT 1" + "+1".repeat(90_000), "orders").parseStatement())
         .hasMessageContaining("operands");
   }
 }

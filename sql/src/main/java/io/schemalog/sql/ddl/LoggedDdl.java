@@ -103,6 +103,9 @@ public final class LoggedDdl {
     }
     if (parsed instanceof AlterTable alter) {
       addUnloggedChanges(alter, history, changes);
+      if (!session.isStrict()) {
+        markTableCopy(sql, alter, history, changes);
+      }
     }
     ForeignKeyReferences.updateReferences(changes, history, this::mapParent, this::findForeignName);
     changes.removeIf(change -> change.name().startsWith(FOREIGN_PREFIX));
@@ -172,6 +175,35 @@ public final class LoggedDdl {
           }
         }
       }
+    }
+  }
+
+  private void markTableCopy(
+      String sql, AlterTable alter, SchemaHistory history, List<TableChange> changes) {
+    String name = mapName(alter.table()).name();
+    TableVersion version = history.findCurrent(name);
+    if (version == null) {
+      return;
+    }
+    TableChange.Alter change =
+        new TableChange.Alter(name, version.index(), name, version.definition(), List.of());
+    int index = changes.size();
+    for (TableChange other : changes) {
+      if (other instanceof TableChange.Alter resolved && resolved.sourceName().equals(name)) {
+        change = resolved;
+        index = changes.indexOf(other);
+      }
+    }
+    if (FillValue.findUnloggedCause(change.fillValues()) == null
+        && TableCopies.mayZeroDates(
+            sql, alter.clauses(), version.definition(), change.definition())) {
+      List<FillValue> fillValues = new ArrayList<>(change.fillValues());
+      fillValues.add(FillValue.createUnlogged("copying dates outside strict mode"));
+      changes.remove(change);
+      changes.add(
+          index,
+          new TableChange.Alter(
+              change.name(), change.expectedIndex(), name, change.definition(), fillValues));
     }
   }
 

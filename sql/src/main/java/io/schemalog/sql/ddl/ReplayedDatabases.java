@@ -100,9 +100,7 @@ final class ReplayedDatabases {
   }
 
   private Collation getCollation(@Nullable String name) {
-    return name == null
-        ? latestCollation
-        : collations.getOrDefault(name, defaultCollation);
+    return name == null ? latestCollation : collations.getOrDefault(name, defaultCollation);
   }
 
   private @Nullable String getDefaultName() {
