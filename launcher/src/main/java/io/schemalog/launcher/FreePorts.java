@@ -24,10 +24,10 @@ public final class FreePorts {
    * Below the default base port, and below the ports of outgoing connections, which on some systems
    * start at 16384.
    */
-  private static final int FIRST_PORT = 10_000;
+  private static final int FIRST_PORT = 4096;
 
   private static final int LAST_PORT = 13_299;
-  private static final int MAX_ATTEMPTS = 100;
+  private static final int MAX_ATTEMPTS = 1000;
   private static final InetAddress RESERVATION_ADDRESS = InetAddress.ofLiteral("127.255.255.254");
 
   /** Keeps the sockets reachable, since garbage collection would close them. */
