@@ -38,7 +38,7 @@ of over 2 s was not traced. Packing saves 60% of the cores, but one machine's tu
 ## A machine fails
 
 A quarter of the load with pooled clients (`--pool-size 10 --connections 250`), 180 s, one run each; new is 39f586b. Each fault hit another machine of eight
-servers for 10 s. The table has the worst second's read p99; `docs/failover-latency.png` plots both runs.
+servers for 10 s. The table has the worst second's read p99; `failover-latency-0.3.0.png` plots both runs.
 
 | | Killed | Cut off | Paused | Slowed by 200 ms | Power loss | Whole run: reads, writes |
 |---|---|---|---|---|---|---|
