@@ -1,0 +1,54 @@
+# Tracing the overload benchmark's misses
+
+## Problem and method
+
+The first runs (`server-admission.md`) missed 1.5 times the p99 beside a slow shard and scans, and 90% of the best rate for a router and scans. The best rate
+varied by up to 80%, and the p99 without heavy load seemed higher than that of 0.3.0.
+
+The loads, cores and durations of `benchmarks/overload.py` were run unchanged on ef571ac4 and 0.3.0: three alternations, three cases at once on a virtual machine
+of 32 cores. A temporary wrapper also read each thread's `schedstat` and the cores' steal time.
+
+## Stale reads on a saturated shard
+
+With a shard's three servers on one core, `bench run` failed in all three alternations, and never against 0.3.0. The wrapper had cut off the message. Of three
+more clusters, two reported `STALE_READ` (2 and 6 in about 3 million requests), and the third answered 143% of its best rate, 79,800 a second, within 207 ms.
+
+The explanation comes from reading the code. Since 26aae5a0 an apply slice ends after 1 ms, so a preempted primary has often announced a commit index that it has not
+applied. A replica applies it, and a read on `@replica` returns the new row. A later witnessed read on the primary, unlike one through the read index, did not wait
+for the commit index, and returned the old row. Writes are acknowledged after they are applied, so this misses none of them. In 0.3.0 only 64 KB end a slice.
+
+## Four times the best rate
+
+| Case | Build | Best rate | Answered, % | Slowest attempt, ms |
+|---|---|---|---|---|
+| Router | 0.3.0 | 34,041, 39,296, 40,240 | 95, 95, 86 | 586, 268, 317 |
+| | ef571ac4 | 41,301, 43,994, 42,341 | **87**, 94, 99 | 268, 203, 230 |
+| Scans | 0.3.0 | 3.3, 3.7, 4.4 | 94, 54, 73 | 9,044 |
+| | ef571ac4 | 3.3, 4.1, 4.6 | 97, 98, **89** | 1,122, 737, 713 |
+| Shard | 0.3.0 | 124,279, 139,156, 143,008 | 110, 109, 125 | 232, 185, 122 |
+
+- **The router** refused nothing, and its loop had 96 to 98% of the core in both phases, with compilers under 0.5%. So a query costs more with 3,000 connections than
+  with 768: 26.8 against 23.6 µs in the miss. Which code that is was not profiled. Its best rate varied by 7%, with under 1% of steal; the earlier 80% did not recur.
+- **Scans** keep the three primaries equally busy in both phases (2.6 to 2.8 cores). The miss is 41 answers against 46, where one answer is 2%. Collections
+  took 189 against 143 ms a second, with 2,882 refusals. The best rate rose in step for both builds, by a third; the cause is unknown.
+
+## Beside 64 clients
+
+Read p99 in ms, alone and beside them. No request of the light load failed. The host stole over a core during the runs in parentheses.
+
+| Case | 0.3.0 | ef571ac4 | Read ratio | Write ratio |
+|---|---|---|---|---|
+| Hot row | (15.3 to 15.8), 1.30 to 3.10, 1.44 to 1.91 | 1.16 to 2.43, 2.26 to 2.61, 1.38 to 1.54 | **2.1**, 1.2, 1.1 | 1.5, 0.9, 1.2 |
+| Scans | 2.58 to 2.01, 1.00 to 1.46, 1.06 to 1.70 | 1.66 to 3.73, 1.49 to 1.88, 1.22 to 1.82 | **2.2**, 1.3, 1.5 | **1.6**, 0.8, 1.1 |
+| Slow shard | (14.7 to 21.3), 2.90 to 6.24, 1.22 to 4.64 | 2.69 to 5.28, 2.30 to 3.90, 1.08 to 4.22 | **2.0, 1.7, 3.9** | 1.0, 1.1, **1.8** |
+
+- **The slow shard's miss is at least partly its bursts.** The 64 clients all run in the 5 ms of each 155 in which the shard runs, which is 3% of the time and so contains the p99.
+  In a control, the clients were paused in that pattern and no shard was: p99 was 2.75, 2.93 and 2.88 ms, at about half the clients' rate. The median is unchanged,
+  where 0.3.0's doubles. The router serves connections in arrival order, with no fairness between them. A shard with a constant delay was not measured.
+- **Beside scans** the median rises from 0.38 to 0.5 ms or more, and the servers collect for 56 to 66 ms a second, which is over 1% of the time and so also in the p99.
+  In the miss their compilers ran too, for 40 ms a second against 4 to 6. The hot row's miss was not traced.
+- **Unoptimized code was a wrong guess** for the p99 alone. Both builds have the same median (0.37 to 0.41 ms against 0.36 to 0.44) and the same CPU time in the
+  servers' own threads (226 to 281 ms a second against 222 to 283). The p99 was higher in three of the seven undisturbed pairs, and its ranges overlap: 1.1 to 2.7 against 1.0 to 2.9.
+  An 8 s p99 varies that much, so one ratio can be off by a factor of two.
+
+The benchmark was left as it is.
