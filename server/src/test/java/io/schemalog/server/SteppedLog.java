@@ -28,6 +28,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   private Role role = Role.RECOVERING;
   private long term;
   private int appliedCount;
+  private int committedCount;
 
   /**
    * {@code runIteration} advances the work that an entry waits for, and returns whether there was
@@ -53,6 +54,11 @@ final class SteppedLog implements ReplicatedLog, LogReader {
     term++;
     machine.onRoleChanged(role, term, leader());
     completeConfirmations();
+  }
+
+  /** Leaves the log as an apply slice does that ends before the commit index. */
+  void commitWithoutApplying() {
+    committedCount = entries.size();
   }
 
   void discardUncommitted() {
@@ -99,7 +105,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
 
   @Override
   public long commitIndex() {
-    return appliedCount;
+    return Math.max(committedCount, appliedCount);
   }
 
   @Override

@@ -22,6 +22,17 @@ final class WitnessedReadTest {
         .isInstanceOf(QueryResponse.Rows.class);
   }
 
+  @Test
+  void readIncludesACommittedEntryThatIsNotAppliedYet() {
+    var unused = router.submit("INSERT INTO parcel VALUES (1)");
+    primary.runWithoutCommitting();
+    primary.log.commitWithoutApplying();
+    var response = router.submitWitnessed(read, primary.log.term());
+    var routerWitnessed = router.submit(router.plan("SELECT * FROM parcel", ReadMode.TERM_WITNESS));
+    assertThat(router.decodeRows(primary.await(response))).hasSize(1);
+    assertThat(router.decodeRows(primary.await(routerWitnessed))).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 99})
   void deposedPrimaryAnswersNoReadOfAnotherTerm(long witnessedTerm) {

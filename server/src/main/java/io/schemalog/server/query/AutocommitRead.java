@@ -8,6 +8,7 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.transport.Connection;
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.primary.ServerContext;
@@ -32,8 +33,12 @@ final class AutocommitRead extends StatementRun {
 
   /** {@code witnessedTerm} is another member's term after the read arrived at its router, or 0. */
   void start(long witnessedTerm) {
-    confirmed = witnessedTerm > 0 && witnessedTerm == service.context().log().term();
-    if (request.readMode() == ReadMode.READ_INDEX && !confirmed) {
+    ReplicatedLog log = service.context().log();
+    // A replica may have served any committed entry, and only the read index waits to apply those.
+    boolean isApplying = log.appliedIndex() < log.commitIndex();
+    confirmed = witnessedTerm > 0 && witnessedTerm == log.term() && !isApplying;
+    if ((request.readMode() == ReadMode.READ_INDEX && !confirmed)
+        || (request.readMode() == ReadMode.TERM_WITNESS && isApplying)) {
       confirmAndRead();
     } else {
       read();
