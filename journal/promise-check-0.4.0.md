@@ -1,0 +1,90 @@
+# Checking the promises of 0.4.0 from outside
+
+## Problem
+
+The project's recorder and checkers share their assumptions with the code that they check. This check was written from the manual,
+in Python, with PyMySQL and the `schemalog` command. It shares no code with the project or [the last check](promise-check-0.3.0.md),
+and is not in the repository.
+
+## Method
+
+Sixteen clients on two routers record each statement with its start, end and result. Keys are exponentially distributed. Every write
+increments a counter and stores a unique token, and each text value names its column. The final stream gives each row's states by
+log index, and every answer must be one of them, in real-time order across its shard.
+
+Three loops change the schema throughout: `--keep-old-names` renames with `complete` or `revert`, additions, widenings and drops; column
+swaps, reordering and `DROP z, ADD z`; table swaps and new tables. On MySQL the clients only write, directly, and the DDL has no aliases.
+Three `stream` commands (to a file, from a snapshot, and with `--exec`) get SIGKILL or SIGTERM every 5 to 45 s.
+
+A pass runs six clusters of two shards in parallel, for four to six minutes:
+
+| Part | Faults, one after another |
+|---|---|
+| Stand-in, with and without `tls: always` | SIGKILL of a primary, replica, shard or router; SIGTERM; SIGSTOP for up to 12 s, also with delayed replicas; empty and old disks; `cluster replace`; `replica promote` |
+| MySQL 8.4 | Failovers that lose DDL and writes, also while the shard's leader is killed; switchovers; paused and killed MySQL servers; killed, paused and emptied nodes; last, the promotion of a stale replica |
+| Overload | 96 scanning clients; 400 writers of one row; 2,400 connections to a router that is paused 99% of the time. A primary fails during each. |
+| Upgrade from `7bfe812`, with and without `datagrams: never` | Three servers and a router one by one, with promotions, kills, pauses and empty disks in between; then `cluster restart`. Two consumers and half of the rollout commands are 0.3.0's. |
+
+## Promises
+
+| Promise | The record must show |
+|---|---|
+| 1: a saved change survives | Each acknowledged DDL once on each shard; every position that `history` or a view showed in the final log; equal histories on three servers |
+| 2: a query runs on its structure | Labels, order and values of a real state; each write in the columns that it named; no merge of swapped columns |
+| 3: decode at P, or refuse | Each consumer run is a contiguous part of the final stream, with repeats only after SIGKILL; `before` equals the mirror; snapshots equal the mirror at their position; mirrors equal the tables; status 3 below the prune floor |
+| 4: views | Never backward, also across restarts; only saved positions; at most 10 s stale while connected |
+| 5: reloads block nothing | Outside faults, no read of the unchanged table takes 1 s; none ever gets 9001 |
+| Reads | On a primary, linearizable by key, index and range. On a replica, a real row under a definition no older than the router's view. |
+| Writes | Acknowledged: once. Refused: never, although the client then sends `COMMIT`. Unknown: at most once. Transactions are atomic, and their snapshots repeat. |
+| A failover is only latency | No 9002, 9004 or 9005 in autocommit, unless a shard lacks a majority or the router is paused |
+| Compatible changes and aliases | No 9001 or 1054 for a valid name |
+| Overload | Scans and a hot row get no other statement refused; a refusal of the excess load takes at least 50 ms |
+| MySQL | The stream has exactly the GTIDs of the final primary's row changes and DDL, in order. Nothing that a failover lost was announced. A fork stops the shard, and `cluster resync` refuses earlier positions. |
+| Upgrade | All of the stand-in's rules; both releases' consumers get the same values |
+
+**The checker can fail.** It reported each of 29 kinds of corruption, planted in the last pass's records: 26 in a stand-in record and 19 in the MySQL one.
+
+## Results
+
+Other work shared the machine, at load averages of up to 280 on 32 cores, so latencies say little. The last pass had 24 cores.
+
+| | `4972c53e` | `5b289dec`, the last pass |
+|---|---|---|
+| Requests | 1,179,453 | 705,475 |
+| Faults, with the upgrades' restarts | 117 | 112 |
+| MySQL failovers and switchovers among them | 9 | 5 |
+| Schema changes, counted on each shard | 5,536 | 4,037 |
+| Consumer runs; their events | 417; 2,912,426 | 355; 1,828,277 |
+| Writes that MySQL acknowledged and lost, and that no consumer got | 1,708 | 427 |
+| Wrong answers, wrong events, lost or repeated writes | 0 | 0 |
+| Unexpected errors, explained below | 7 | 13 |
+
+The first column has seven runs. Its first MySQL run is not counted: the recorder rebuilt a replica under the former primary's `server_id`,
+so MySQL's replication broke. That part was repeated, with a third stand-in run.
+
+`bench faults --duration 5m` ran twice on `5b289dec`, with seed 453825344:
+
+| | Beside the last pass and CI | Afterwards, for diagnosis |
+|---|---|---|
+| Load average | About 110 | About 35 |
+| Faults; answers checked | 62; 286,085 | 71; 308,730 |
+| Requests in the first 10 s, of about 10,000 due | 1,636 | 9,944 |
+| The generator's p99 send delay | 5,177 ms | 6 ms |
+| Failed requests | 19,847 | 286 |
+| Violations | **740 `BLOCKED_QUERY`**, exit status 1 | 0 |
+
+## Findings
+
+- **`bench faults` failed on the saturated machine.** It counted 740 blocked requests on unchanged tables, and no violation of another kind. It prints
+  only eight: each was a transaction that succeeded after 2 to 4 s, in the first 10 s of load, while seven clusters were starting. CPU starvation
+  is the likely cause, since the generator itself was seconds late. That is an inference: the other 732 were not examined, and a second run does not cancel the first.
+- **A paused router keeps its transactions' locks.** Autocommit writes of those rows get 1213 after the documented 5 s. The checker
+  did not expect that. After the first pass it was allowed while a router is paused; the last pass's 13 were behind transactions of the throttled router.
+- A statement that changes no definition has no history entry and no event, on either backend. A trial run flagged that, and the
+  workload now avoids such statements.
+
+## Not checked
+
+Prepared statements and other drivers; the stream library and Kafka; several machines; packed servers; power loss; `--transaction-mode multi`; `rollout cancel`;
+pruning under load; deletes and key updates; types other than integers and text; MySQL's XA and large transactions. Only `bench faults`
+covered partitions and damaged files. The clients are closed-loop, and promise 5's latency rule covers only the time between faults.
