@@ -17,6 +17,9 @@ The explanation comes from reading the code. Since 26aae5a0 an apply slice ends 
 applied. A replica applies it, and a read on `@replica` returns the new row. A later witnessed read on the primary, unlike one through the read index, did not wait
 for the commit index, and returned the old row. Writes are acknowledged after they are applied, so this misses none of them. In 0.3.0 only 64 KB end a slice.
 
+Since c7df853f such a read takes the read index while the primary has unapplied committed entries; `WitnessedReadTest` fails without that. Three clusters then ran three
+rounds each without a violation. The price, not measured, is that these reads also wait while an entry does: for a large write, a rekeying or memory.
+
 ## Four times the best rate
 
 | Case | Build | Best rate | Answered, % | Slowest attempt, ms |
@@ -26,11 +29,13 @@ for the commit index, and returned the old row. Writes are acknowledged after th
 | Scans | 0.3.0 | 3.3, 3.7, 4.4 | 94, 54, 73 | 9,044 |
 | | ef571ac4 | 3.3, 4.1, 4.6 | 97, 98, **89** | 1,122, 737, 713 |
 | Shard | 0.3.0 | 124,279, 139,156, 143,008 | 110, 109, 125 | 232, 185, 122 |
+| | c7df853f, nine rounds, not alternated | 91,467 to 127,724 | 100 to 144 | 126 to 245 |
 
 - **The router** refused nothing, and its loop had 96 to 98% of the core in both phases, with compilers under 0.5%. So a query costs more with 3,000 connections than
   with 768: 26.8 against 23.6 µs in the miss. Which code that is was not profiled. Its best rate varied by 7%, with under 1% of steal; the earlier 80% did not recur.
 - **Scans** keep the three primaries equally busy in both phases (2.6 to 2.8 cores). The miss is 41 answers against 46, where one answer is 2%. Collections
   took 189 against 143 ms a second, with 2,882 refusals. The best rate rose in step for both builds, by a third; the cause is unknown.
+- **The shard's** best rate is about an eighth below that of 0.3.0 at the median, but on another machine and beside two more saturated shards. That was not traced.
 
 ## Beside 64 clients
 
