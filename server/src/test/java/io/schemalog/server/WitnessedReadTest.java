@@ -24,7 +24,7 @@ final class WitnessedReadTest {
 
   @Test
   void readIncludesACommittedEntryThatIsNotAppliedYet() {
-    var unused = router.submit("INSERT INTO parcel VALUES (1)");
+    var _ = router.submit("INSERT INTO parcel VALUES (1)");
     primary.runWithoutCommitting();
     primary.log.commitWithoutApplying();
     var response = router.submitWitnessed(read, primary.log.term());
