@@ -42,44 +42,48 @@ A pass runs six clusters of two shards in parallel, for four to six minutes:
 | MySQL | The stream has exactly the GTIDs of the final primary's row changes and DDL, in order. Nothing that a failover lost was announced. A fork stops the shard, and `cluster resync` refuses earlier positions. |
 | Upgrade | All of the stand-in's rules; both releases' consumers get the same values |
 
-**The checker can fail.** It reported each of 29 kinds of corruption, planted in the last pass's records: 26 in a stand-in record and 19 in the MySQL one.
+**The checker can fail.** It reported each of 29 kinds of corruption, planted in the second pass's records: 26 in a stand-in record and 19 in the MySQL one.
 
 ## Results
 
-Other work shared the machine, at load averages of up to 280 on 32 cores, so latencies say little. The last pass had 24 cores.
+Other work shared the machine, at load averages of up to 280 on 32 cores, so latencies say little. The last two passes had 24 cores.
 
-| | `4972c53e` | `5b289dec`, the last pass |
-|---|---|---|
-| Requests | 1,179,453 | 705,475 |
-| Faults, with the upgrades' restarts | 117 | 112 |
-| MySQL failovers and switchovers among them | 9 | 5 |
-| Schema changes, counted on each shard | 5,536 | 4,037 |
-| Consumer runs; their events | 417; 2,912,426 | 355; 1,828,277 |
-| Writes that MySQL acknowledged and lost, and that no consumer got | 1,708 | 427 |
-| Wrong answers, wrong events, lost or repeated writes | 0 | 0 |
-| Unexpected errors, explained below | 7 | 13 |
+| | `4972c53e` | `5b289dec` | `c7df853f`, the last pass |
+|---|---|---|---|
+| Requests | 1,179,453 | 705,475 | 866,068 |
+| Faults, with the upgrades' restarts | 117 | 112 | 146 |
+| MySQL failovers and switchovers among them | 9 | 5 | 6 |
+| Schema changes, counted on each shard | 5,536 | 4,037 | 4,219 |
+| Consumer runs; their events | 417; 2,912,426 | 355; 1,828,277 | 343; 2,452,612 |
+| Writes that MySQL acknowledged and lost, and that no consumer got | 1,708 | 427 | 709 |
+| Wrong answers, wrong events, lost or repeated writes | 0 | 0 | 0 |
+| Unexpected errors, explained below | 7 | 13 | 1 |
 
 The first column has seven runs. Its first MySQL run is not counted: the recorder rebuilt a replica under the former primary's `server_id`,
 so MySQL's replication broke. That part was repeated, with a third stand-in run.
 
-`bench faults --duration 5m` ran twice on `5b289dec`, with seed 453825344:
+`bench faults --duration 5m` ran three times:
 
-| | Beside the last pass and CI | Afterwards, for diagnosis |
-|---|---|---|
-| Load average | About 110 | About 35 |
-| Faults; answers checked | 62; 286,085 | 71; 308,730 |
-| Requests in the first 10 s, of about 10,000 due | 1,636 | 9,944 |
-| The generator's p99 send delay | 5,177 ms | 6 ms |
-| Failed requests | 19,847 | 286 |
-| Violations | **740 `BLOCKED_QUERY`**, exit status 1 | 0 |
+| | `5b289dec`, beside the pass and CI | `5b289dec`, afterwards, for diagnosis | `c7df853f`, after the pass |
+|---|---|---|---|
+| Seed | 453825344 | 453825344 | 1060339519 |
+| Load average | About 110 | About 35 | About 40 |
+| Faults; answers checked | 62; 286,085 | 71; 308,730 | 69; 303,682 |
+| Requests in the first 10 s, of about 10,000 due | 1,636 | 9,944 | 9,952 |
+| The generator's p99 send delay | 5,177 ms | 6 ms | 4 ms |
+| Failed requests | 19,847 | 286 | 126 |
+| Violations | **740 `BLOCKED_QUERY`**, exit status 1 | 0 | 0 |
 
 ## Findings
 
 - **`bench faults` failed on the saturated machine.** It counted 740 blocked requests on unchanged tables, and no violation of another kind. It prints
   only eight: each was a transaction that succeeded after 2 to 4 s, in the first 10 s of load, while seven clusters were starting. CPU starvation
-  is the likely cause, since the generator itself was seconds late. That is an inference: the other 732 were not examined, and a second run does not cancel the first.
+  is the likely cause, since the generator itself was seconds late. That is an inference: the other 732 were not examined, and later runs do not cancel the first.
+- **This check missed a stale read**, which [the overload benchmark](overload-measurements.md#stale-reads-on-a-saturated-shard) found and `c7df853f` fixes:
+  a primary read that is older than an earlier replica read. The checker had no such rule. With one added, which reports a planted case, the records of all three passes
+  still show none. So this load does not reach that fault, and the last pass does not confirm its fix.
 - **A paused router keeps its transactions' locks.** Autocommit writes of those rows get 1213 after the documented 5 s. The checker
-  did not expect that. After the first pass it was allowed while a router is paused; the last pass's 13 were behind transactions of the throttled router.
+  did not expect that. After the first pass it was allowed while a router is paused; the later passes' 14 were behind transactions of the throttled router.
 - A statement that changes no definition has no history entry and no event, on either backend. A trial run flagged that, and the
   workload now avoids such statements.
 
