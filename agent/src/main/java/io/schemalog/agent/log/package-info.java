@@ -1,4 +1,4 @@
-/** The payloads of the replicated log's entries. See docs/server-formats.md. */
+/** The payloads of the replicated log's entries. See agent/FORMAT.md. */
 @NullMarked
 package io.schemalog.agent.log;
 

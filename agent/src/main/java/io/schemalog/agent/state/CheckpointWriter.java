@@ -12,8 +12,8 @@ import java.io.UncheckedIOException;
 import java.util.function.BiConsumer;
 
 /**
- * Writes a checkpoint, as described in docs/server-formats.md: the metadata block, the backend's
- * blocks and an empty block. The log adds the checksum.
+ * Writes a checkpoint, as described in agent/FORMAT.md: the metadata block, the backend's blocks
+ * and an empty block. The log adds the checksum.
  */
 public final class CheckpointWriter {
   static final int FORMAT_VERSION = 2;
