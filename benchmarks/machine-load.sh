@@ -14,6 +14,7 @@ router_count=${ROUTERS:-40}
 consumer_count=${CONSUMERS:-60}
 warm_up_seconds=${WARM_UP_SECONDS:-60}
 seconds=${SECONDS_PER_RUN:-1200}
+lagging_shard_count=${LAGGING_SHARDS:-0}
 read -ra run_options <<<"--rate ${RATE:-300000} ${RUN_OPTIONS:-}"
 
 schemalog=${SCHEMALOG:-$(dirname "$0")/../bin/schemalog}
@@ -39,6 +40,12 @@ run_rollout() {
     --duration "$((seconds - 2))s" --allow-breaking --wait >"$output_directory/rollout.txt" 2>&1
 }
 
+# Sets the apply delay of the first LAGGING_SHARDS shards' servers to $1. A primary ignores its own.
+set_replica_delay() {
+  for ((shard = 0; shard < lagging_shard_count; shard++)); do printf '%s\n' "shard$shard"-{a,b,c}; done |
+    xargs -r -P 4 -I NODE "$schemalog" replica delay "${cluster[@]}" NODE "$1" >>"$output_directory/delays.txt"
+}
+
 mkdir -p "$output_directory"
 start_measurement "$schemalog" monitor
 if [[ -n $router_index ]]; then
@@ -47,6 +54,10 @@ if [[ -n $router_index ]]; then
   local_consumer_count=$(((consumer_count + router_count - 1 - router_index) / router_count))
   if ((local_consumer_count > 0)); then
     start_measurement "$schemalog" consume --consumers "$local_consumer_count"
+  fi
+  if ((router_index == 0)); then
+    trap 'set_replica_delay 0s' EXIT
+    set_replica_delay "${REPLICA_DELAY:-90s}"
   fi
   if ((router_index == 0)) && [[ -n ${CHANGE:-} ]]; then
     run_rollout &

@@ -31,10 +31,12 @@ import javax.net.ssl.SSLException;
 /** Reads a node's counters and schema timestamps from its HTTP port. */
 public final class MetricScraper {
   static final String PROCESS_ID = "process_id";
+  static final String LAG_SECONDS = "server_lag_seconds";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Pattern SAMPLE =
-      Pattern.compile("schemalog_(\\w+_total(?:\\{.*})?|" + PROCESS_ID + ") (\\S+)");
+      Pattern.compile(
+          "schemalog_(\\w+_total(?:\\{.*})?|" + PROCESS_ID + "|" + LAG_SECONDS + ") (\\S+)");
 
   private final ClusterDirectory cluster;
   private final HttpClient client;
@@ -66,7 +68,7 @@ public final class MetricScraper {
     }
   }
 
-  /** Returns each counter and {@link #PROCESS_ID}, by name and labels. */
+  /** Returns each counter, {@link #PROCESS_ID} and {@link #LAG_SECONDS}, by name and labels. */
   Map<String, Double> readCounters(NodeName node) {
     return readLines(node, "/metrics")
         .map(SAMPLE::matcher)

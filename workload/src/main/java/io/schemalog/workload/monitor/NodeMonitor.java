@@ -30,6 +30,9 @@ public final class NodeMonitor {
   private static final Duration CPU_INTERVAL = Duration.ofSeconds(1);
   private static final Path PROC_DIRECTORY = Path.of("/proc");
 
+  /** A server with this lag at the start and at the end is also reported as a lagging replica. */
+  private static final double MIN_REPORTED_LAG_SECONDS = 10;
+
   private final LocalCluster cluster;
   private final MetricScraper scraper;
   private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
@@ -161,12 +164,23 @@ public final class NodeMonitor {
       NodeName node, Map<String, Double> before, Map<String, Double> after) {
     boolean restarted =
         !Objects.equals(before.get(MetricScraper.PROCESS_ID), after.get(MetricScraper.PROCESS_ID));
+    double lagSeconds =
+        Math.min(
+            before.getOrDefault(MetricScraper.LAG_SECONDS, 0.0),
+            after.getOrDefault(MetricScraper.LAG_SECONDS, 0.0));
+    boolean isLagging = lagSeconds >= MIN_REPORTED_LAG_SECONDS;
+    if (isLagging) {
+      measurements.getHistogram("lagging replicas: lag").recordValue(Math.round(lagSeconds * 1e6));
+    }
     after.forEach((name, value) -> {
       double initialValue = before.getOrDefault(name, 0.0);
       // A packed server restarts without its process.
       long increase = Math.round(restarted || value < initialValue ? value : value - initialValue);
-      if (increase != 0 && !name.equals(MetricScraper.PROCESS_ID)) {
+      if (increase != 0 && name.contains("_total")) {
         measurements.addToCounter(getRole(node) + ": " + name, increase);
+        if (isLagging && name.startsWith("server_responses_total")) {
+          measurements.addToCounter("lagging replicas: " + name, increase);
+        }
       }
     });
   }
