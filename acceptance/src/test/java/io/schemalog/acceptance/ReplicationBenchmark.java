@@ -17,6 +17,7 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
+import io.schemalog.replication.storage.LocalDisk;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -74,7 +75,7 @@ public final class ReplicationBenchmark implements StateMachine {
             loop,
             directory.config(),
             name,
-            directory.getDataDirectory(name),
+            new LocalDisk(directory.getDataDirectory(name)),
             Executors.newSingleThreadExecutor(),
             Executors.newSingleThreadExecutor());
     ReplicationBenchmark benchmark =

@@ -24,6 +24,7 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
+import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.tracker.SchemaTimestamps;
 import io.schemalog.tracker.TrackerMessage;
 import java.time.Duration;
@@ -74,7 +75,7 @@ final class ShardMember {
             loop,
             directory.config(),
             name,
-            directory.getDataDirectory(name),
+            new LocalDisk(directory.getDataDirectory(name)),
             executors.getSyncExecutor(),
             background);
     this.context =

@@ -16,6 +16,7 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.transport.SteppedLoop;
+import io.schemalog.server.backend.StandInBackend;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
 import io.schemalog.sql.ddl.DdlResolver;

@@ -21,6 +21,7 @@ import io.schemalog.replication.member.MemberConfig;
 import io.schemalog.replication.member.MemberEnvironment;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
+import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.replication.storage.MemberFile;
 import java.nio.file.Path;
@@ -40,14 +41,14 @@ public final class ReplicaHost {
   private final EventLoop loop;
   private final Executor syncExecutor;
   private final Executor backgroundExecutor;
-  private final LocalDisk disk;
+  private final Disk disk;
   private final Member member;
   private final PeerConnections connections;
   private EventLoop.@Nullable Timer timer;
 
   /**
-   * Opens the files in {@code dataDirectory}. Each executor must be a single thread, which several
-   * servers may share.
+   * Opens the files of {@code disk}, which it then owns. Each executor must be a single thread,
+   * which several servers may share.
    *
    * @throws IllegalStateException if the files belong to another server or an unknown format
    */
@@ -55,14 +56,14 @@ public final class ReplicaHost {
       EventLoop loop,
       ClusterConfig cluster,
       NodeName name,
-      Path dataDirectory,
+      Disk disk,
       Executor syncExecutor,
       Executor backgroundExecutor) {
     this.loop = loop;
     this.syncExecutor = syncExecutor;
     this.backgroundExecutor = backgroundExecutor;
     MemberConfig config = createMemberConfig(cluster, name);
-    disk = new LocalDisk(dataDirectory);
+    this.disk = disk;
     try {
       member = new Member(config, disk, new Environment());
     } catch (RuntimeException e) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One directory of files. Thread-safe. Failures are {@link java.io.UncheckedIOException}s.
  * Creating, renaming and deleting are durable only after {@link #syncDirectory}.
  */
-public interface Disk {
+public interface Disk extends AutoCloseable {
   List<String> listFiles();
 
   /** Opens a file for reading and writing, and creates it if it does not exist. */
@@ -23,6 +23,9 @@ public interface Disk {
   void delete(String name);
 
   void syncDirectory();
+
+  @Override
+  default void close() {}
 
   /** Returns the content of a small file, or null if it does not exist. */
   default byte @Nullable [] readFile(String name) {

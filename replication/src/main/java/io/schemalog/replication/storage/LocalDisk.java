@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} in the local file system, locked against other processes until closed. */
-public final class LocalDisk implements Disk, AutoCloseable {
+public final class LocalDisk implements Disk {
   private static final String LOCK_FILE_NAME = "replica.lock";
 
   /** The JDK copies through a per-thread direct buffer as large as the largest transfer. */

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /**
- * An event loop that runs only when a test steps it, on a clock that only the test advances.
+ * An event loop that runs only when its owner steps it, on a clock that only the owner advances.
  * Subclasses add connections.
  */
 public class SteppedLoop implements EventLoop {

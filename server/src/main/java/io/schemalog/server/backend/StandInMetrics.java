@@ -1,4 +1,4 @@
-package io.schemalog.server;
+package io.schemalog.server.backend;
 
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.server.primary.ServerContext;

@@ -1,4 +1,4 @@
-package io.schemalog.server;
+package io.schemalog.server.backend;
 
 import static java.util.Objects.requireNonNull;
 
@@ -33,7 +33,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The stand-in database: rows in memory, and the queries on them. Owned by the event loop. */
-final class StandInBackend implements ShardBackend {
+public final class StandInBackend implements ShardBackend {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(2);
 
@@ -44,12 +44,12 @@ final class StandInBackend implements ShardBackend {
   private final QueryService queries;
   private @Nullable SchemaChanger changer;
 
-  StandInBackend(ServerContext context, NodeName name, Connector connector) {
+  public StandInBackend(ServerContext context, NodeName name, Connector connector) {
     this.context = context;
     this.queries = new QueryService(context, name, connector);
   }
 
-  static StandInBackend create(AgentContext agent, Environment environment) {
+  public static StandInBackend create(AgentContext agent, Environment environment) {
     ServerContext context =
         ServerContext.create(
             agent,
@@ -59,7 +59,7 @@ final class StandInBackend implements ShardBackend {
     return new StandInBackend(context, environment.name(), environment.connector());
   }
 
-  QueryService getQueries() {
+  public QueryService getQueries() {
     return queries;
   }
 
