@@ -1,4 +1,5 @@
 package io.schemalog.acceptance;
+import java.net.DatagramSocket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,6 +66,10 @@ final class PackedClusterTest {
     Files.writeString(data, "not a directory");
     assertThatThrownBy(() -> getNodes().start(SERVER)).hasMessageContaining(data.toString());
     Files.delete(data);
+    // This start fails after it has locked the directory.
+    try (var _ = new DatagramSocket(getNodes().getDirectory().config().getNode(SERVER).address().resolve())) {
+      assertThatThrownBy(() -> getNodes().start(SERVER)).hasMessageContaining("in use");
+    }
     run("cluster start " + SERVER).requireSuccess();
     run("cluster wait").requireSuccess();
     assertThat(List.of(SERVER, NEIGHBOR))

@@ -85,6 +85,7 @@ final class ShardMember {
             background,
             replica.log(),
             AgentOptions.of(directory.config().settings()));
+    try {
     this.datagrams = DatagramEndpoint.open(loop, name);
     this.backend =
         backends.createBackend(
@@ -92,6 +93,11 @@ final class ShardMember {
             new ShardBackend.Environment(
                 name, directory, datagrams, executors.getWorkerExecutor(), usedHeapBytes));
     this.machine = new ShardStateMachine(context, name.member(), backend, failureHandler::accept);
+    } catch (RuntimeException e) {
+      // A packed process outlives this failure, and must be able to lock the directory again.
+      replica.close();
+      throw e;
+    }
     loop.setFailureHandler(failureHandler);
   }
 
