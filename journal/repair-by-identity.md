@@ -44,3 +44,8 @@ shards of 5,000 tables, each with 10,000 changes, that took 4.8 s against 2.0 s 
 At first, a shard with exactly a file's final structure counted as having run all of it. That hid every unrun cut-over or swap that restores
 the structure. Nothing distinguishes such a shard from one loaded from a later dump, so both are now refused unless they record the renames.
 `schema diff` without `--repair` also called swapped tables equal, so it now pays for the histories when it finds no other difference.
+
+Routers do not see such a swap as drift, since both catalogs have the same hash. That gives no wrong answer: the swap is a replacement in
+the router's view, so a cached plan, a delayed replica and an open transaction never return the former table (`TableSwapTest`; the fault
+harness swaps equal tables too). A read of many shards returns each shard's current table. Refusing it, as for swapped columns, was rejected:
+a cut-over to a copy is the same statement, and must keep serving. The page would have to read every shard's history to show the swap.

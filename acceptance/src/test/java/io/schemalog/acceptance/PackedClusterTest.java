@@ -1,5 +1,4 @@
 package io.schemalog.acceptance;
-import java.net.DatagramSocket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
+import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -67,7 +67,9 @@ final class PackedClusterTest {
     assertThatThrownBy(() -> getNodes().start(SERVER)).hasMessageContaining(data.toString());
     Files.delete(data);
     // This start fails after it has locked the directory.
-    try (var _ = new DatagramSocket(getNodes().getDirectory().config().getNode(SERVER).address().resolve())) {
+    try (var _ =
+        new DatagramSocket(
+            getNodes().getDirectory().config().getNode(SERVER).address().resolve())) {
       assertThatThrownBy(() -> getNodes().start(SERVER)).hasMessageContaining("in use");
     }
     run("cluster start " + SERVER).requireSuccess();

@@ -86,13 +86,13 @@ final class ShardMember {
             replica.log(),
             AgentOptions.of(directory.config().settings()));
     try {
-    this.datagrams = DatagramEndpoint.open(loop, name);
-    this.backend =
-        backends.createBackend(
-            context,
-            new ShardBackend.Environment(
-                name, directory, datagrams, executors.getWorkerExecutor(), usedHeapBytes));
-    this.machine = new ShardStateMachine(context, name.member(), backend, failureHandler::accept);
+      this.datagrams = DatagramEndpoint.open(loop, name);
+      this.backend =
+          backends.createBackend(
+              context,
+              new ShardBackend.Environment(
+                  name, directory, datagrams, executors.getWorkerExecutor(), usedHeapBytes));
+      this.machine = new ShardStateMachine(context, name.member(), backend, failureHandler::accept);
     } catch (RuntimeException e) {
       // A packed process outlives this failure, and must be able to lock the directory again.
       replica.close();

@@ -1,0 +1,51 @@
+package io.schemalog.acceptance.query;
+
+import static io.schemalog.acceptance.TestCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** One shard swaps two tables with equal definitions, which changes no fingerprint or hash. */
+class TableSwapTest {
+  private static final String ALL_ROWS = "SELECT id, source FROM live ORDER BY id";
+  private static final String SWAPPED_ROW = "SELECT source FROM live WHERE id = 3";
+
+  @Test
+  void everyReadGetsTheTableThatNowHasTheName() throws Exception {
+    try (TestCluster cluster = TestCluster.start(2, 1);
+        Connection reader = cluster.connect("orders");
+        Connection transaction = cluster.connect("orders")) {
+      for (String table : new String[] {"live", "spare"}) {
+        // Key 1 is on shard 0, and key 3 on shard 1.
+        cluster.execute(
+            "orders",
+            "CREATE TABLE " + table + " (id BIGINT PRIMARY KEY, source TEXT)",
+            "INSERT INTO %1$s VALUES (1, '%1$s')".formatted(table),
+            "INSERT INTO %1$s VALUES (3, '%1$s')".formatted(table));
+      }
+      assertThat(queryRows(reader, ALL_ROWS)).containsExactly("1|live", "3|live");
+      transaction.setAutoCommit(false);
+      assertThat(queryRows(transaction, SWAPPED_ROW)).containsExactly("live");
+      for (NodeName replica : cluster.findReplicas(1)) {
+        cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(90_000));
+      }
+
+      cluster.execute("orders:1", "RENAME TABLE live TO hold, spare TO live, hold TO spare");
+
+      assertThat(queryRows(reader, ALL_ROWS)).containsExactly("1|live", "3|spare");
+      assertThat(cluster.queryRows("orders@replica", SWAPPED_ROW)).containsExactly("spare");
+      assertThatThrownBy(() -> queryRows(transaction, SWAPPED_ROW))
+          .isInstanceOfSatisfying(
+              SQLException.class,
+              error ->
+                  assertThat(error.getErrorCode()).isEqualTo(SqlError.SCHEMA_MISMATCH.number()));
+    }
+  }
+}
