@@ -21,7 +21,6 @@ import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -69,9 +68,11 @@ final class ScratchShard extends SteppedLoop {
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
     Server server = servers.get(node.member());
     ConnectionHandler<?> serverHandler =
-        Objects.equals(protocol, ReplicaHost.PROTOCOL)
-            ? server.replica.newConnectionHandler()
-            : server.backend.getQueries().newConnectionHandler();
+        switch (protocol.service()) {
+          case REPLICATION -> server.replica.newConnectionHandler();
+          case STREAM -> server.machine.streams().newHandler();
+          default -> server.backend.getQueries().newConnectionHandler();
+        };
     return MemoryConnection.open(this, protocol, handler, (ConnectionHandler<M>) serverHandler);
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.server.warmup;
 
 import static io.schemalog.protocol.query.QueryRequest.AUTOCOMMIT;
 
+import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SchemaChange;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads, links and compiles the code of a primary, which a replica would otherwise first run in a
- * failover: writes, reads, schema changes and an election. It acts as a router of a {@link
+ * failover: writes, reads, streams, schema changes and an election. It acts as a router of a {@link
  * ScratchShard}; see journal/cold-start.md.
  */
 public final class WarmUp implements ConnectionHandler<QueryMessage> {
@@ -72,6 +73,7 @@ public final class WarmUp implements ConnectionHandler<QueryMessage> {
   void runScenario() {
     connections.forEach(connection -> connection.send(new QueryRequest.Identify(SESSION_ID)));
     changeSchema(new TableChange.Create(ScratchTable.NAME, schemaIndex, definition));
+    readStream();
     for (int key = 1; key < ROUND_COUNT; key++) {
       runStatements(key);
     }
@@ -86,6 +88,16 @@ public final class WarmUp implements ConnectionHandler<QueryMessage> {
         new TableChange.Alter(
             ScratchTable.NAME, schemaIndex, ScratchTable.NAME, definition, List.of()));
     runStatements(ROUND_COUNT);
+    readStream();
+  }
+
+  /** Adds two readers, which share batches, and runs the shard until they have caught up. */
+  private void readStream() {
+    for (ScratchReader reader : List.of(new ScratchReader(), new ScratchReader())) {
+      shard.connect(primary.name(), StreamMessage.PROTOCOL, reader);
+      long endIndex = primary.replica().log().appliedIndex();
+      shard.runUntil(() -> reader.getIndex() >= endIndex);
+    }
   }
 
   private void changeSchema(TableChange table) {
