@@ -1,5 +1,6 @@
 package io.schemalog.agent.replica;
 
+import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Connection;
@@ -11,7 +12,6 @@ import io.schemalog.replication.member.MemberConfig;
 import io.schemalog.replication.message.Envelope;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +73,9 @@ final class PeerConnections {
     /** Open connections on which the peer has identified itself. Messages leave on the last. */
     private final List<Connection<Envelope>> connections = new ArrayList<>();
 
+    private final Backoff backoff = new Backoff(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY);
     private int generation;
     private boolean dialing;
-    private Duration redialDelay = MIN_REDIAL_DELAY;
     private boolean awaitingAnswer;
     private long requestNanos;
 
@@ -125,7 +125,7 @@ final class PeerConnections {
       awaitingAnswer = false;
       member.receive(envelope);
       if (first) {
-        redialDelay = MIN_REDIAL_DELAY;
+        backoff.reset();
         member.onPeerConnected(name.member());
       }
     }
@@ -136,8 +136,7 @@ final class PeerConnections {
       }
       connections.remove(connection);
       if (running && connections.isEmpty()) {
-        loop.schedule(redialDelay, this::dialIfDisconnected);
-        redialDelay = Collections.min(List.of(redialDelay.multipliedBy(2), MAX_REDIAL_DELAY));
+        loop.schedule(backoff.nextDelay(), this::dialIfDisconnected);
       }
     }
 
