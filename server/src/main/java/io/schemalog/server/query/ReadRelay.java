@@ -80,12 +80,9 @@ final class ReadRelay {
 
     void send(QueryRequest.Witnessed read) {
       long nowNanos = loop.nanoTime();
+      connectIfDue(nowNanos);
       if (connection == null) {
-        if (nowNanos - reconnectNanos < 0) {
-          return;
-        }
-        connection = connector.connect(node, QueryMessage.PROTOCOL, this);
-        queueCapacity = MAX_QUEUED_READS;
+        return;
       }
       if (queueCapacity > 0) {
         queueCapacity--;
@@ -96,6 +93,16 @@ final class ReadRelay {
       if (nowNanos - probeNanos >= 0) {
         probeNanos = nowNanos + PROBE_INTERVAL_NANOS;
         connection.probeDatagrams();
+        // The other peer may be the next primary, which is then too busy for a handshake.
+        peers.forEach(peer -> peer.connectIfDue(nowNanos));
+      }
+    }
+
+    private void connectIfDue(long nowNanos) {
+      if (connection == null && nowNanos - reconnectNanos >= 0 && !node.equals(name)) {
+        connection = connector.connect(node, QueryMessage.PROTOCOL, this);
+        connection.probeDatagrams();
+        queueCapacity = MAX_QUEUED_READS;
       }
     }
 
