@@ -19,6 +19,9 @@ final class ServerRotation {
   private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(500);
 
+  /** Spreads the handshakes of a lost server's readers, which would otherwise delay queries. */
+  static final Duration MAX_MOVE_DELAY = Duration.ofMillis(300);
+
   /** One connection to make, after {@code delay}. */
   record Attempt(NodeName server, boolean acceptsFallback, Duration delay) {}
 
@@ -43,6 +46,20 @@ final class ServerRotation {
   void restart(NodeName excluded) {
     backoff.reset();
     startRound(excluded);
+  }
+
+  /**
+   * Starts afresh after the server of {@code failed} has served the reader. If that was the stream
+   * replica, the other replica comes first, which saves two handshakes.
+   */
+  void restartAfterFailure(Attempt failed) {
+    restart(failed.server());
+    if (!failed.acceptsFallback()) {
+      int member = (failed.server().member() + 2) % NodeName.MEMBER_COUNT;
+      long delayMillis = ThreadLocalRandom.current().nextLong(MAX_MOVE_DELAY.toMillis());
+      round.addFirst(
+          new Attempt(NodeName.server(shard, member), true, Duration.ofMillis(delayMillis)));
+    }
   }
 
   /** Starts afresh with the stream replica of {@code primary}. */

@@ -241,7 +241,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private void moveToNextServer(String problem) {
     // A server that accepts and then fails before any progress must not reset the backoff.
     if (subscribed && cursor.hasAdvancedOnConnection()) {
-      rotation.restart(attempt.server());
+      rotation.restartAfterFailure(attempt);
     }
     scheduleNextAttempt(problem);
   }
