@@ -155,7 +155,7 @@ final class Election {
     }
     if (comparison < 0 && phase != Phase.VOTE) {
       // The candidate has no leader either and cannot win, so this member need not wait.
-      deadlineMillis = Math.min(deadlineMillis, drawFastDeadline());
+      deadlineMillis = context.nowMillis();
     }
     boolean granted = eligible && request.term() > context.term;
     if (granted && phase == Phase.PRE_VOTE && (comparison > 0 || candidate < context.self)) {
