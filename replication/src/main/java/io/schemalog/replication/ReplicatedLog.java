@@ -64,7 +64,7 @@ public interface ReplicatedLog {
 
   /**
    * Returns this member's input to a quorum read, the same instance while it is unchanged. Returns
-   * null if the member has no {@link #witnessTerm}, or if the tail is long.
+   * null while the member recovers, or if the tail is long.
    */
   @Nullable LogTail findTail();
 

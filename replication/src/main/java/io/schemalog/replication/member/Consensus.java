@@ -47,6 +47,10 @@ final class Consensus implements RaftHost, Peers {
     return raft;
   }
 
+  long getMembership() {
+    return memberFile.generations().toMembership();
+  }
+
   /** Lets Raft send, then writes what it has appended and publishes what it has committed. */
   void advance() {
     log.collectSync();

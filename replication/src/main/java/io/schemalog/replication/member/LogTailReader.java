@@ -14,7 +14,7 @@ final class LogTailReader {
 
   private static final int MAX_BYTES = 512 << 10;
 
-  private record Range(long term, long afterIndex, long lastIndex, long lastTerm) {}
+  private record Range(long membership, long afterIndex, long lastIndex, long lastTerm) {}
 
   private final SegmentLog log;
   private @Nullable Range range;
@@ -25,12 +25,12 @@ final class LogTailReader {
   }
 
   /** Returns the entries after {@code afterIndex}, or null if they are too many or unreadable. */
-  @Nullable LogTail readTail(long term, long afterIndex) {
-    Range requested = new Range(term, afterIndex, log.lastIndex(), log.lastTerm());
+  @Nullable LogTail readTail(long membership, long afterIndex) {
+    Range requested = new Range(membership, afterIndex, log.lastIndex(), log.lastTerm());
     if (!requested.equals(range)) {
       range = requested;
       List<LogEntry> entries = readEntries(afterIndex);
-      tail = entries == null ? null : new LogTail(term, entries);
+      tail = entries == null ? null : new LogTail(membership, entries);
     }
     return tail;
   }

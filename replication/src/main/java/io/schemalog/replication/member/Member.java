@@ -199,9 +199,11 @@ public final class Member implements ReplicatedLog {
 
   @Override
   public @Nullable LogTail findTail() {
-    long witnessTerm = witnessTerm();
-    long afterIndex = Math.min(applier.appliedIndex(), consensus.raft().leaderAppliedIndex());
-    return witnessTerm == NO_TERM ? null : tailReader.readTail(witnessTerm, afterIndex);
+    RaftNode raft = consensus.raft();
+    long afterIndex = Math.min(applier.appliedIndex(), raft.leaderAppliedIndex());
+    return role == Role.RECOVERING || raft.isRecovering()
+        ? null
+        : tailReader.readTail(consensus.getMembership(), afterIndex);
   }
 
   @Override

@@ -25,6 +25,14 @@ public record Generations(int first, int second, int third) {
         Math.max(first, other.first), Math.max(second, other.second), Math.max(third, other.third));
   }
 
+  /**
+   * Returns a number that differs between generations that are less than 2^20 apart. It exceeds any
+   * term, which release 0.3.0 sends in its place.
+   */
+  public long toMembership() {
+    return (1L << 62) + ((long) first << 40) + ((long) second << 20) + third;
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeVarInt(first);
     writer.writeVarInt(second);

@@ -3,9 +3,11 @@ package io.schemalog.replication.simulation;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static io.schemalog.replication.ReplicatedLog.NO_TERM;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.replication.LogTail;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.Role;
@@ -42,6 +44,42 @@ final class AvailabilityTest {
               Conditions.RELIABLE.maxDelayMillis() + simulation.random().nextInt(3),
               () -> replica.member().onPeerDisconnected(primary.memberIndex())));
       assertThat(measureMillisUntilCommit()).isLessThan(TIMEOUT / 2);
+    });
+  }
+
+  /** The first to campaign may be refused because the other has yet to see its own close. */
+  @Test
+  void electionAfterClosedConnectionsWaitsForNoTimer() {
+    runScenario(() -> {
+      int delayMillis = Conditions.RELIABLE.maxDelayMillis();
+      long term = primary.member().term();
+      simulation.removeProcess(primary);
+      runFor(3L * delayMillis);
+      SimulatedProcess last = replicas.getLast();
+      long closeMillis = simulation.scheduler().nowMillis() + delayMillis + 1;
+      replicas.getFirst().member().onPeerDisconnected(primary.memberIndex());
+      last.schedule(delayMillis + 1, () -> last.member().onPeerDisconnected(primary.memberIndex()));
+      simulation.runUntil(
+          "a new term",
+          () -> replicas.stream().anyMatch(replica -> replica.member().term() > term));
+      // A refused pre-vote, the pre-vote of the member with the longer log, and its reply.
+      assertThat(simulation.scheduler().nowMillis() - closeMillis)
+          .isLessThanOrEqualTo(3L * delayMillis);
+    });
+  }
+
+  @Test
+  void replicasAnswerQuorumReadsThroughoutAnElection() {
+    runScenario(() -> {
+      setIsolated(primary, true);
+      simulation.runUntil(
+          "a new primary",
+          () -> {
+            assertThat(replicas.getFirst().member().findTail())
+                .extracting(LogTail::membership)
+                .isEqualTo(requireNonNull(replicas.getLast().member().findTail()).membership());
+            return replicas.stream().anyMatch(replica -> replica.member().role() == Role.PRIMARY);
+          });
     });
   }
 

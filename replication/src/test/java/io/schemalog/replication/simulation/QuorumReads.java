@@ -17,12 +17,12 @@ final class QuorumReads implements Invariant {
     NONE,
     ONE_MEMBER_SUFFICES,
     TAIL_IS_IGNORED,
-    TERMS_MAY_DIFFER
+    MEMBERSHIPS_MAY_DIFFER
   }
 
   private static final int KEY_COUNT = 6;
 
-  private record Response(long term, long value) {}
+  private record Response(long membership, long value) {}
 
   private final Simulation simulation;
   private final LinearizableReads primaryReads;
@@ -86,13 +86,13 @@ final class QuorumReads implements Invariant {
     if (tail != null
         && (fault == PlantedFault.TAIL_IS_IGNORED
             || tail.entries().stream().noneMatch(entry -> getKey(entry) == key))) {
-      receiver.accept(new Response(tail.term(), getValue(key, process.member().appliedIndex())));
+      receiver.accept(new Response(tail.membership(), getValue(key, process.member().appliedIndex())));
     }
   }
 
   private void acceptIfEqual(Response first, Response second, long requiredValue) {
     if (first.value() == second.value()
-        && (first.term() == second.term() || fault == PlantedFault.TERMS_MAY_DIFFER)) {
+        && (first.membership() == second.membership() || fault == PlantedFault.MEMBERSHIPS_MAY_DIFFER)) {
       primaryReads.requireFresh("quorum", first.value(), requiredValue);
       primaryReads.onObserved(first.value());
     }

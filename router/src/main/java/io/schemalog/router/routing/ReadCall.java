@@ -315,7 +315,7 @@ final class ReadCall extends PlannedCall {
     private boolean failed;
     private QueryResponse.@Nullable Rows rows;
 
-    /** Set in a two-replica read, whose halves must return the same rows in the same term. */
+    /** Set in a two-replica read, whose halves must return equal rows and term fields. */
     @Nullable Hedge otherHalf;
 
     Hedge(ServerLink link, @Nullable ServerLink bypassed) {

@@ -19,7 +19,7 @@ final class QuorumReadPart extends StatementRun {
   /** The router holds both results to compare them, outside its budget for results. */
   private static final int MAX_RESULT_BYTES = 16 << 10;
 
-  private long term;
+  private long membership;
 
   QuorumReadPart(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
     super(service, connection, request);
@@ -44,7 +44,7 @@ final class QuorumReadPart extends StatementRun {
       decline();
       return;
     }
-    term = tail.term();
+    membership = tail.membership();
     execute(new UnchangedRowReader(table.getView(rows.getCurrentView()), changedKeys));
   }
 
@@ -55,7 +55,7 @@ final class QuorumReadPart extends StatementRun {
       decline();
     } else {
       connection.respond(
-          new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.rows()));
+          new QueryResponse.Rows(request.correlationId(), membership, rows.rowCount(), rows.rows()));
     }
   }
 
