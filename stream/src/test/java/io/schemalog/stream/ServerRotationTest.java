@@ -2,8 +2,8 @@ package io.schemalog.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import io.schemalog.protocol.cluster.NodeName;
+import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,8 +13,7 @@ final class ServerRotationTest {
   void readerOfAFailedStreamReplicaMovesToTheOtherReplicaFirst(int primaryMember) {
     ServerRotation rotation = new ServerRotation(0, /* needsPrimary= */ false);
     NodeName failed = NodeName.server(0, NodeName.getStreamMember(primaryMember));
-    rotation.restartAfterFailure(
-        new ServerRotation.Attempt(failed, false, Duration.ZERO));
+    rotation.restartAfterFailure(new ServerRotation.Attempt(failed, false, Duration.ZERO));
 
     ServerRotation.Attempt next = rotation.nextAttempt();
     assertThat(next.server().member()).isNotIn(primaryMember, failed.member());

@@ -1,8 +1,8 @@
 package io.schemalog.agent.replica;
 
-import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;

@@ -22,9 +22,10 @@ public enum ReadMode {
   /** As {@link #READ_INDEX}, in a transaction in which each plain SELECT has its own snapshot. */
   READ_COMMITTED(3),
   /**
-   * Any recovered server returns rows with its membership as their term, unless an entry of its log that it or the
-   * primary may not have applied could change them. They are linearizable only if another server
-   * returns the same rows and term, and both were asked after the statement arrived at the router.
+   * Any recovered server returns rows with its membership as their term, unless an entry of its log
+   * that it or the primary may not have applied could change them. They are linearizable only if
+   * another server returns the same rows and term, and both were asked after the statement arrived
+   * at the router.
    */
   QUORUM(4);
 

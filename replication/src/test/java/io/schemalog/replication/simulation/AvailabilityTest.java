@@ -7,9 +7,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemalog.replication.LogTail;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.LogReadException;
+import io.schemalog.replication.LogTail;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.message.Envelope;

@@ -86,13 +86,15 @@ final class QuorumReads implements Invariant {
     if (tail != null
         && (fault == PlantedFault.TAIL_IS_IGNORED
             || tail.entries().stream().noneMatch(entry -> getKey(entry) == key))) {
-      receiver.accept(new Response(tail.membership(), getValue(key, process.member().appliedIndex())));
+      receiver.accept(
+          new Response(tail.membership(), getValue(key, process.member().appliedIndex())));
     }
   }
 
   private void acceptIfEqual(Response first, Response second, long requiredValue) {
     if (first.value() == second.value()
-        && (first.membership() == second.membership() || fault == PlantedFault.MEMBERSHIPS_MAY_DIFFER)) {
+        && (first.membership() == second.membership()
+            || fault == PlantedFault.MEMBERSHIPS_MAY_DIFFER)) {
       primaryReads.requireFresh("quorum", first.value(), requiredValue);
       primaryReads.onObserved(first.value());
     }

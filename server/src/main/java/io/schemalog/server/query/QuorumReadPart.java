@@ -55,7 +55,8 @@ final class QuorumReadPart extends StatementRun {
       decline();
     } else {
       connection.respond(
-          new QueryResponse.Rows(request.correlationId(), membership, rows.rowCount(), rows.rows()));
+          new QueryResponse.Rows(
+              request.correlationId(), membership, rows.rowCount(), rows.rows()));
     }
   }
 

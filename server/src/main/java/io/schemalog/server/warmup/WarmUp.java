@@ -2,7 +2,6 @@ package io.schemalog.server.warmup;
 
 import static io.schemalog.protocol.query.QueryRequest.AUTOCOMMIT;
 
-import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SchemaChange;
@@ -19,6 +18,7 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.RequestId;
+import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.replication.Role;
