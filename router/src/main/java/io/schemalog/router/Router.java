@@ -28,7 +28,6 @@ import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.usage.RouterUsage;
-import io.schemalog.router.usage.UsageRecorder;
 import io.schemalog.router.web.DriftMonitor;
 import io.schemalog.router.web.ShardMonitor;
 import io.schemalog.router.web.StatusPage;
@@ -105,7 +104,7 @@ final class Router {
                 settings.queryTimeout(), Runtime.getRuntime().maxMemory()));
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
-    List<ClientAcceptor.QueryLoop> warmUpLoops = new ArrayList<>();
+    List<QueryRouter> routers = new ArrayList<>();
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
       RoutingContext context =
@@ -119,27 +118,23 @@ final class Router {
               mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
-      if (!followsMysql) {
-        router.start();
-      }
+      routers.add(router);
       traffic.add(loop.getTraffic());
       queryLoops.add(
           new ClientAcceptor.QueryLoop(
               loop.getThread(),
               new SessionContext(
                   router, rollouts, metadata, usage.createRecorder(loop), followsMysql)));
-      warmUpLoops.add(
-          new ClientAcceptor.QueryLoop(
-              loop.getThread(),
-              new SessionContext(
-                  router, rollouts, metadata, new UsageRecorder(0, 0), followsMysql)));
+    }
+    CompletableFuture<Void> warmUp = new CompletableFuture<>();
+    if (followsMysql) {
+      warmUp.complete(null);
+    } else {
+      routers.forEach(QueryRouter::start);
+      new WarmUp(tracker.view(), queryLoops, () -> mysql.getConnectionCount() > 0, warmUp).start();
     }
     loadParser(plans);
     ViewHealth health = new ViewHealth(tracker.view());
-    CompletableFuture<Void> warmUp =
-        followsMysql
-            ? CompletableFuture.completedFuture(null)
-            : new WarmUp(tracker.view(), warmUpLoops, () -> mysql.getConnectionCount() > 0).start();
     health.waitUntilServing(VIEW_TIMEOUT);
     if (health.findProblem().isEmpty()) {
       warmUp.join();

@@ -43,17 +43,22 @@ final class WarmUp {
   private final List<ClientAcceptor.QueryLoop> loops;
   private final BooleanSupplier hasClients;
   private final AtomicInteger nextTableIndex = new AtomicInteger();
-  private final CompletableFuture<Void> finished = new CompletableFuture<>();
+  private final CompletableFuture<Void> finished;
 
-  /** The sessions of {@code loops} must not record the use of columns. */
-  WarmUp(ClusterView view, List<ClientAcceptor.QueryLoop> loops, BooleanSupplier hasClients) {
+  /** {@code finished} is completed when the warm-up ends, for any reason. */
+  WarmUp(
+      ClusterView view,
+      List<ClientAcceptor.QueryLoop> loops,
+      BooleanSupplier hasClients,
+      CompletableFuture<Void> finished) {
+    this.finished = finished;
     this.view = view;
     this.loops = loops;
     this.hasClients = hasClients;
   }
 
   /** Starts once every view has arrived, and ends early when a client connects. */
-  CompletableFuture<Void> start() {
+  void start() {
     Thread.ofPlatform()
         .name("warm-up")
         .daemon()
@@ -64,14 +69,13 @@ final class WarmUp {
             }
             finished.completeOnTimeout(null, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             ShardView shard = view.getShardView(0);
-            if (shard != null && shard.catalog().size() >= MIN_TABLE_COUNT) {
+            if (shard != null && shard.catalog().size() >= MIN_TABLE_COUNT && !isOver()) {
               readTables(List.copyOf(shard.catalog().toSortedMap().keySet()));
             }
           } finally {
             finished.complete(null);
           }
         });
-    return finished;
   }
 
   private boolean isOver() {
@@ -82,7 +86,11 @@ final class WarmUp {
     String password = UUID.randomUUID().toString();
     MysqlServer server = new MysqlServer(_ -> password, null, ServerLimits.DEFAULT, Runnable::run);
     InetAddress host = InetAddress.getLoopbackAddress();
-    ClientAcceptor acceptor = ClientAcceptor.listen(new InetSocketAddress(host, 0), server, loops);
+    List<ClientAcceptor.QueryLoop> unrecorded =
+        loops.stream()
+            .map(loop -> new ClientAcceptor.QueryLoop(loop.thread(), loop.sessions().withoutUsage()))
+            .toList();
+    ClientAcceptor acceptor = ClientAcceptor.listen(new InetSocketAddress(host, 0), server, unrecorded);
     Address address = new Address(host.getHostAddress(), acceptor.getPort());
     MysqlEndpoint endpoint = new MysqlEndpoint("warm-up", address, "warm-up", password, null);
     try (IoThread thread = new IoThread("warm-up-client")) {

@@ -56,6 +56,11 @@ public final class SessionContext {
     this.metadata = metadata;
   }
 
+  /** Returns a context whose sessions do not record the use of columns. */
+  public SessionContext withoutUsage() {
+    return new SessionContext(router, schemaChanges, metadata, new UsageRecorder(0, 0), followsMysql);
+  }
+
   public SessionHandler createSession(ClientConnection connection) {
     return new Session(this, connection);
   }
