@@ -1,5 +1,6 @@
 package io.schemalog.router;
 
+import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
@@ -16,6 +17,7 @@ public final class RouterMain {
       System.exit(2);
     }
     try {
+      OptimizerScheduler.start();
       run(ClusterDirectory.open(Path.of(arguments[0])), NodeName.parse(arguments[1]));
     } catch (ClusterConfigException | IllegalArgumentException | UncheckedIOException e) {
       System.err.println("cannot start " + arguments[1] + ": " + e.getMessage());

@@ -88,9 +88,11 @@ final class WarmUp {
     InetAddress host = InetAddress.getLoopbackAddress();
     List<ClientAcceptor.QueryLoop> unrecorded =
         loops.stream()
-            .map(loop -> new ClientAcceptor.QueryLoop(loop.thread(), loop.sessions().withoutUsage()))
+            .map(
+                loop -> new ClientAcceptor.QueryLoop(loop.thread(), loop.sessions().withoutUsage()))
             .toList();
-    ClientAcceptor acceptor = ClientAcceptor.listen(new InetSocketAddress(host, 0), server, unrecorded);
+    ClientAcceptor acceptor =
+        ClientAcceptor.listen(new InetSocketAddress(host, 0), server, unrecorded);
     Address address = new Address(host.getHostAddress(), acceptor.getPort());
     MysqlEndpoint endpoint = new MysqlEndpoint("warm-up", address, "warm-up", password, null);
     try (IoThread thread = new IoThread("warm-up-client")) {

@@ -1,7 +1,7 @@
 package io.schemalog.server;
 
 import io.schemalog.agent.AgentProcess;
-import io.schemalog.agent.OptimizerScheduler;
+import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.server.backend.StandInBackend;
 import io.schemalog.server.warmup.WarmUp;
 

@@ -58,7 +58,8 @@ public final class SessionContext {
 
   /** Returns a context whose sessions do not record the use of columns. */
   public SessionContext withoutUsage() {
-    return new SessionContext(router, schemaChanges, metadata, new UsageRecorder(0, 0), followsMysql);
+    return new SessionContext(
+        router, schemaChanges, metadata, new UsageRecorder(0, 0), followsMysql);
   }
 
   public SessionHandler createSession(ClientConnection connection) {

@@ -1,5 +1,6 @@
 package io.schemalog.workload.monitor;
 
+import io.schemalog.monitoring.CpuTicks;
 import io.schemalog.workload.result.Measurements;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,20 +16,12 @@ record MachineSample(
 
   private static final int MAX_STOLEN_PERCENT = 10;
 
-  /** User time through steal time. The guest times that follow are part of user time. */
-  private static final int CPU_FIELD_COUNT = 8;
-
   static MachineSample read(Path procDirectory) {
-    List<Long> ticks =
-        readRows(procDirectory.resolve("stat"), "cpu").getFirst().stream()
-            .skip(1)
-            .limit(CPU_FIELD_COUNT)
-            .map(Long::valueOf)
-            .toList();
+    CpuTicks ticks = CpuTicks.read(procDirectory, _ -> true);
     List<List<String>> tcp = readRows(procDirectory.resolve("net/snmp"), "Tcp:");
     return new MachineSample(
-        ticks.stream().mapToLong(Long::longValue).sum(),
-        ticks.getLast(),
+        ticks.total(),
+        ticks.stolen(),
         Long.parseLong(tcp.getLast().get(tcp.getFirst().indexOf("OutSegs"))),
         Long.parseLong(tcp.getLast().get(tcp.getFirst().indexOf("RetransSegs"))));
   }

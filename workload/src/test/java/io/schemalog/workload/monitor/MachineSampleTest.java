@@ -15,7 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class MachineSampleTest {
   @Test
   void readsTheKernelsCounters(@TempDir Path proc) throws IOException {
-    Files.writeString(proc.resolve("stat"), "cpu  1 2 3 4 5 6 7 8 100 100\ncpu0 9 9 9 9 9 9 9 9\n");
+    Files.writeString(
+        proc.resolve("stat"), "cpu  1 2 3 4 5 6 7 8 100 100\ncpu0 1 2 3 4 5 6 7 8 100 100\n");
     Files.writeString(
         Files.createDirectory(proc.resolve("net")).resolve("snmp"),
         "Ip: Forwarding\nIp: 1\nTcp: InSegs OutSegs RetransSegs\nTcp: 10 20 3\n");

@@ -1,6 +1,8 @@
-package io.schemalog.agent;
+package io.schemalog.monitoring;
 
+import static io.schemalog.monitoring.OptimizerScheduler.shouldOpen;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
@@ -8,19 +10,18 @@ import org.junit.jupiter.api.Test;
 
 final class OptimizerSchedulerTest {
   @Test
-  void optimizesOnlyUnderSustainedLoadWithIdleCores() {
-    OptimizerScheduler scheduler = new OptimizerScheduler();
-    assertThat(scheduler.update(true, 0.9, 0.1)).isFalse();
-    assertThat(scheduler.update(true, 0.9, 0.1)).isFalse();
-    assertThat(scheduler.update(true, 0.9, 0.1)).isTrue();
-    assertThat(scheduler.update(true, 0.3, 0.9)).as("stays open").isTrue();
-    assertThat(scheduler.update(true, 0.1, 0.1)).as("on a busy machine").isFalse();
-    assertThat(scheduler.update(true, 0, 0.01)).as("rarely on a busy machine").isTrue();
-    assertThat(scheduler.update(false, 1, 0)).as("without load").isFalse();
+  void optimizesWithIdleCoresOrInProportionToTheOwnLoad() {
+    assertThat(shouldOpen(false, 0.9, 0.02, 0.1)).as("on an idle machine").isTrue();
+    assertThat(shouldOpen(false, 0.3, 0.02, 0.1)).as("opens later with few idle cores").isFalse();
+    assertThat(shouldOpen(true, 0.3, 0.02, 0.9)).as("stays open").isTrue();
+    assertThat(shouldOpen(true, 0.1, 0.02, 0.1)).as("on a busy machine").isFalse();
+    assertThat(shouldOpen(false, 0, 0.02, 0.01)).as("rarely on a busy machine").isTrue();
+    assertThat(shouldOpen(false, 0, 1, 0.99)).as("alone on a saturated core").isTrue();
   }
 
   @Test
   void gateChangesAndRestoresTheThresholdsThatTheJvmReports() {
+    assumeTrue(OptimizerGate.isSupported());
     HotSpotDiagnosticMXBean jvm =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     String original = jvm.getVMOption("Tier3DelayOn").getValue();

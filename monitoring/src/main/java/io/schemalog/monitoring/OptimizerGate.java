@@ -1,4 +1,4 @@
-package io.schemalog.agent;
+package io.schemalog.monitoring;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -35,6 +35,13 @@ final class OptimizerGate {
           findFlag("Tier4InvocationThreshold", Integer.MAX_VALUE),
           findFlag("Tier4CompileThreshold", Integer.MAX_VALUE),
           findFlag("Tier4BackEdgeThreshold", Integer.MAX_VALUE));
+
+  /** The flags' types and meanings may change, so other JVMs keep their own policy. */
+  static boolean isSupported() {
+    return Runtime.version().feature() == 25
+        && System.getProperty("java.vm.name").endsWith("64-Bit Server VM")
+        && System.getProperty("os.name").equals("Linux");
+  }
 
   void setOpen(boolean isOpen) {
     flags.forEach(

@@ -1,0 +1,104 @@
+package io.schemalog.monitoring;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.schemalog.protocol.rpc.Futures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
+
+/**
+ * Gives the optimizing compiler only the cores that queries leave idle, since in a new process it
+ * needs more CPU than they do. A machine's processes need no coordination: each starts optimizing
+ * at a random time, sooner on an idler machine, and all stop when it is busy. See
+ * journal/cold-start.md.
+ */
+public final class OptimizerScheduler {
+  private static final Path PROC_DIRECTORY = Path.of("/proc");
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /** A process without load only checks its own CPU time, this often. */
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(3);
+
+  /** The cores that a process uses, below which it has no load. */
+  private static final double IDLE_CORE_COUNT = 0.02;
+
+  private static final double MIN_IDLE_SHARE = 0.2;
+
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final OptimizerGate gate;
+
+  private OptimizerScheduler(OptimizerGate gate) {
+    this.gate = gate;
+  }
+
+  /** Called once, by a process that answers queries. */
+  public static void start() {
+    if (!OptimizerGate.isSupported()) {
+      return;
+    }
+    OptimizerGate gate = new OptimizerGate();
+    gate.setOpen(false);
+    Thread.ofPlatform().name("optimizer").daemon().start(() -> new OptimizerScheduler(gate).run());
+  }
+
+  /**
+   * Returns whether to optimize in the next interval. A machine that stays busy needs optimized
+   * code most, so a process then optimizes in proportion to its share of the cores.
+   *
+   * @param random uniform in [0, 1)
+   */
+  static boolean shouldOpen(boolean isOpen, double idleShare, double ownShare, double random) {
+    return (isOpen && idleShare >= MIN_IDLE_SHARE)
+        || random < Math.max(ownShare, idleShare * idleShare / 2);
+  }
+
+  private void run() {
+    while (true) {
+      if (measureUsedCores(IDLE_INTERVAL) > IDLE_CORE_COUNT) {
+        try {
+          scheduleWhileLoaded(readAllowedCores());
+        } catch (IOException | UncheckedIOException _) {
+          // For example, the process has no free file descriptor.
+        }
+        gate.setOpen(false);
+      }
+    }
+  }
+
+  private void scheduleWhileLoaded(IntPredicate allowedCores) {
+    CpuTicks previous = CpuTicks.read(PROC_DIRECTORY, allowedCores);
+    boolean isOpen = false;
+    for (double usedCores; (usedCores = measureUsedCores(INTERVAL)) > IDLE_CORE_COUNT; ) {
+      CpuTicks current = CpuTicks.read(PROC_DIRECTORY, allowedCores);
+      CpuTicks elapsed = current.minus(previous);
+      previous = current;
+      isOpen =
+          shouldOpen(
+              isOpen,
+              (double) elapsed.idle() / Math.max(1, elapsed.total()),
+              usedCores / system.getAvailableProcessors(),
+              ThreadLocalRandom.current().nextDouble());
+      gate.setOpen(isOpen);
+    }
+  }
+
+  /** Sleeps for {@code interval}, and returns how many cores the process used meanwhile. */
+  private double measureUsedCores(Duration interval) {
+    long startNanos = system.getProcessCpuTime();
+    Futures.sleep(interval);
+    return (double) (system.getProcessCpuTime() - startNanos) / interval.toNanos();
+  }
+
+  private static IntPredicate readAllowedCores() throws IOException {
+    String status = Files.readString(PROC_DIRECTORY.resolve("self/status"));
+    String mask = status.replaceFirst("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", "");
+    return new BigInteger(mask, 16)::testBit;
+  }
+}
