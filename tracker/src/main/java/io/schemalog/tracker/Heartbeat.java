@@ -5,13 +5,24 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ServerRole;
 
 /**
- * A server's state, sent to every subscriber every two seconds and at once on a change of role.
+ * A server's state, sent to every subscriber every two seconds and at once on a change of role. A
+ * subscriber of many shards asks for fewer; see {@link TrackerMessage.LimitHeartbeats}.
  *
  * @param schemaIndex the index of the last schema change that the server has applied
  */
 public record Heartbeat(
     long term, ServerRole role, long appliedIndex, long schemaIndex, long lagMillis)
     implements TrackerMessage {
+  private static final long NEGLIGIBLE_LAG_MILLIS = 100;
+
+  /** Returns whether a subscriber that has {@code previous} would learn nothing that it acts on. */
+  boolean isEquivalentTo(Heartbeat previous) {
+    return term == previous.term
+        && role == previous.role
+        && schemaIndex == previous.schemaIndex
+        && Math.max(lagMillis, previous.lagMillis) <= NEGLIGIBLE_LAG_MILLIS;
+  }
+
   void encode(ByteWriter writer) {
     writer.writeVarLong(term);
     role.encode(writer);

@@ -22,6 +22,15 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   private static final int UNREACHABLE_TICKS = 8;
   private static final int RECONNECT_TICKS = 12;
   private static final int SUSPICION_TICKS = 10;
+  private static final int TICKS_PER_HEARTBEAT =
+      (int) SchemaPublisher.HEARTBEAT_INTERVAL.dividedBy(SchemaSubscriber.TICK_INTERVAL);
+
+  /** Heartbeats grow with shards times routers, so each multiple of this adds an interval. */
+  private static final int SHARDS_PER_HEARTBEAT_INTERVAL = 128;
+
+  /** With more, a half-open connection would outlast {@link ClusterView#MAX_STALENESS}. */
+  private static final int MAX_SKIPPED_HEARTBEAT_COUNT = 2;
+
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(25);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofMillis(500);
 
@@ -36,20 +45,26 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
 
   private final EventLoop loop;
   private final NodeName node;
+  private final int skippedHeartbeatCount;
   private final Listener listener;
   private final ConnectionQueue connectionQueue;
   private final Backoff backoff = new Backoff(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
   private Heartbeat heartbeat = new Heartbeat(0, ServerRole.RECOVERING, 0, 0, 0);
   private ServerStatus status;
   private @Nullable Connection<TrackerMessage> connection;
+
+  /** Negative until the last heartbeat that the server may skip is due. */
   private int silentTickCount;
+
   private int suspicionTickCount;
   private boolean refusalLogged;
   private boolean closed;
 
-  HeartbeatLink(EventLoop loop, NodeName node, Listener listener, ConnectionQueue connectionQueue) {
+  HeartbeatLink(EventLoop loop, NodeName node, int shardCount, Listener listener, ConnectionQueue connectionQueue) {
     this.loop = loop;
     this.node = node;
+    this.skippedHeartbeatCount =
+        Math.clamp(shardCount / SHARDS_PER_HEARTBEAT_INTERVAL - 1, 0, MAX_SKIPPED_HEARTBEAT_COUNT);
     this.listener = listener;
     this.connectionQueue = connectionQueue;
     this.status = ServerStatus.of(node, false, heartbeat);
@@ -100,6 +115,13 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   }
 
   @Override
+  public void onOpen(Connection<TrackerMessage> opened) {
+    if (getSkippedHeartbeatCount(opened) > 0) {
+      opened.send(new TrackerMessage.LimitHeartbeats(skippedHeartbeatCount));
+    }
+  }
+
+  @Override
   public void onMessage(Connection<TrackerMessage> source, TrackerMessage message) {
     if (!(message instanceof Heartbeat next)) {
       listener.onMessage(this, message);
@@ -109,7 +131,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
         !status.reachable() || next.role() != heartbeat.role() || next.term() != heartbeat.term();
     heartbeat = next;
     status = ServerStatus.of(node, true, next);
-    silentTickCount = 0;
+    silentTickCount = -getSkippedHeartbeatCount(source) * TICKS_PER_HEARTBEAT;
     backoff.reset();
     refusalLogged = false;
     listener.onHeartbeat(this, roleChanged);
@@ -129,6 +151,10 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     loop.schedule(backoff.nextDelay(), () -> connectionQueue.addLink(this));
     markUnreachable();
     connectionQueue.onAttemptFinished(this);
+  }
+
+  private int getSkippedHeartbeatCount(Connection<TrackerMessage> opened) {
+    return opened.getPeerRevision() >= 1 ? skippedHeartbeatCount : 0;
   }
 
   private void markUnreachable() {

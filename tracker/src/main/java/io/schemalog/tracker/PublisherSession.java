@@ -17,6 +17,7 @@ import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
+import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
 import io.schemalog.tracker.TrackerMessage.Subscribe;
 import io.schemalog.tracker.TrackerMessage.Update;
 import java.util.ArrayList;
@@ -61,6 +62,9 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   private int remainingFullDeltaCount;
   private int pendingConfirmationCount;
   private long acknowledgedIndex;
+  private @Nullable Heartbeat lastHeartbeat;
+  private int maxSkippedHeartbeatCount;
+  private int skippedHeartbeatCount;
 
   PublisherSession(
       PublisherHost host,
@@ -82,7 +86,8 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   public void onOpen(Connection<TrackerMessage> opened) {
     connection = opened;
     openSessions.add(this);
-    opened.send(host.getHeartbeat());
+    lastHeartbeat = host.getHeartbeat();
+    opened.send(lastHeartbeat);
   }
 
   @Override
@@ -91,6 +96,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
       case Subscribe subscribe -> onSubscribe(subscribe);
       case Fetch fetch -> source.send(readChunk(fetch));
       case Confirm confirm -> confirm(source, confirm);
+      case LimitHeartbeats limit -> maxSkippedHeartbeatCount = limit.skipCount();
       case DeclineCompact _ -> {
         remainingFullDeltaCount = FULL_DELTAS_AFTER_DECLINE;
         expectedAcknowledgements.clear();
@@ -148,7 +154,12 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   void sendHeartbeat(Heartbeat heartbeat) {
     // An update that is due goes first, or the subscriber would take it for lost.
     publish();
-    if (requireNonNull(connection).isWritable()) {
+    if (skippedHeartbeatCount < maxSkippedHeartbeatCount
+        && heartbeat.isEquivalentTo(requireNonNull(lastHeartbeat))) {
+      skippedHeartbeatCount++;
+    } else if (requireNonNull(connection).isWritable()) {
+      skippedHeartbeatCount = 0;
+      lastHeartbeat = heartbeat;
       connection.send(heartbeat);
     }
   }

@@ -13,6 +13,7 @@ import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
+import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
 import io.schemalog.tracker.TrackerMessage.Subscribe;
 import io.schemalog.tracker.TrackerMessage.Update;
 import java.util.Comparator;
@@ -81,7 +82,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
         new ViewConfirmation(shard, loop, cluster, () -> confirm(""), this::onIndexConfirmed);
     this.links =
         NodeName.serversOf(shard).stream()
-            .map(node -> new HeartbeatLink(loop, node, this, connectionQueue))
+            .map(node -> new HeartbeatLink(loop, node, cluster.getShardCount(), this, connectionQueue))
             .toList();
     publishStatus();
   }
@@ -156,7 +157,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       case CompactDelta delta -> onCompactDelta(link, delta);
       case Fetched reply -> fetcher.onFetched(reply);
       case Confirmed reply -> pending.onConfirmed(reply);
-      case Heartbeat _, Subscribe _, Fetch _, Confirm _, DeclineCompact _ ->
+      case Heartbeat _, Subscribe _, Fetch _, Confirm _, DeclineCompact _, LimitHeartbeats _ ->
           LOG.warn(
               "{} sent an unexpected {}",
               link.getStatus().node(),

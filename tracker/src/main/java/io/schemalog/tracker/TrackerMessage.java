@@ -17,6 +17,7 @@ public sealed interface TrackerMessage
     permits Heartbeat,
         CompactDelta,
         TrackerMessage.DeclineCompact,
+        TrackerMessage.LimitHeartbeats,
         TrackerMessage.Subscribe,
         TrackerMessage.Update,
         TrackerMessage.Fetch,
@@ -37,6 +38,7 @@ public sealed interface TrackerMessage
               .add(8, Confirmed.class, Confirmed::encode, Confirmed::decode)
               .add(9, CompactDelta.class, CompactDelta::encode, CompactDelta::decode)
               .add(10, DeclineCompact.class, (_, _) -> {}, _ -> new DeclineCompact())
+              .add(11, LimitHeartbeats.class, LimitHeartbeats::encode, LimitHeartbeats::decode)
               .build());
 
   /**
@@ -62,6 +64,17 @@ public sealed interface TrackerMessage
    * restarts from its index, with full deltas for a while.
    */
   record DeclineCompact() implements TrackerMessage {}
+
+  /** Lets the server omit up to {@code skipCount} heartbeats in a row that report no change. */
+  record LimitHeartbeats(int skipCount) implements TrackerMessage {
+    private void encode(ByteWriter writer) {
+      writer.writeVarInt(skipCount);
+    }
+
+    private static LimitHeartbeats decode(ByteReader reader) {
+      return new LimitHeartbeats(reader.readVarInt());
+    }
+  }
 
   /** Announces the catalog at a saved schema position. */
   sealed interface Update extends TrackerMessage {

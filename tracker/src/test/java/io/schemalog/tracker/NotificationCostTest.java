@@ -11,6 +11,7 @@ import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -71,6 +72,34 @@ class NotificationCostTest {
     assertThat(cluster.getSent(Heartbeat.class)).hasSizeLessThan(2 * shardCount);
     cluster.runFor(100);
     assertThat(cluster.getSent(Heartbeat.class)).hasSize(3 * shardCount);
+  }
+
+  @Test
+  void manyShardsSendAThirdOfTheHeartbeatsAndStayReachable() {
+    int shardCount = 512;
+    TrackerFixture cluster = new TrackerFixture(shardCount, 1);
+    ClusterView view = cluster.startLoadedRouter().view();
+    cluster.runFor(1000);
+    List<Integer> changedShards = new ArrayList<>();
+    view.addListener(changedShards::add);
+    cluster.sentMessages.clear();
+    cluster.runFor(6 * SchemaPublisher.HEARTBEAT_INTERVAL.toMillis());
+    assertThat(cluster.getSent(Heartbeat.class)).hasSize(2 * 3 * shardCount);
+    assertThat(changedShards).isEmpty();
+  }
+
+  @Test
+  void manyShardsStillReportLagAtEachIntervalAndSilenceWithinEightSeconds() {
+    TrackerFixture cluster = new TrackerFixture(512, 1);
+    ClusterView view = cluster.startLoadedRouter().view();
+    for (long lagMillis : List.of(3000L, 5000L, 0L)) {
+      cluster.getServer(0, 1).lagMillis = lagMillis;
+      cluster.runFor(SchemaPublisher.HEARTBEAT_INTERVAL.toMillis());
+      assertThat(view.getShardStatus(0).servers().get(1).lagMillis()).isEqualTo(lagMillis);
+    }
+    cluster.setInterceptor((sender, _, message) -> sender.equals("shard0-b") ? List.of() : List.of(message));
+    cluster.runFor(8000);
+    assertThat(view.getShardStatus(0).servers().get(1).reachable()).isFalse();
   }
 
   @Test
