@@ -3,7 +3,7 @@ package io.schemalog.router.routing;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /**
  * One loop's hedge delay, hedge budget and loss timeout. It has no timer, which would wake the
@@ -18,21 +18,28 @@ final class HedgeScheduler {
   /** The delay converges to where this fraction of main attempts answer after it. */
   private static final double LATE_FRACTION = 0.04;
 
+  /** Fewer lookups since a late one are no evidence of the router's own delay. */
+  static final int MIN_COMPARED_LOOKUP_COUNT = 16;
+
   private static final long MIN_LOSS_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
   private static final int DELAYS_PER_LOSS_TIMEOUT = 4;
 
   private final EventLoop loop;
   private final Admission admission;
-  private final Queue<ReadCall> lookups = new ArrayDeque<>();
+  private final Deque<ReadCall> lookups = new ArrayDeque<>();
   private final Runnable hedgeTask = this::hedgeLateLookups;
   private final AdaptiveTimeout delay =
       new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofMillis(250), LATE_FRACTION);
   private double tokenCount = MAX_TOKEN_COUNT;
   private boolean scheduled;
 
+  /** When the newest lookup that has been answered was sent. */
+  private long answeredSentNanos;
+
   HedgeScheduler(EventLoop loop, Admission admission) {
     this.loop = loop;
     this.admission = admission;
+    this.answeredSentNanos = loop.nanoTime();
   }
 
   /** Calls {@link ReadCall#onLate} if the attempt that was just sent outlasts the hedge delay. */
@@ -47,7 +54,9 @@ final class HedgeScheduler {
   }
 
   /** Records a response to a main attempt. A lost one says nothing about latency. */
-  void recordLatency(long latencyNanos) {
+  void recordResponse(long sentNanos) {
+    answeredSentNanos = sentNanos - answeredSentNanos > 0 ? sentNanos : answeredSentNanos;
+    long latencyNanos = loop.nanoTime() - sentNanos;
     if (latencyNanos > delay.getNanos()) {
       delay.recordExpiry();
     } else {
@@ -74,10 +83,23 @@ final class HedgeScheduler {
   private boolean isOldestLookupLate(long nowNanos) {
     for (ReadCall oldest = lookups.peek(); oldest != null; oldest = lookups.peek()) {
       if (oldest.isHedgeable()) {
-        return nowNanos - oldest.getSentNanos() >= delay.getNanos();
+        return nowNanos - oldest.getSentNanos() >= delay.getNanos() && !isDelayShared(oldest);
       }
       lookups.remove();
     }
     return false;
+  }
+
+  /**
+   * Returns whether the lookups that followed {@code oldest} by half the delay are all unanswered
+   * too. The router's own machine or link is then the cause, to which a hedge would only add
+   * packets; see journal/growth.md.
+   */
+  private boolean isDelayShared(ReadCall oldest) {
+    long laterNanos = oldest.getSentNanos() + delay.getNanos() / 2;
+    return lookups.size() >= MIN_COMPARED_LOOKUP_COUNT
+        && answeredSentNanos - laterNanos < 0
+        && lookups.getLast().getSentNanos() - laterNanos >= 0
+        && !lookups.getLast().shard.equals(oldest.shard);
   }
 }

@@ -132,7 +132,7 @@ final class ReadCall extends PlannedCall {
   void onAttemptEnded(boolean answered) {
     if (carrier != null) {
       if (answered) {
-        shard.getHedges().recordLatency(shard.getContext().loop().nanoTime() - sentNanos);
+        shard.getHedges().recordResponse(sentNanos);
       }
       releaseWindow(answered);
       carrier = null;

@@ -104,6 +104,22 @@ class ReadRoutingTest {
   }
 
   @Test
+  void aLookupIsHedgedOnlyOnceALaterOneOnAnotherShardIsAnswered() {
+    fixture.execute(REPLICA, POINT_SELECT);
+    fixture.loop.runFor(Duration.ofNanos(900_000));
+    for (int count = 0; count < HedgeScheduler.MIN_COMPARED_LOOKUP_COUNT; count++) {
+      fixture.execute(new Target(1, true), POINT_SELECT);
+    }
+    fixture.loop.runFor(QueryRouter.TICK);
+    assertThat(secondReplica.requests).isEmpty();
+
+    ScriptedQueryServer otherReplica = fixture.getServer(1, 1);
+    otherReplica.respondWithNoRows(otherReplica.takeExecute());
+    fixture.loop.runFor(QueryRouter.TICK);
+    assertThat(secondReplica.requests).hasSize(1);
+  }
+
+  @Test
   void hedgesAreLimitedByTheBudget() {
     for (int count = 0; count < 3 * HedgeScheduler.MAX_TOKEN_COUNT; count++) {
       fixture.execute(REPLICA, POINT_SELECT);
