@@ -26,6 +26,14 @@ final class AdaptiveTimeout {
     return (long) nanos;
   }
 
+  void recordLatency(long latencyNanos) {
+    if (latencyNanos > nanos) {
+      recordExpiry();
+    } else {
+      recordTimelyResponse();
+    }
+  }
+
   void recordExpiry() {
     nanos = Math.min(nanos * GROWTH_FACTOR, maximumNanos);
   }

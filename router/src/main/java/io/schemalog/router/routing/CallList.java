@@ -37,17 +37,6 @@ final class CallList {
     return size;
   }
 
-  /** Returns the number of calls that have started since the last tick. */
-  int countNewCalls() {
-    int count = 0;
-    for (Node node = head.previous;
-        node instanceof ShardCall call && call.getTickCount() == 0;
-        node = node.previous) {
-      count++;
-    }
-    return count;
-  }
-
   /** Returns a snapshot, since visiting a call may finish it or others. */
   List<ShardCall> copy() {
     List<ShardCall> calls = new ArrayList<>(size);

@@ -26,6 +26,7 @@ final class HedgeScheduler {
 
   private final EventLoop loop;
   private final Admission admission;
+  private final PollInterval pollInterval;
   private final Deque<ReadCall> lookups = new ArrayDeque<>();
   private final Runnable hedgeTask = this::hedgeLateLookups;
   private final AdaptiveTimeout delay =
@@ -36,7 +37,8 @@ final class HedgeScheduler {
   /** When the newest lookup that has been answered was sent. */
   private long answeredSentNanos;
 
-  HedgeScheduler(EventLoop loop, Admission admission) {
+  HedgeScheduler(EventLoop loop, Admission admission, PollInterval pollInterval) {
+    this.pollInterval = pollInterval;
     this.loop = loop;
     this.admission = admission;
     this.answeredSentNanos = loop.nanoTime();
@@ -57,11 +59,8 @@ final class HedgeScheduler {
   void recordResponse(long sentNanos) {
     answeredSentNanos = sentNanos - answeredSentNanos > 0 ? sentNanos : answeredSentNanos;
     long latencyNanos = loop.nanoTime() - sentNanos;
-    if (latencyNanos > delay.getNanos()) {
-      delay.recordExpiry();
-    } else {
-      delay.recordTimelyResponse();
-    }
+    delay.recordLatency(latencyNanos);
+    pollInterval.recordLookup(latencyNanos);
   }
 
   boolean isLost(long sentNanos) {

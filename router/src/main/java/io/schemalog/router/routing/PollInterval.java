@@ -3,58 +3,56 @@ package io.schemalog.router.routing;
 import java.time.Duration;
 
 /**
- * Chooses the minimum time between a query loop's polls: a tenth of its calls' mean latency, if
- * enough events then share each wake-up. A call waits for two polls, half an interval each on
- * average. Owned by the loop. See journal/separate-machines-0.4.0.md.
+ * Chooses the minimum time between a query loop's polls: a tenth of its lookups' median latency, if
+ * enough events then share each wake-up. Locks, scans and a slow shard do not move that median. A
+ * call waits for two polls, half an interval each on average. Owned by the loop. See
+ * journal/growth.md.
  */
 final class PollInterval {
-  static final Duration DEFAULT_MAXIMUM = Duration.ofMillis(1);
+  static final Duration DEFAULT_MAXIMUM = Duration.ofMillis(5);
 
-  private static final double FRACTION_OF_LATENCY = 0.1;
+  private static final int INTERVALS_PER_LATENCY = 10;
 
   /** A shorter sleep is mostly the kernel's timer slack. */
-  private static final long MIN_NANOS = 100_000;
+  private static final Duration MINIMUM = Duration.ofNanos(100_000);
 
   /** The client's request and the server's response. */
-  private static final int EVENTS_PER_CALL = 2;
+  private static final int EVENTS_PER_LOOKUP = 2;
 
   /** With fewer, a loop has CPU time to spare, and the wait only adds latency. */
   private static final double MIN_EVENTS_PER_INTERVAL = 8;
 
   private static final double SAMPLE_WEIGHT = 0.125;
 
-  private final long maxNanos;
+  private final AdaptiveTimeout medianLatency;
   private long sampleNanos;
-  private int startedCallCount;
-  private double callsPerNano;
-  private double meanOpenCallCount;
+  private int lookupCount;
+  private double lookupsPerNano;
+  private double intervalNanos;
 
   PollInterval(Duration maximum, long nowNanos) {
-    this.maxNanos = maximum.toNanos();
+    this.medianLatency =
+        new AdaptiveTimeout(
+            maximum.isZero() ? maximum : MINIMUM, maximum.multipliedBy(INTERVALS_PER_LATENCY), 0.5);
     this.sampleNanos = nowNanos;
   }
 
-  void recordCall() {
-    startedCallCount++;
+  void recordLookup(long latencyNanos) {
+    lookupCount++;
+    medianLatency.recordLatency(latencyNanos);
   }
 
-  /**
-   * Takes a sample, and returns the interval in nanoseconds, or 0 for none.
-   *
-   * @param openCallCount the unfinished calls among those recorded since the previous sample. Older
-   *     ones wait for a lock or a failover, which says nothing about the other calls' latency.
-   */
-  long update(long nowNanos, int openCallCount) {
-    double rate = (double) startedCallCount / Math.max(1, nowNanos - sampleNanos);
-    callsPerNano += SAMPLE_WEIGHT * (rate - callsPerNano);
-    meanOpenCallCount += SAMPLE_WEIGHT * (openCallCount - meanOpenCallCount);
+  /** Takes a sample, and returns the interval in nanoseconds, or 0 for none. */
+  long update(long nowNanos) {
+    double rate = (double) lookupCount / Math.max(1, nowNanos - sampleNanos);
+    lookupsPerNano += SAMPLE_WEIGHT * (rate - lookupsPerNano);
+    intervalNanos +=
+        SAMPLE_WEIGHT * ((double) medianLatency.getNanos() / INTERVALS_PER_LATENCY - intervalNanos);
     sampleNanos = nowNanos;
-    startedCallCount = 0;
-    // Little's law gives the mean latency without timing each call.
-    long nanos =
-        Math.min(maxNanos, (long) (FRACTION_OF_LATENCY * meanOpenCallCount / callsPerNano));
-    return nanos >= MIN_NANOS && EVENTS_PER_CALL * callsPerNano * nanos >= MIN_EVENTS_PER_INTERVAL
-        ? nanos
+    lookupCount = 0;
+    return intervalNanos >= MINIMUM.toNanos()
+            && EVENTS_PER_LOOKUP * lookupsPerNano * intervalNanos >= MIN_EVENTS_PER_INTERVAL
+        ? (long) intervalNanos
         : 0;
   }
 }

@@ -44,7 +44,7 @@ public final class QueryRouter {
     this.pollInterval =
         new PollInterval(context.settings().maxPollInterval(), context.loop().nanoTime());
     this.admission = new Admission(context.loop());
-    this.hedges = new HedgeScheduler(context.loop(), admission);
+    this.hedges = new HedgeScheduler(context.loop(), admission, pollInterval);
     ReceiverTable receivers = new ReceiverTable();
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
     this.shards =
@@ -194,7 +194,6 @@ public final class QueryRouter {
 
   /** Returns a shard on which a call is about to start, and schedules the tick. */
   ShardClient getShardForCall(int shard) {
-    pollInterval.recordCall();
     admission.recordCall();
     scheduleTick();
     return shards.get(shard);
@@ -220,14 +219,12 @@ public final class QueryRouter {
     ticking = false;
     hedges.hedgeLateLookups();
     long now = context.loop().nanoTime();
-    int newCallCount = 0;
     for (ShardClient shard : shards) {
       if (shard.getCalls().size() > 0) {
-        newCallCount += shard.getCalls().countNewCalls();
         scheduleTick();
         shard.onTick(now);
       }
     }
-    context.loop().setPollIntervalNanos(pollInterval.update(now, newCallCount));
+    context.loop().setPollIntervalNanos(pollInterval.update(now));
   }
 }

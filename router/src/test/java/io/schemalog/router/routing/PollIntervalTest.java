@@ -8,12 +8,12 @@ import org.junit.jupiter.api.Test;
 class PollIntervalTest {
   private static final long TICK_NANOS = QueryRouter.TICK.toNanos();
 
-  private PollInterval interval = new PollInterval(Duration.ofMillis(1), 0);
+  private PollInterval interval = new PollInterval(PollInterval.DEFAULT_MAXIMUM, 0);
   private long nowNanos;
 
   @Test
   void isOneTenthOfTheLatencyOnASlowNetwork() {
-    assertThat(runLoad(12_000, 5000)).isBetween(490_000L, 510_000L);
+    assertThat(runLoad(12_000, 5000)).isBetween(480_000L, 520_000L);
   }
 
   @Test
@@ -28,9 +28,14 @@ class PollIntervalTest {
 
   @Test
   void isAtMostTheMaximum() {
-    assertThat(runLoad(12_000, 20_000)).isEqualTo(1_000_000);
+    assertThat(runLoad(12_000, 200_000)).isBetween(4_900_000L, 5_000_000L);
     interval = new PollInterval(Duration.ZERO, nowNanos);
     assertThat(runLoad(12_000, 20_000)).isZero();
+  }
+
+  @Test
+  void isZeroWhileOnlyAMinorityOfLookupsIsSlow() {
+    assertThat(runLoad(12_000, 300, 300, 200_000)).isZero();
   }
 
   @Test
@@ -39,15 +44,15 @@ class PollIntervalTest {
     assertThat(runLoad(12_000, 250)).isZero();
   }
 
-  /** Returns the interval after one second of the load. */
-  private long runLoad(int callsPerSecond, int latencyMicros) {
+  /** Returns the interval after one second of lookups that take {@code latenciesMicros} in turn. */
+  private long runLoad(int callsPerSecond, int... latenciesMicros) {
     long nanos = 0;
     for (int tick = 0; tick < 40; tick++) {
       for (int call = 0; call < callsPerSecond / 40; call++) {
-        interval.recordCall();
+        interval.recordLookup(latenciesMicros[call % latenciesMicros.length] * 1000L);
       }
       nowNanos += TICK_NANOS;
-      nanos = interval.update(nowNanos, callsPerSecond * latencyMicros / 1_000_000);
+      nanos = interval.update(nowNanos);
     }
     return nanos;
   }
