@@ -132,6 +132,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       return;
     }
     silentTicks = 0;
+    group.recordMessage();
     try {
       switch (message) {
         case Clock clock -> onClock(clock, source);

@@ -17,6 +17,14 @@ import java.util.concurrent.ConcurrentHashMap;
 final class ShardReaderGroup {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(ShardReader.TICK_MILLIS);
 
+  /** Live batches of many shards share a wake-up in this interval; see journal/growth.md. */
+  private static final Duration LIVE_POLL_INTERVAL = Duration.ofMillis(10);
+
+  private static final long POLLS_PER_TICK = TICK_INTERVAL.dividedBy(LIVE_POLL_INTERVAL);
+
+  /** A shard that sends more is catching up, which each wait would slow down. */
+  private static final int MAX_LIVE_MESSAGES_PER_SHARD_AND_TICK = 4;
+
   final EventLoop loop;
   final ReaderOptions.Subscription options;
   final EventDecoder decoder;
@@ -28,6 +36,7 @@ final class ShardReaderGroup {
   private final List<ShardReaderGroup> groups;
 
   private int connectedCountAtLastTick;
+  private int messageCount;
   private boolean connecting = true;
   private volatile boolean closed;
 
@@ -66,6 +75,10 @@ final class ShardReaderGroup {
     return connecting ? Math.min(1, window.getCreditLimit()) : window.getCreditLimit();
   }
 
+  void recordMessage() {
+    messageCount++;
+  }
+
   void onSubscribed(int shard) {
     if (connecting
         && connectedShards.add(shard)
@@ -76,6 +89,13 @@ final class ShardReaderGroup {
   }
 
   private void tick() {
+    boolean pacesPolls =
+        !closed
+            && !connecting
+            && messageCount >= POLLS_PER_TICK
+            && messageCount <= MAX_LIVE_MESSAGES_PER_SHARD_AND_TICK * readers.size();
+    loop.setPollIntervalNanos(pacesPolls ? LIVE_POLL_INTERVAL.toNanos() : 0);
+    messageCount = 0;
     if (closed) {
       return;
     }

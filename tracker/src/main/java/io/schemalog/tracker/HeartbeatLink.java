@@ -60,7 +60,12 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   private boolean refusalLogged;
   private boolean closed;
 
-  HeartbeatLink(EventLoop loop, NodeName node, int shardCount, Listener listener, ConnectionQueue connectionQueue) {
+  HeartbeatLink(
+      EventLoop loop,
+      NodeName node,
+      int shardCount,
+      Listener listener,
+      ConnectionQueue connectionQueue) {
     this.loop = loop;
     this.node = node;
     this.skippedHeartbeatCount =

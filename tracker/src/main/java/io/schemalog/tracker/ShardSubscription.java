@@ -12,8 +12,8 @@ import io.schemalog.tracker.TrackerMessage.DeclineCompact;
 import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
-import io.schemalog.tracker.TrackerMessage.Snapshot;
 import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
+import io.schemalog.tracker.TrackerMessage.Snapshot;
 import io.schemalog.tracker.TrackerMessage.Subscribe;
 import io.schemalog.tracker.TrackerMessage.Update;
 import java.util.Comparator;
@@ -82,7 +82,8 @@ final class ShardSubscription implements HeartbeatLink.Listener {
         new ViewConfirmation(shard, loop, cluster, () -> confirm(""), this::onIndexConfirmed);
     this.links =
         NodeName.serversOf(shard).stream()
-            .map(node -> new HeartbeatLink(loop, node, cluster.getShardCount(), this, connectionQueue))
+            .map(node ->
+                new HeartbeatLink(loop, node, cluster.getShardCount(), this, connectionQueue))
             .toList();
     publishStatus();
   }

@@ -97,7 +97,8 @@ class NotificationCostTest {
       cluster.runFor(SchemaPublisher.HEARTBEAT_INTERVAL.toMillis());
       assertThat(view.getShardStatus(0).servers().get(1).lagMillis()).isEqualTo(lagMillis);
     }
-    cluster.setInterceptor((sender, _, message) -> sender.equals("shard0-b") ? List.of() : List.of(message));
+    cluster.setInterceptor(
+        (sender, _, message) -> sender.equals("shard0-b") ? List.of() : List.of(message));
     cluster.runFor(8000);
     assertThat(view.getShardStatus(0).servers().get(1).reachable()).isFalse();
   }

@@ -5,13 +5,10 @@ import io.netty.util.IntSupplier;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Keeps a minimum interval between an event loop's polls, so that the events of that interval share
- * one wake-up, and their senders wake no thread. Owned by the event loop. See journal/cold-path.md.
+ * Lets an event loop poll once in each interval, so that the events of that interval share one
+ * wake-up, and their senders wake no thread. Owned by the event loop. See journal/cold-path.md.
  */
 final class PollPacer implements SelectStrategy {
-  /** Linux extends each sleep by up to this much. */
-  private static final long TIMER_SLACK_NANOS = 50_000;
-
   private long intervalNanos;
   private long pollNanos;
 
@@ -27,9 +24,9 @@ final class PollPacer implements SelectStrategy {
       return SELECT;
     }
     long nowNanos = System.nanoTime();
-    long sleepNanos = intervalNanos - TIMER_SLACK_NANOS - (nowNanos - pollNanos);
-    if (sleepNanos > 0 && sleepNanos <= intervalNanos) {
-      LockSupport.parkNanos(sleepNanos);
+    // Loops with equal intervals wake together, and so wake a thread that they feed only once.
+    if (Math.floorDiv(nowNanos, intervalNanos) == Math.floorDiv(pollNanos, intervalNanos)) {
+      LockSupport.parkNanos(intervalNanos - Math.floorMod(nowNanos, intervalNanos));
       nowNanos = System.nanoTime();
     }
     pollNanos = nowNanos;
