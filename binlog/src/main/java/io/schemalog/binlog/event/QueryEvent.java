@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueryEvent(
     Instant startTime,
+    long durationSeconds,
     @Nullable String database,
     int errorCode,
     long sqlMode,
@@ -28,8 +29,9 @@ public record QueryEvent(
 
   /** Parses the body of an event whose header has the time {@code epochSecond}. */
   public static QueryEvent parse(long epochSecond, EventReader body) {
-    // The thread and the duration.
-    body.skip(8);
+    // The thread.
+    body.skip(4);
+    long durationSeconds = body.readLittleEndian(4);
     int databaseLength = body.readByte();
     int errorCode = body.readSize(2);
     EventReader variables = body.readSlice(body.readSize(2));
@@ -55,6 +57,7 @@ public record QueryEvent(
     }
     return new QueryEvent(
         Instant.ofEpochSecond(epochSecond, micros * 1000),
+        durationSeconds,
         database.isEmpty() ? null : database,
         errorCode,
         sqlMode,

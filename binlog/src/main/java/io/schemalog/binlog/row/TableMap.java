@@ -1,7 +1,6 @@
 package io.schemalog.binlog.row;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.TextDecoder;
@@ -205,7 +204,12 @@ final class TableMap {
     EventReader field = getField(first == 247 ? ENUM_LABELS : SET_LABELS);
     List<String> labels = new ArrayList<>();
     for (int count = field.readPackedSize(); count > 0; count--) {
-      labels.add(new String(decoder.toUtf8(field.readRaw(field.readPackedSize())), UTF_8));
+      String label =
+          CharacterSets.decode(decoder.toUtf8(field.readRaw(field.readPackedSize())), "utf8mb4");
+      if (label == null) {
+        throw new MalformedDataException("an ENUM or SET label is not valid utf8mb4");
+      }
+      labels.add(label);
     }
     return new ColumnType(
         first == 247 ? TypeKind.ENUM : TypeKind.SET, 0, 0, false, false, collation, labels);

@@ -85,7 +85,7 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
             true,
             Collation.SERVER_DEFAULT,
             Instant.EPOCH,
-            new SessionServer(server, database, "", null));
+            new SessionServer(server, database, "", null, 0));
     boolean foldsNames = !session.queryValue("SELECT @@lower_case_table_names").equals("0");
     LoggedDdl resolver = new LoggedDdl(database, foldsNames, Collation.SERVER_DEFAULT, settings);
     Map<String, TableDefinition> tables = new TreeMap<>();

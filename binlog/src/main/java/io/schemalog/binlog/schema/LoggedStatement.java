@@ -84,7 +84,7 @@ public final class LoggedStatement {
             event.hasExplicitTimestampDefaults(),
             server.getCollation(event.utf8mb4Collation()),
             event.startTime(),
-            new SessionServer(server, database, gtid.toString(), event.timeZone()));
+            new SessionServer(server, database, gtid.toString(), event.timeZone(), event.durationSeconds()));
     byte[] utf8 =
         isGenerated
             ? event.text()
@@ -96,7 +96,7 @@ public final class LoggedStatement {
     lexer = session.dialect().createLexer(sql);
     verb = readWord();
     subject =
-        verb.equals("TRUNCATE")
+        verb.equals("TRUNCATE") || verb.equals("OPTIMIZE")
             ? Subject.TABLE
             : VERBS.contains(verb) ? readSubject() : Subject.OTHER;
   }

@@ -1,5 +1,9 @@
 package io.schemalog.binlog.schema;
 
+import static java.util.stream.Collectors.joining;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.sql.ddl.render.SqlText;
+import java.util.Set;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -18,10 +22,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gtid the statement's GTID, or empty for a result of {@code SHOW CREATE TABLE}
  * @param timeZone null if the statement did not use its session's
+ * @param durationSeconds how long the statement ran, in whole seconds
  */
-record SessionServer(ServerFacts server, String database, String gtid, @Nullable String timeZone)
+record SessionServer(ServerFacts server, String database, String gtid, @Nullable String timeZone, long durationSeconds)
     implements LoggedSession.Server {
   private static final String UTC = "+00:00";
+
+  /** Several times the rate at which MySQL's single thread copies the narrowest table. */
+  private static final long MAX_COPIED_ROWS_PER_SECOND = 2_000_000;
+
+  /** Below the timeout of the connection. */
+  private static final int SCAN_TIMEOUT_MILLIS = 45_000;
+
+  /** A later statement has removed the column, table or database; or the scan has timed out. */
+  private static final Set<Integer> INCONCLUSIVE_ERRORS = Set.of(1054, 1146, 1049, 3024);
 
   @Override
   public LocalDateTime toUtc(LocalDateTime sessionTime) {
@@ -53,9 +67,7 @@ record SessionServer(ServerFacts server, String database, String gtid, @Nullable
   @Override
   public Map<String, List<String>> listIndexes(String table) {
     return server.query(session -> {
-      if (!session.queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", gtid).equals("0")) {
-        throw new SQLException("the server has not executed transaction " + gtid);
-      }
+      waitForStatement(session);
       return session
           .queryRows(
               "SELECT index_name, column_name FROM information_schema.statistics WHERE table_schema = ? AND table_name = ? ORDER BY seq_in_index",
@@ -67,6 +79,30 @@ record SessionServer(ServerFacts server, String database, String gtid, @Nullable
   }
 
   @Override
+  public boolean mayHaveZeroedDates(String table, List<String> columns) {
+    long maxRowCount = (durationSeconds + 1) * MAX_COPIED_ROWS_PER_SECOND;
+    String sql =
+        "SELECT /*+ MAX_EXECUTION_TIME(%d) */ MAX(is_zero) AND COUNT(*) < %d FROM (SELECT %s AS is_zero FROM %s.%s LIMIT %2$d) AS scanned"
+            .formatted(
+                SCAN_TIMEOUT_MILLIS,
+                maxRowCount,
+                columns.stream().map(name -> SqlText.quoteIdentifier(name) + " = 0").collect(joining(" OR ")),
+                SqlText.quoteIdentifier(database),
+                SqlText.quoteIdentifier(table));
+    return server.query(session -> {
+      waitForStatement(session);
+      try {
+        return session.queryValue(sql).equals("1");
+      } catch (SQLException failure) {
+        if (INCONCLUSIVE_ERRORS.contains(failure.getErrorCode())) {
+          return true;
+        }
+        throw failure;
+      }
+    });
+  }
+
+  @Override
   public boolean hasEngine(String name) {
     return gtid.isEmpty()
         || !server
@@ -74,6 +110,12 @@ record SessionServer(ServerFacts server, String database, String gtid, @Nullable
                 "SELECT 1 FROM information_schema.engines WHERE engine = ? AND support <> 'NO' AND NOT FIND_IN_SET(engine, REPLACE(@@disabled_storage_engines, ' ', ''))",
                 name)
             .isEmpty();
+  }
+
+  private void waitForStatement(MysqlSession session) throws SQLException {
+    if (!session.queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", gtid).equals("0")) {
+      throw new SQLException("the server has not executed transaction " + gtid);
+    }
   }
 
   private LocalDateTime convert(LocalDateTime time, String from, String to) {

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.codec.ByteWriter;
@@ -23,6 +24,11 @@ final class CodePageDecoder implements TextDecoder {
     EUC_JP,
     GB18030
   }
+
+  /** The four-byte codes of gb18030 from here on are computed, which bounds the cached pages. */
+  private static final int GB18030_COMPUTED_PREFIX = 0x850000;
+
+  private static final byte[] QUESTION_MARK = {'?'};
 
   private final String charset;
   private final ServerFacts server;
@@ -55,12 +61,25 @@ final class CodePageDecoder implements TextDecoder {
       for (int last = Math.min(index + countBytes(bytes, index, end), end) - 1; index < last; ) {
         prefix = prefix << Byte.SIZE | (bytes[index++] & 0xFF);
       }
+      if (prefix >= GB18030_COMPUTED_PREFIX) {
+        writeSupplementary(prefix, bytes[index], output);
+        continue;
+      }
       byte[][] page =
           prefix == 0 ? firstPage : pagesByPrefix.computeIfAbsent(prefix, this::fetchPage);
       for (byte unit : page[bytes[index] & 0xFF]) {
         output.writeByte(unit);
       }
     }
+  }
+
+  /** From 0x90308130, the codes are the supplementary characters in order. */
+  private static void writeSupplementary(int prefix, int lastByte, ByteWriter output) {
+    int offset = ((prefix >> 16) - 0x90) * 10 + (prefix >> 8 & 0xFF) - '0';
+    offset = (offset * 126 + (prefix & 0xFF) - 0x81) * 10 + lastByte - '0';
+    int codePoint = Character.MIN_SUPPLEMENTARY_CODE_POINT + offset;
+    output.writeRaw(
+        Character.toString(Character.isSupplementaryCodePoint(codePoint) ? codePoint : '?').getBytes(UTF_8));
   }
 
   private int countBytes(byte[] bytes, int index, int end) {
@@ -79,14 +98,15 @@ final class CodePageDecoder implements TextDecoder {
 
   /** A code that is no character becomes a question mark, as it does in a query's result. */
   private byte[][] fetchPage(int prefix) {
+    // A four-byte code ends with a digit.
     String columns =
-        IntStream.range(0, 256)
+        IntStream.rangeClosed(0, prefix > 0xFFFF ? '9' : 0xFF)
             .mapToObj(last ->
                 "HEX(CONVERT(CONVERT(x'%s%02x' USING %s) USING utf8mb4))"
                     .formatted(prefix == 0 ? "" : Integer.toHexString(prefix), last, charset))
             .collect(joining(","));
     return server.queryRows("SELECT " + columns).getFirst().stream()
-        .map(hex -> hex.isEmpty() ? new byte[] {'?'} : HexFormat.of().parseHex(hex))
+        .map(hex -> hex.isEmpty() || hex.equals("3F") ? QUESTION_MARK : HexFormat.of().parseHex(hex))
         .toArray(byte[][]::new);
   }
 }

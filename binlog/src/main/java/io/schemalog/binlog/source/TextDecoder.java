@@ -3,7 +3,6 @@ package io.schemalog.binlog.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.codec.ByteWriter;
-import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 
@@ -24,9 +23,10 @@ public interface TextDecoder {
   static TextDecoder create(String charset, ServerFacts server) {
     return switch (charset) {
       case "utf8mb4", "utf8mb3", "binary" -> IDENTITY;
-      case "ucs2", "utf16" -> createUnicode(StandardCharsets.UTF_16BE);
+      case "ucs2" -> createFixedWidth(Character.BYTES);
+      case "utf16" -> createUnicode(StandardCharsets.UTF_16BE);
       case "utf16le" -> createUnicode(StandardCharsets.UTF_16LE);
-      case "utf32" -> TextDecoder::writeUtf32;
+      case "utf32" -> createFixedWidth(Integer.BYTES);
       default -> new CodePageDecoder(charset, server);
     };
   }
@@ -36,10 +36,21 @@ public interface TextDecoder {
         output.writeRaw(new String(bytes, offset, length, charset).getBytes(UTF_8));
   }
 
-  /** Java's own decoder would drop a leading U+FEFF. */
-  private static void writeUtf32(byte[] bytes, int offset, int length, ByteWriter output) {
-    int[] codePoints = new int[length / Integer.BYTES];
-    ByteBuffer.wrap(bytes, offset, length).asIntBuffer().get(codePoints);
-    output.writeRaw(new String(codePoints, 0, codePoints.length).getBytes(UTF_8));
+  /** Java's decoders would replace a surrogate, for which MySQL sends three bytes. */
+  private static TextDecoder createFixedWidth(int width) {
+    return (bytes, offset, length, output) -> {
+      for (int index = offset; index + width <= offset + length; ) {
+        int codePoint = 0;
+        for (int end = index + width; index < end; index++) {
+          codePoint = codePoint << Byte.SIZE | (bytes[index] & 0xFF);
+        }
+        int trailingCount = codePoint < 0x80 ? 0 : codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+        int lengthBits = trailingCount == 0 ? 0 : 0xFF80 >> trailingCount & 0xFF;
+        output.writeByte(lengthBits | codePoint >> 6 * trailingCount);
+        while (trailingCount-- > 0) {
+          output.writeByte(0x80 | (codePoint >> 6 * trailingCount & 0x3F));
+        }
+      }
+    };
   }
 }

@@ -63,7 +63,8 @@ final class TransactionFollowTest {
     for (String clause : Stream.concat(copies.stream(), Stream.of("ADD k INT", "FORCE")).toList()) {
       database.executeAndCheck(
           "SET sql_mode = 'ALLOW_INVALID_DATES'",
-          "REPLACE t (id, n, d) VALUES (1, 1, '2021-02-31')",
+          "DELETE FROM t",
+          "INSERT t (id, n, d) VALUES (1, 1, '2021-02-31')",
           "SET sql_mode = ''",
           "ALTER TABLE t " + clause);
     }
@@ -71,6 +72,31 @@ final class TransactionFollowTest {
     assertThat(database.unloggedCauses)
         .hasSameSizeAs(copies)
         .containsOnly("t: copying dates outside strict mode");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SET old_alter_table = ON, sql_mode = ''; ALTER TABLE t ADD n INT
+          SET old_alter_table = ON, sql_mode = ''; ALTER TABLE t RENAME COLUMN d TO e, RENAME u
+          SET old_alter_table = ON, sql_mode = ''; CREATE INDEX i ON t (d) /* ALGORITHM=INPLACE */
+          SET old_alter_table = ON; OPTIMIZE TABLE other.absent, t
+          ALTER TABLE t ADD FULLTEXT (v); OPTIMIZE TABLE orders.t
+          """)
+  void marksACopyThatTheStatementDoesNotShow(String script, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "SET sql_mode = 'ALLOW_INVALID_DATES'",
+        "CREATE TABLE t (id INT PRIMARY KEY, d DATE, v TEXT)",
+        "INSERT t VALUES (1, '2021-02-31', '')",
+        "SET sql_mode = DEFAULT");
+
+    database.executeAndCheck(script.split("; ", -1));
+
+    assertThat(database.unloggedCauses).singleElement().asString().contains("invalid dates");
   }
 
   @Test

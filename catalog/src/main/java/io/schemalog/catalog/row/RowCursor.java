@@ -116,7 +116,8 @@ public final class RowCursor {
   }
 
   public String getString() {
-    return new String(array, payloadOffset, length(), UTF_8);
+    String text = new String(array, payloadOffset, length(), UTF_8);
+    return text.indexOf('\uFFFD') < 0 ? text : Surrogates.decode(array, payloadOffset, length());
   }
 
   public byte[] getBytes() {

@@ -88,9 +88,17 @@ public final class LoggedDdl {
 
   /** Returns the effect of {@code sql} on the current tables of {@code history}. */
   public List<TableChange> resolve(String sql, SchemaHistory history) {
-    DdlStatement parsed = DdlParser.parseStatement(createCursor(sql));
-    DdlStatement statement = selectTracked(parsed, history);
+    TokenCursor cursor = createCursor(sql);
     List<TableChange> changes = new ArrayList<>();
+    if (cursor.accept("OPTIMIZE")) {
+      cursor.expectAny("TABLE", "TABLES");
+      for (TableName table : cursor.readList(cursor::readTableName)) {
+        markTableCopy(table, TableCopies.OPTIMIZE, history, changes);
+      }
+      return changes;
+    }
+    DdlStatement parsed = DdlParser.parseStatement(cursor);
+    DdlStatement statement = selectTracked(parsed, history);
     if (statement != null) {
       Map<String, TableVersion> tables = new HashMap<>();
       for (String name : statement.listTableNames()) {
@@ -103,9 +111,7 @@ public final class LoggedDdl {
     }
     if (parsed instanceof AlterTable alter) {
       addUnloggedChanges(alter, history, changes);
-      if (!session.isStrict()) {
-        markTableCopy(sql, alter, history, changes);
-      }
+      markTableCopy(alter.table(), alter.clauses(), history, changes);
     }
     ForeignKeyReferences.updateReferences(changes, history, this::mapParent, this::findForeignName);
     changes.removeIf(change -> change.name().startsWith(FOREIGN_PREFIX));
@@ -179,8 +185,8 @@ public final class LoggedDdl {
   }
 
   private void markTableCopy(
-      String sql, AlterTable alter, SchemaHistory history, List<TableChange> changes) {
-    String name = mapName(alter.table()).name();
+      TableName table, List<TableClause> clauses, SchemaHistory history, List<TableChange> changes) {
+    String name = mapName(table).name();
     TableVersion version = history.findCurrent(name);
     if (version == null) {
       return;
@@ -194,11 +200,13 @@ public final class LoggedDdl {
         index = changes.indexOf(other);
       }
     }
-    if (FillValue.findUnloggedCause(change.fillValues()) == null
-        && TableCopies.mayZeroDates(
-            sql, alter.clauses(), version.definition(), change.definition())) {
+    String cause =
+        FillValue.findUnloggedCause(change.fillValues()) == null
+            ? TableCopies.findDateChange(clauses, version.definition(), change, session)
+            : null;
+    if (cause != null) {
       List<FillValue> fillValues = new ArrayList<>(change.fillValues());
-      fillValues.add(FillValue.createUnlogged("copying dates outside strict mode"));
+      fillValues.add(FillValue.createUnlogged(cause));
       changes.remove(change);
       changes.add(
           index,

@@ -44,6 +44,12 @@ public record LoggedSession(
     /** Returns the columns of each index that {@code table} has now, after the statement. */
     Map<String, List<String>> listIndexes(String table);
 
+    /**
+     * Returns false if {@code table} now has no zero date in {@code columns}, or has more rows than
+     * the statement had time to copy.
+     */
+    boolean mayHaveZeroedDates(String table, List<String> columns);
+
     /** Returns false for an engine that MySQL replaces, without {@code NO_ENGINE_SUBSTITUTION}. */
     boolean hasEngine(String name);
   }

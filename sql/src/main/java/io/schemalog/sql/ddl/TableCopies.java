@@ -1,5 +1,9 @@
 package io.schemalog.sql.ddl;
 
+import io.schemalog.catalog.TableChange;
+import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
@@ -7,34 +11,64 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Outside strict mode, an {@code ALTER TABLE} that copies rows sets dates such as 2021-02-31 to
- * zero. MySQL does not log its algorithm, so this includes statements that may run in place.
+ * A statement that copies a table sets dates such as 2021-02-31 to zero, unless strict mode refuses
+ * it. MySQL logs neither the algorithm nor {@code old_alter_table}, which makes every statement copy.
+ * See journal/following-mysql.md.
  */
 final class TableCopies {
-  private static final Pattern COPY_ALGORITHM = Pattern.compile("(?i)ALGORITHM[\\s=`]+COPY");
+  /** The clauses of {@code OPTIMIZE TABLE}, which ignores strict mode. */
+  static final List<TableClause> OPTIMIZE = List.of(new StorageOption("OPTIMIZE", "PARTITION"));
 
   private TableCopies() {}
 
-  static boolean mayZeroDates(
-      String sql, List<TableClause> clauses, TableDefinition source, TableDefinition target) {
-    boolean retainsDate = false;
+  /** Returns why the rows of {@code change} may have other dates than {@code source}'s, or null. */
+  static @Nullable String findDateChange(
+      List<TableClause> clauses,
+      TableDefinition source,
+      TableChange.Alter change,
+      LoggedSession session) {
+    TableDefinition target = change.definition();
+    List<Column> dates = new ArrayList<>();
     boolean changesType = false;
     for (Column old : source.columns()) {
       Column column = target.findColumnById(old.id());
       if (column != null) {
-        retainsDate |= old.type().kind() == TypeKind.DATE || old.type().kind() == TypeKind.DATETIME;
         changesType |= !old.type().equals(column.type());
+        if (old.type().kind() == TypeKind.DATE || old.type().kind() == TypeKind.DATETIME) {
+          dates.add(column);
+        }
       }
     }
-    return retainsDate
-        && (changesType
-            || COPY_ALGORITHM.matcher(sql).find()
-            || clauses.stream().anyMatch(TableCopies::mayCopy)
-            || Stream.of(source, target).anyMatch(TableCopies::limitsInPlaceChanges));
+    if (dates.isEmpty() || clauses.isEmpty()) {
+      return null;
+    }
+    if (!clauses.containsAll(OPTIMIZE)) {
+      if (session.isStrict() || hasAlgorithm(clauses, "INSTANT") || hasAlgorithm(clauses, "INPLACE")) {
+        return null;
+      }
+      if (changesType
+          || hasAlgorithm(clauses, "COPY")
+          || clauses.stream().anyMatch(TableCopies::mayCopy)
+          || Stream.of(source, target).anyMatch(TableCopies::limitsInPlaceChanges)) {
+        return "copying dates outside strict mode";
+      }
+    }
+    return session.server().mayHaveZeroedDates(change.name(), dates.stream().map(Column::name).toList())
+        ? "a possible table copy, which sets invalid dates to zero"
+        : null;
+  }
+
+  /** The last {@code ALGORITHM} clause applies. */
+  private static boolean hasAlgorithm(List<TableClause> clauses, String algorithm) {
+    for (TableClause clause : clauses.reversed()) {
+      if (clause instanceof StorageOption option && option.name().equals("ALGORITHM")) {
+        return option.value().equals(algorithm);
+      }
+    }
+    return false;
   }
 
   private static boolean mayCopy(TableClause clause) {

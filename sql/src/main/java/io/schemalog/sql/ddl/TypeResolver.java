@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl;
 
+import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
@@ -68,9 +69,9 @@ final class TypeResolver {
   private List<String> decodeLabels(Collation collation) {
     String charset = collation.equals(Collations.BINARY) ? "utf8mb4" : collation.charset();
     List<String> labels = new ArrayList<>();
-    for (Object label : spec.labels()) {
-      String text =
-          label instanceof byte[] bytes ? CharacterSets.decode(bytes, charset) : label.toString();
+    LoggedSession session = rules.session();
+    for (Object written : spec.labels()) {
+      String text = decodeLabel(written, charset, collation.equals(Collations.BINARY));
       if (text == null) {
         throw DdlErrors.create(
             SqlError.NOT_SUPPORTED,
@@ -78,11 +79,26 @@ final class TypeResolver {
             column,
             charset);
       }
-      LoggedSession session = rules.session();
       boolean isStorable = charset.startsWith("utf") || text.matches("[\\w ]*");
       labels.add(session == null || isStorable ? text : session.server().storeText(text, charset));
     }
     return labels;
+  }
+
+  /** A binary column keeps the bytes that a string has in the connection's character set. */
+  private @Nullable String decodeLabel(Object label, String charset, boolean isBinary) {
+    if (label instanceof byte[] bytes) {
+      return CharacterSets.decode(bytes, charset);
+    }
+    String text = label.toString();
+    LoggedSession session = rules.session();
+    if (session == null || !isBinary) {
+      return text;
+    }
+    String source = session.dialect().characterSet();
+    return CharacterSets.canEncode(text, source)
+        ? CharacterSets.decode(CharacterSets.encode(text, source), charset)
+        : null;
   }
 
   /** MySQL 8.4 keeps a display width only for ZEROFILL and for the boolean TINYINT(1). */

@@ -1,5 +1,6 @@
 package io.schemalog.stream.json;
 
+import io.schemalog.catalog.row.Surrogates;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -103,6 +104,11 @@ final class JsonText {
         output.writeRaw(utf8, runStart, index - runStart);
         writeEscape(unit, output);
         runStart = index + 1;
+      } else if (unit == Surrogates.FIRST_BYTE && Surrogates.findAt(utf8, index, end) >= 0) {
+        output.writeRaw(utf8, runStart, index - runStart);
+        writeEscape(Surrogates.findAt(utf8, index, end), output);
+        runStart = index + Surrogates.BYTE_COUNT;
+        index = runStart - 1;
       }
     }
     output.writeRaw(utf8, runStart, end - runStart);
@@ -116,7 +122,7 @@ final class JsonText {
       case '\n' -> output.writeByte('n');
       case '\r' -> output.writeByte('r');
       case '\t' -> output.writeByte('t');
-      default -> output.writeRaw(toBytes("u00" + HexFormat.of().toHexDigits((byte) unit)));
+      default -> output.writeRaw(toBytes("u" + HexFormat.of().toHexDigits((char) unit)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.stream.json;
 
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,6 +65,21 @@ class JsonEventWriterTest {
             "table":"façture","shard":17,"position":"17:3:902","row":2,"fingerprint":"%s","ts_ms":1000}}
             """
                 .formatted(INVOICE.fingerprint()));
+  }
+
+  @Test
+  void escapesTheSurrogatesThatMysqlTextCanHold() throws IOException {
+    TableDefinition table =
+        TableDefinition.of(List.of(Column.of(1, "v", ColumnType.varchar(9), true)), List.of());
+    Row row = new Row(table, HexFormat.of().parseHex("0beda0bd41ed959cedb880"));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    new JsonEventWriter(output)
+        .write(
+            List.of(
+                new ChangeEvent.RowChanged(
+                    POSITION, 0, true, 0, "t", ChangeEvent.Operation.INSERT, null, row)));
+
+    assertThat(output.toString(UTF_8)).contains("{\"v\":\"\\ud83dA한\\ude00\"}");
   }
 
   @Test

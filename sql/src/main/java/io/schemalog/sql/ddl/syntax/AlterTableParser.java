@@ -69,6 +69,7 @@ final class AlterTableParser {
       clauses.add(new Unenforceable("a tablespace"));
     } else if (cursor.accept("ORDER", "BY")) {
       cursor.skipToEnd();
+      clauses.add(new TableClause.StorageOption("ORDER", "BY"));
       clauses.add(new Unenforceable("ALTER TABLE ... ORDER BY"));
     } else if (TableOptionParser.acceptOption(cursor, clauses)) {
       while (TableOptionParser.acceptOption(cursor, clauses)) {
@@ -80,8 +81,10 @@ final class AlterTableParser {
   }
 
   private boolean acceptClauseWithoutEffect() {
-    return TableOptionParser.acceptAlgorithmOrLock(cursor)
-        || cursor.accept("FORCE")
+    if (cursor.accept("FORCE")) {
+      return clauses.add(new TableClause.StorageOption("FORCE", ""));
+    }
+    return TableOptionParser.acceptAlgorithmOrLock(cursor, clauses)
         || cursor.accept("DISABLE", "KEYS")
         || cursor.accept("ENABLE", "KEYS")
         || cursor.accept("WITH", "VALIDATION")

@@ -163,12 +163,12 @@ public final class DdlParser {
   private static AlterTable readDropIndex(TokenCursor cursor) {
     DropIndex drop = new DropIndex(cursor.readIdentifier());
     cursor.expect("ON");
-    return finishIndexStatement(cursor, cursor.readTableName(), List.of(drop));
+    return finishIndexStatement(cursor, cursor.readTableName(), new ArrayList<>(List.of(drop)));
   }
 
   private static AlterTable finishIndexStatement(
       TokenCursor cursor, TableName table, List<TableClause> clauses) {
-    while (TableOptionParser.acceptAlgorithmOrLock(cursor)) {
+    while (TableOptionParser.acceptAlgorithmOrLock(cursor, clauses)) {
       // ALGORITHM and LOCK come in either order.
     }
     return new AlterTable(table, table, List.copyOf(clauses));

@@ -1,5 +1,7 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.sql.parser.Token;
+import java.util.Locale;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.sql.parser.TableName;
 import java.math.BigInteger;
@@ -71,6 +73,16 @@ public sealed interface TableClause {
 
   /** The {@code ENGINE} table option. */
   record SetEngine(String engine) implements TableClause {}
+
+  /**
+   * A clause that affects only how MySQL stores or alters the table, as its first two words in upper
+   * case: {@code ALGORITHM COPY}, {@code ROW_FORMAT DYNAMIC}, {@code ADD PARTITION} or {@code FORCE}.
+   */
+  record StorageOption(String name, String value) implements TableClause {
+    StorageOption(Token name, Token value) {
+      this(name.value().toUpperCase(Locale.ROOT), value.value().toUpperCase(Locale.ROOT));
+    }
+  }
 
   /** A feature that a cluster refuses. Another clause has its effect on the definition, if any. */
   record Unenforceable(String feature) implements TableClause {}

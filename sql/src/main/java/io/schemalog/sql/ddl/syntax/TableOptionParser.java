@@ -1,5 +1,7 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
 import io.schemalog.sql.ddl.syntax.TableClause.SetAutoIncrement;
 import io.schemalog.sql.ddl.syntax.TableClause.SetCharacterSet;
 import io.schemalog.sql.ddl.syntax.TableClause.SetComment;
@@ -43,8 +45,8 @@ final class TableOptionParser {
       clauses.add(new SetAutoIncrement(skipEquals(cursor).readInteger()));
     } else if (cursor.accept("ENGINE")) {
       clauses.add(new SetEngine(skipEquals(cursor).readOptionName()));
-    } else if (cursor.acceptAny(TUNING_OPTIONS)) {
-      skipEquals(cursor).readToken();
+    } else if (cursor.isAtAny(TUNING_OPTIONS)) {
+      clauses.add(new StorageOption(cursor.readToken(), skipEquals(cursor).readToken()));
     } else if (cursor.accept("START", "TRANSACTION")) {
       // The binary log has this suffix in place of the query of CREATE TABLE ... SELECT.
       clauses.add(new Unenforceable("CREATE TABLE ... START TRANSACTION"));
@@ -52,11 +54,12 @@ final class TableOptionParser {
       skipEquals(cursor).readString();
       clauses.add(new Unenforceable("the table option DIRECTORY"));
     } else if (cursor.isAtAny(UNENFORCEABLE_OPTIONS)) {
-      clauses.add(new Unenforceable("the table option " + cursor.readToken().value()));
+      Token name = cursor.readToken();
+      clauses.add(new Unenforceable("the table option " + name.value()));
       if (skipEquals(cursor).isAt("(")) {
         cursor.readParenthesizedTokens();
       } else {
-        cursor.readToken();
+        clauses.add(new StorageOption(name, cursor.readToken()));
       }
     } else {
       return false;
@@ -85,6 +88,7 @@ final class TableOptionParser {
                     "REBUILD",
                     "REPAIR"));
     if (found) {
+      clauses.add(new StorageOption(cursor.peekToken(0), cursor.peekToken(1)));
       if (cursor.isAtAny("DROP", "DISCARD", "IMPORT", "TRUNCATE", "EXCHANGE", "REPAIR")) {
         String operation = cursor.readToken().value().toUpperCase(Locale.ROOT) + " PARTITION";
         while (!cursor.isAtEnd() && !cursor.accept("WITH", "TABLE")) {
@@ -100,14 +104,16 @@ final class TableOptionParser {
     return found;
   }
 
-  /** No change blocks reads or other tables, so these requests have nothing to select. */
-  static boolean acceptAlgorithmOrLock(TokenCursor cursor) {
-    if (cursor.accept("ALGORITHM")) {
-      skipEquals(cursor).expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY");
-    } else if (cursor.accept("LOCK")) {
-      skipEquals(cursor).expectAny("DEFAULT", "NONE", "SHARED", "EXCLUSIVE");
-    } else {
+  static boolean acceptAlgorithmOrLock(TokenCursor cursor, List<TableClause> clauses) {
+    if (!cursor.isAtAny("ALGORITHM", "LOCK")) {
       return false;
+    }
+    Token name = cursor.readToken();
+    clauses.add(new StorageOption(name, skipEquals(cursor).peekToken(0)));
+    if (name.matches("ALGORITHM")) {
+      cursor.expectAny("DEFAULT", "INSTANT", "INPLACE", "COPY");
+    } else {
+      cursor.expectAny("DEFAULT", "NONE", "SHARED", "EXCLUSIVE");
     }
     return true;
   }
