@@ -1,5 +1,8 @@
 package io.schemalog.kafka;
 
+import io.schemalog.kafka.record.RecordFactory;
+import io.schemalog.protocol.stream.TableFilter;
+import java.util.function.Predicate;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 
 import io.schemalog.protocol.cluster.ClusterConfigException;
@@ -27,6 +30,7 @@ final class ConnectorSettings extends AbstractConfig {
   static final String START = "start";
   static final String NEW_NAMES = "new.names";
   static final String ACCEPT_UNLOGGED = "accept.unlogged";
+  static final String ACCEPT_KEY_CHANGES = "accept.key.changes";
   static final String TOMBSTONES = "tombstones.on.delete";
   static final String HEARTBEAT_INTERVAL = "heartbeat.interval.ms";
 
@@ -78,6 +82,13 @@ final class ConnectorSettings extends AbstractConfig {
               Importance.LOW,
               "Globs of tables to read although MySQL changes their rows without events.")
           .define(
+              ACCEPT_KEY_CHANGES,
+              ConfigDef.Type.LIST,
+              "",
+              createValidator(value -> createMatcher(toStrings(value))),
+              Importance.LOW,
+              "Globs of tables whose record keys may change, because their topics have one partition and are not compacted.")
+          .define(
               TOMBSTONES,
               ConfigDef.Type.BOOLEAN,
               true,
@@ -97,6 +108,11 @@ final class ConnectorSettings extends AbstractConfig {
 
   ClusterDirectory openDirectory() {
     return openDirectory(getString(CLUSTER_DIRECTORY));
+  }
+
+  RecordFactory createRecordFactory(String database) {
+    return new RecordFactory(
+        getString(TOPIC_PREFIX), database, getBoolean(TOMBSTONES), createMatcher(getList(ACCEPT_KEY_CHANGES)));
   }
 
   /** Returns the options of the reader of one of a task's {@code shardCount} shards. */
@@ -141,6 +157,10 @@ final class ConnectorSettings extends AbstractConfig {
       throw new IllegalArgumentException(
           "expected snapshot, earliest or a time such as 2027-01-07T12:00:00Z", e);
     }
+  }
+
+  private static Predicate<String> createMatcher(List<String> globs) {
+    return globs.isEmpty() ? _ -> false : new TableFilter(globs)::matches;
   }
 
   private static List<String> toStrings(Object list) {

@@ -46,11 +46,7 @@ public final class SchemalogSourceTask extends SourceTask {
   public void start(Map<String, String> properties) {
     ConnectorSettings settings = new ConnectorSettings(properties);
     ClusterDirectory directory = settings.openDirectory();
-    recordFactory =
-        new RecordFactory(
-            settings.getString(ConnectorSettings.TOPIC_PREFIX),
-            directory.config().getDatabase(),
-            settings.getBoolean(ConnectorSettings.TOMBSTONES));
+    recordFactory = settings.createRecordFactory(directory.config().getDatabase());
     List<Integer> shards =
         Arrays.stream(requireNonNull(properties.get(ConnectorSettings.TASK_SHARDS)).split(","))
             .map(Integer::valueOf)

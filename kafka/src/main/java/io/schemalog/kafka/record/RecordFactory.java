@@ -1,5 +1,9 @@
 package io.schemalog.kafka.record;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.schemalog.catalog.Fingerprint;
+import java.util.function.Predicate;
+import org.apache.kafka.connect.errors.ConnectException;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
@@ -54,7 +58,8 @@ public final class RecordFactory implements ShardPoller.Listener {
           .name("io.debezium.connector.common.Heartbeat")
           .field("ts_ms", Schema.INT64_SCHEMA)
           .build();
-  private static final Pattern ESCAPED_CHARACTERS = Pattern.compile("[^A-Za-z0-9_-]+");
+  private static final Pattern ESCAPED_CHARACTERS = Pattern.compile("[^A-Za-z0-9_-]+|_(?=u[0-9a-f]{4})");
+  private static final int MAX_TOPIC_LENGTH = 249;
   private static final int MAX_CACHED_SCHEMAS = 20_000;
 
   private record SchemaKey(String table, TableDefinition definition) {}
@@ -62,6 +67,7 @@ public final class RecordFactory implements ShardPoller.Listener {
   private final String topicPrefix;
   private final String database;
   private final boolean emitsTombstones;
+  private final Predicate<String> acceptsKeyChange;
   private final Map<SchemaKey, TableSchema> schemas = new HashMap<>();
   private List<SourceRecord> records = new ArrayList<>();
 
@@ -69,7 +75,9 @@ public final class RecordFactory implements ShardPoller.Listener {
   private @Nullable ShardOffset lastOffset;
   private Map<String, Object> lastOffsetMap = Map.of();
 
-  public RecordFactory(String topicPrefix, String database, boolean emitsTombstones) {
+  /** {@link #onEvent} throws at a change of a table's key, unless {@code acceptsKeyChange} it. */
+  public RecordFactory(String topicPrefix, String database, boolean emitsTombstones, Predicate<String> acceptsKeyChange) {
+    this.acceptsKeyChange = acceptsKeyChange;
     this.topicPrefix = topicPrefix;
     this.database = database;
     this.emitsTombstones = emitsTombstones;
@@ -154,6 +162,7 @@ public final class RecordFactory implements ShardPoller.Listener {
   }
 
   private void addSchemaChange(ChangeEvent.SchemaChanged change, ShardOffset offset) {
+    change.tables().forEach(table -> checkKey(table, change));
     String tables = change.operations().stream().map(TableOperation::name).collect(joining(","));
     Struct source = createSource(change, change.timestampMillis(), tables, change.gtid());
     addRecord(
@@ -161,6 +170,22 @@ public final class RecordFactory implements ShardPoller.Listener {
         topicPrefix,
         new Struct(SCHEMA_CHANGE_KEY).put("databaseName", database),
         SchemaChangeValue.create(change, database, source));
+  }
+
+  /** Kafka orders and compacts by the serialized key, so neither would span a change of it. */
+  private void checkKey(ChangeEvent.ChangedTable table, ChangeEvent.SchemaChanged change) {
+    String name = table.name();
+    TableDefinition before = table.before();
+    TableDefinition after = table.after();
+    if (before != null
+        && after != null
+        && !acceptsKeyChange.test(name)
+        && !getSchema(name, before).hasSameKeys(getSchema(name, after))) {
+      throw new ConnectException(
+          ("The statement at position %s changes the record keys of table %s, so a sink could apply a row's changes out of order: %s."
+                  + " Mirror the table again from a snapshot under a new topic.prefix; or, if topic %s has one partition and is not compacted, add the table to accept.key.changes.")
+              .formatted(change.position(), name, change.ddl(), createTopicName(name)));
+    }
   }
 
   private Struct createSource(
@@ -199,14 +224,23 @@ public final class RecordFactory implements ShardPoller.Listener {
       schemas.clear();
     }
     return schemas.computeIfAbsent(
-        new SchemaKey(table, definition),
-        _ ->
-            new TableSchema(
-                String.join(".", topicPrefix, escapeName(database), escapeName(table)),
-                definition));
+        new SchemaKey(table, definition), _ -> new TableSchema(createTopicName(table), definition));
   }
 
-  /** Replaces each dot, and each character that a topic name cannot have, with _uXXXX. */
+  /** A name that is too long ends with its digest, after a dot, which no escaped name has. */
+  private String createTopicName(String table) {
+    String topic = String.join(".", topicPrefix, escapeName(database), escapeName(table));
+    if (topic.length() <= MAX_TOPIC_LENGTH) {
+      return topic;
+    }
+    String suffix = "." + Fingerprint.digest(topic.getBytes(UTF_8));
+    return topic.substring(0, MAX_TOPIC_LENGTH - suffix.length()) + suffix;
+  }
+
+  /**
+   * Replaces with _uXXXX each dot, each character that a topic name cannot have, and each
+   * underscore that would be read as the start of such an escape.
+   */
   private static String escapeName(String name) {
     return ESCAPED_CHARACTERS
         .matcher(name)

@@ -1,5 +1,9 @@
 package io.schemalog.kafka.record;
 
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.value.TypeConversion;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.RowCursor;
@@ -60,6 +64,17 @@ final class TableSchema {
             .field("op", Schema.STRING_SCHEMA)
             .field("ts_ms", Schema.OPTIONAL_INT64_SCHEMA)
             .build();
+  }
+
+  /** Returns whether a row has the same serialized key in this version and in {@code next}. */
+  boolean hasSameKeys(TableSchema next) {
+    return Objects.equals(keySchema, next.keySchema)
+        && IntStream.range(0, definition.primaryKeyOrdinals().size())
+            .allMatch(index -> TypeConversion.preservesEncoding(getKeyType(index), next.getKeyType(index)));
+  }
+
+  private ColumnType getKeyType(int index) {
+    return definition.columnTypes().get(definition.primaryKeyOrdinals().get(index));
   }
 
   Struct convertRow(Row row) {

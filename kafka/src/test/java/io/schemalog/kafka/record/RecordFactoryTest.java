@@ -1,5 +1,9 @@
 package io.schemalog.kafka.record;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.schemalog.catalog.TypeKind;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.connect.errors.ConnectException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -28,7 +32,7 @@ final class RecordFactoryTest {
   private static final ShardOffset PREVIOUS = createOffset(new LogPosition(3, 1, 8));
   private static final ShardOffset NEXT = createOffset(POSITION);
 
-  private final RecordFactory factory = new RecordFactory("market", "orders", true);
+  private final RecordFactory factory = new RecordFactory("market", "orders", true, "accepted"::equals);
 
   @Test
   void onlyTheTombstoneOfADeleteAdvancesTheOffset() {
@@ -71,6 +75,43 @@ final class RecordFactoryTest {
   }
 
   @Test
+  void everyTableHasAValidTopicOfItsOwn() {
+    List<String> tables =
+        List.of("a.b", "a_u002eb", "a_u005fu002eb", "a_user", "漢".repeat(64), "漢".repeat(63) + "字");
+
+    List<String> topics =
+        tables.stream().map(table -> convertDelete(table, KEYED).getFirst().topic()).toList();
+
+    assertThat(topics).doesNotHaveDuplicates().contains("market.orders.a_user");
+    topics.forEach(Topic::validate);
+  }
+
+  @Test
+  void changeOfTheRecordKeyFailsUnlessAccepted() {
+    Column id = COLUMNS.getFirst();
+    TableDefinition binary = KEYED.withColumns(List.of(id.withType(ColumnType.of(TypeKind.BINARY, 4, 0))));
+    List<List<TableDefinition>> changes =
+        List.of(
+            List.of(KEYED, KEYED.withColumns(List.of(id.withName("invoice_id")))),
+            List.of(KEYED.withColumns(List.of(id.withType(ColumnType.INT))), KEYED),
+            List.of(KEYED, TableDefinition.of(COLUMNS, List.of())),
+            List.of(binary, KEYED.withColumns(List.of(id.withType(ColumnType.of(TypeKind.BINARY, 8, 0))))));
+
+    for (List<TableDefinition> change : changes) {
+      assertThatThrownBy(() -> alterTable("invoice", change.getFirst(), change.getLast()))
+          .isInstanceOf(ConnectException.class)
+          .hasMessageContaining("position 3:1:9 changes the record keys of table invoice");
+      alterTable("accepted", change.getFirst(), change.getLast());
+    }
+    alterTable("invoice", KEYED, KEYED.withColumns(List.of(Column.of(2, "n", ColumnType.INT, true), id)));
+    alterTable(
+        "invoice",
+        KEYED.withColumns(List.of(id.withType(ColumnType.varchar(4)))),
+        KEYED.withColumns(List.of(id.withType(ColumnType.varchar(8)))));
+    assertThat(factory.drainRecords()).hasSize(changes.size() + 2);
+  }
+
+  @Test
   void editedOffsetIsRefused() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ShardOffset.parse(3, Map.of("position", "3:1:9")))
@@ -78,6 +119,12 @@ final class RecordFactoryTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ShardOffset.parse(2, NEXT.toMap()))
         .withMessage("the offset of shard 2 has a checkpoint of shards [3]");
+  }
+
+  private void alterTable(String name, TableDefinition before, TableDefinition after) {
+    var table = new ChangeEvent.ChangedTable(name, before, after, name);
+    factory.onEvent(
+        new ChangeEvent.SchemaChanged(POSITION, 5, "c1", "ALTER ...", null, List.of(table)), PREVIOUS, NEXT);
   }
 
   private List<SourceRecord> convertDelete(String table, TableDefinition definition) {
