@@ -19,6 +19,7 @@
     <module>monitoring</module>
     <module>tracker</module>
     <module>sql</module>
+    <module>innodb</module>
     <module>rollout</module>
     <module>agent</module>
     <module>server</module>
@@ -121,6 +122,11 @@
       <dependency>
         <groupId>io.schemalog</groupId>
         <artifactId>schemalog-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-innodb</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

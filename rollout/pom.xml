@@ -50,6 +50,10 @@
       <artifactId>schemalog-sql</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-innodb</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -35,7 +35,10 @@ final class SchemaCheckTest {
           ALTER TABLE invoice RENAME COLUMN state TO status  |                  | 1 | breaking: renames column
           ALTER TABLE invoice RENAME COLUMN state TO status  | --keep-old-names | 0 | no breaking change
           ALTER TABLE invoice ADD UNIQUE (state)             |                  | 1 | breaking: adds the unique key state
-          ALTER TABLE invoice ADD c INT; CREATE UNIQUE INDEX u ON invoice (c) | | 0 | incompatible: rolls back
+          ALTER TABLE invoice ADD c INT; CREATE UNIQUE INDEX u ON invoice (c) | --shards=1 | 0 | incompatible: rolls back
+          ALTER TABLE invoice ADD c INT, ADD KEY (c)         |                  | 0 | rebuilding: MySQL rebuilds table invoice while writes continue, because of adding column c
+          ALTER TABLE invoice MODIFY state VARCHAR(64) DEFAULT 'new' |          | 0 | blocking: MySQL copies table invoice while writes wait, because of changing column state from varchar(9) to varchar(64)
+          ALTER TABLE invoice DROP PARTITION p0              |                  | 1 | breaking: removes or replaces rows of table invoice
           ALTER TABLE invoice ADD c INT DEFAULT 0; CREATE UNIQUE INDEX u ON invoice (c) | | 1 | breaking: adds the unique key u
           ALTER TABLE invoice ADD c INT, ADD UNIQUE u (c); ALTER TABLE invoice ALTER c SET DEFAULT 0 | | 1 | breaking: changes the default
           CREATE TABLE tag (c INT); CREATE UNIQUE INDEX u ON tag (c); ALTER TABLE tag ALTER c SET DEFAULT 0 | | 0 | no breaking change
@@ -60,6 +63,20 @@ final class SchemaCheckTest {
 
     assertThat(result.output() + result.errors()).contains(migration + ": " + message);
     assertThat(result.exitStatus()).isEqualTo(exitStatus);
+  }
+
+  @Test
+  void manualShowsTheOutputOfItsCommands(@TempDir Path directory) throws IOException {
+    String page =
+        Files.readString(Path.of(System.getProperty("schemalog.home"), "docs/schema-check.md"));
+    String[] parts = page.split("```\\w*\n", -1);
+    List<String> command = new ArrayList<>(JavaCommand.createSchemalogCommand());
+    command.add("$@");
+
+    CommandResult result = ManualShell.create(directory, command).run(parts[1]);
+
+    assertThat(result.output()).isEqualTo(parts[3]);
+    assertThat(result.exitStatus()).isEqualTo(1);
   }
 
   @Test

@@ -1,13 +1,12 @@
 package io.schemalog.kafka;
 
-import io.schemalog.kafka.record.RecordFactory;
-import io.schemalog.protocol.stream.TableFilter;
-import java.util.function.Predicate;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 
+import io.schemalog.kafka.record.RecordFactory;
 import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.nio.file.InvalidPathException;
@@ -17,6 +16,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -112,7 +112,10 @@ final class ConnectorSettings extends AbstractConfig {
 
   RecordFactory createRecordFactory(String database) {
     return new RecordFactory(
-        getString(TOPIC_PREFIX), database, getBoolean(TOMBSTONES), createMatcher(getList(ACCEPT_KEY_CHANGES)));
+        getString(TOPIC_PREFIX),
+        database,
+        getBoolean(TOMBSTONES),
+        createMatcher(getList(ACCEPT_KEY_CHANGES)));
   }
 
   /** Returns the options of the reader of one of a task's {@code shardCount} shards. */

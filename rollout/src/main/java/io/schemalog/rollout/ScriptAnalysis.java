@@ -8,12 +8,17 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.AlterEffects;
 import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.innodb.AlterAlgorithm;
+import io.schemalog.innodb.AlterCost;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.sql.ddl.AliasChange;
 import io.schemalog.sql.ddl.BreakingChange;
 import io.schemalog.sql.ddl.BreakingChanges;
+import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.script.MigrationScript;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptAnalysis {
   private final Set<String> breakingChanges = new LinkedHashSet<>();
   private final Set<String> rollbacks = new LinkedHashSet<>();
+  private final Set<String> writeBlockers = new LinkedHashSet<>();
+  private final Set<String> rebuilds = new LinkedHashSet<>();
   private final Set<UsageSubject> affected = new LinkedHashSet<>();
 
   /** A line after which the tables are as they were before the script, having differed. */
@@ -69,7 +76,7 @@ public final class ScriptAnalysis {
     return breakingChanges.isEmpty() && undoingLine > 0 && !hasNetEffect;
   }
 
-  /** Returns up to {@code maxCount} breaking changes, and as many that roll back transactions. */
+  /** Returns up to {@code maxCount} notes of each kind. */
   public List<String> listNotes(int maxCount) {
     List<String> notes = new ArrayList<>();
     addNotes("breaking", breakingChanges, maxCount, notes);
@@ -79,6 +86,8 @@ public final class ScriptAnalysis {
               .formatted(undoingLine));
     }
     addNotes("incompatible", rollbacks, maxCount, notes);
+    addNotes("blocking", writeBlockers, maxCount, notes);
+    addNotes("rebuilding", rebuilds, maxCount, notes);
     return notes;
   }
 
@@ -93,7 +102,14 @@ public final class ScriptAnalysis {
     for (ParsedScript.Step step : script.steps()) {
       try {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
-        addChanges(initialTables, schema.getTables(), changes);
+        boolean isBreakingStep = addChanges(initialTables, schema.getTables(), changes);
+        if (step.resolver() instanceof DdlResolver ddl && ddl.isForMysql()) {
+          if (ddl.getStatement() instanceof DdlStatement.AlterTable alter) {
+            addMysqlEffects(alter, schema.getTables(), changes);
+          }
+        } else if (!isBreakingStep) {
+          addRollbacks(schema.getTables(), changes);
+        }
         if (script.aliasStepCount() > 0) {
           step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
         }
@@ -118,7 +134,8 @@ public final class ScriptAnalysis {
     return initial != null && current != null && initial.definition().equals(current.definition());
   }
 
-  private void addChanges(
+  /** Returns whether one of {@code changes} is breaking. */
+  private boolean addChanges(
       Map<String, TableVersion> initialTables,
       Map<String, TableVersion> tables,
       List<TableChange> changes) {
@@ -129,9 +146,37 @@ public final class ScriptAnalysis {
     found.forEach(change -> breakingChanges.add(change.description()));
     BreakingChanges.forEachAffected(
         tables, changes, (table, column) -> affected.add(new UsageSubject(table, column)));
+    return !found.isEmpty();
+  }
+
+  private void addMysqlEffects(
+      DdlStatement.AlterTable alter, Map<String, TableVersion> tables, List<TableChange> changes) {
+    String table = alter.table().name();
+    TableDefinition source = requireNonNull(tables.get(table)).definition();
+    TableDefinition target = source;
     for (TableChange change : changes) {
-      if (found.isEmpty()
-          && change instanceof TableChange.Alter alter
+      if (change instanceof TableChange.Alter resolved) {
+        target = resolved.definition();
+      }
+    }
+    for (TableClause clause : alter.clauses()) {
+      if (clause instanceof TableClause.ReplaceRows replace) {
+        breakingChanges.add(
+            "removes or replaces rows of table %s without events, by %s"
+                .formatted(table, replace.operation()));
+      }
+    }
+    AlterCost cost = AlterCost.predict(alter.clauses(), source, target);
+    if (cost.blocksWrites()) {
+      writeBlockers.add(cost.describe(table));
+    } else if (cost.algorithm() == AlterAlgorithm.REBUILD) {
+      rebuilds.add(cost.describe(table));
+    }
+  }
+
+  private void addRollbacks(Map<String, TableVersion> tables, List<TableChange> changes) {
+    for (TableChange change : changes) {
+      if (change instanceof TableChange.Alter alter
           && rollsBack(requireNonNull(tables.get(alter.sourceName())).definition(), alter)) {
         rollbacks.add(
             "rolls back the open transactions that have used table %s, with error 9001"

@@ -1,6 +1,5 @@
 package io.schemalog.binlog.row;
 
-import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.TextDecoder;
@@ -9,6 +8,7 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.HashMap;

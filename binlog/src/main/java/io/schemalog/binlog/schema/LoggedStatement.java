@@ -84,7 +84,8 @@ public final class LoggedStatement {
             event.hasExplicitTimestampDefaults(),
             server.getCollation(event.utf8mb4Collation()),
             event.startTime(),
-            new SessionServer(server, database, gtid.toString(), event.timeZone(), event.durationSeconds()));
+            new SessionServer(
+                server, database, gtid.toString(), event.timeZone(), event.durationSeconds()));
     byte[] utf8 =
         isGenerated
             ? event.text()

@@ -1,20 +1,20 @@
 package io.schemalog.binlog.schema;
 
-import static java.util.stream.Collectors.joining;
-import io.schemalog.binlog.source.MysqlSession;
-import io.schemalog.sql.ddl.render.SqlText;
-import java.util.Set;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone null if the statement did not use its session's
  * @param durationSeconds how long the statement ran, in whole seconds
  */
-record SessionServer(ServerFacts server, String database, String gtid, @Nullable String timeZone, long durationSeconds)
+record SessionServer(
+    ServerFacts server,
+    String database,
+    String gtid,
+    @Nullable String timeZone,
+    long durationSeconds)
     implements LoggedSession.Server {
   private static final String UTC = "+00:00";
 
@@ -86,7 +91,9 @@ record SessionServer(ServerFacts server, String database, String gtid, @Nullable
             .formatted(
                 SCAN_TIMEOUT_MILLIS,
                 maxRowCount,
-                columns.stream().map(name -> SqlText.quoteIdentifier(name) + " = 0").collect(joining(" OR ")),
+                columns.stream()
+                    .map(name -> SqlText.quoteIdentifier(name) + " = 0")
+                    .collect(joining(" OR ")),
                 SqlText.quoteIdentifier(database),
                 SqlText.quoteIdentifier(table));
     return server.query(session -> {

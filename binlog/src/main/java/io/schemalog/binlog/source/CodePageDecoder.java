@@ -79,7 +79,8 @@ final class CodePageDecoder implements TextDecoder {
     offset = (offset * 126 + (prefix & 0xFF) - 0x81) * 10 + lastByte - '0';
     int codePoint = Character.MIN_SUPPLEMENTARY_CODE_POINT + offset;
     output.writeRaw(
-        Character.toString(Character.isSupplementaryCodePoint(codePoint) ? codePoint : '?').getBytes(UTF_8));
+        Character.toString(Character.isSupplementaryCodePoint(codePoint) ? codePoint : '?')
+            .getBytes(UTF_8));
   }
 
   private int countBytes(byte[] bytes, int index, int end) {
@@ -106,7 +107,8 @@ final class CodePageDecoder implements TextDecoder {
                     .formatted(prefix == 0 ? "" : Integer.toHexString(prefix), last, charset))
             .collect(joining(","));
     return server.queryRows("SELECT " + columns).getFirst().stream()
-        .map(hex -> hex.isEmpty() || hex.equals("3F") ? QUESTION_MARK : HexFormat.of().parseHex(hex))
+        .map(
+            hex -> hex.isEmpty() || hex.equals("3F") ? QUESTION_MARK : HexFormat.of().parseHex(hex))
         .toArray(byte[][]::new);
   }
 }

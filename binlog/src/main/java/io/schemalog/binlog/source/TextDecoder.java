@@ -44,11 +44,12 @@ public interface TextDecoder {
         for (int end = index + width; index < end; index++) {
           codePoint = codePoint << Byte.SIZE | (bytes[index] & 0xFF);
         }
-        int trailingCount = codePoint < 0x80 ? 0 : codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+        int trailingCount =
+            codePoint < 0x80 ? 0 : codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
         int lengthBits = trailingCount == 0 ? 0 : 0xFF80 >> trailingCount & 0xFF;
-        output.writeByte(lengthBits | codePoint >> 6 * trailingCount);
+        output.writeByte(lengthBits | (codePoint >> (6 * trailingCount)));
         while (trailingCount-- > 0) {
-          output.writeByte(0x80 | (codePoint >> 6 * trailingCount & 0x3F));
+          output.writeByte(0x80 | ((codePoint >> (6 * trailingCount)) & 0x3F));
         }
       }
     };

@@ -126,7 +126,7 @@ final class RandomStatements {
             "", "", "", "", "", "", " COMMENT 'é \\\\ x'", " /*!80023 INVISIBLE */", " UNIQUE");
   }
 
-  private String createClause(TableDefinition table) {
+  String createClause(TableDefinition table) {
     String column = values.pick(table.columns()).name();
     String otherColumn = values.pick(table.columns()).name();
     String newName =

@@ -1,15 +1,15 @@
 package io.schemalog.binlog.translate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.schemalog.binlog.source.ServerFacts;
-import io.schemalog.binlog.source.TextDecoder;
-import java.util.HexFormat;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.binlog.source.TextDecoder;
 import io.schemalog.binlog.source.UnfollowableException;
+import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,9 +33,13 @@ final class TextFollowTest {
   }
 
   @Test
-  void decodesSupplementaryGb18030WithoutCachingAPageForEach(FollowedDatabase database) throws Exception {
+  void decodesSupplementaryGb18030WithoutCachingAPageForEach(FollowedDatabase database)
+      throws Exception {
     String text =
-        new String(IntStream.iterate(0x10FFFF, code -> code >= 0x10000, code -> code - 1023).toArray(), 0, 1026);
+        new String(
+            IntStream.iterate(0x10FFFF, code -> code >= 0x10000, code -> code - 1023).toArray(),
+            0,
+            1026);
     String hex = database.session.queryValue("SELECT HEX(CONVERT(? USING gb18030))", text);
     AtomicInteger queryCount = new AtomicInteger();
     ServerFacts server =
@@ -44,7 +48,9 @@ final class TextFollowTest {
           return database.mysql.connect();
         });
 
-    byte[] utf8 = TextDecoder.create("gb18030", server).toUtf8(HexFormat.of().parseHex(hex + "e3329a3685308130"));
+    byte[] utf8 =
+        TextDecoder.create("gb18030", server)
+            .toUtf8(HexFormat.of().parseHex(hex + "e3329a3685308130"));
 
     assertThat(new String(utf8, UTF_8)).isEqualTo(text + "??");
     assertThat(queryCount).hasValue(1);

@@ -1,13 +1,11 @@
 package io.schemalog.kafka.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.schemalog.catalog.Fingerprint;
-import java.util.function.Predicate;
-import org.apache.kafka.connect.errors.ConnectException;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
@@ -18,10 +16,12 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,8 @@ public final class RecordFactory implements ShardPoller.Listener {
           .name("io.debezium.connector.common.Heartbeat")
           .field("ts_ms", Schema.INT64_SCHEMA)
           .build();
-  private static final Pattern ESCAPED_CHARACTERS = Pattern.compile("[^A-Za-z0-9_-]+|_(?=u[0-9a-f]{4})");
+  private static final Pattern ESCAPED_CHARACTERS =
+      Pattern.compile("[^A-Za-z0-9_-]+|_(?=u[0-9a-f]{4})");
   private static final int MAX_TOPIC_LENGTH = 249;
   private static final int MAX_CACHED_SCHEMAS = 20_000;
 
@@ -76,7 +77,11 @@ public final class RecordFactory implements ShardPoller.Listener {
   private Map<String, Object> lastOffsetMap = Map.of();
 
   /** {@link #onEvent} throws at a change of a table's key, unless {@code acceptsKeyChange} it. */
-  public RecordFactory(String topicPrefix, String database, boolean emitsTombstones, Predicate<String> acceptsKeyChange) {
+  public RecordFactory(
+      String topicPrefix,
+      String database,
+      boolean emitsTombstones,
+      Predicate<String> acceptsKeyChange) {
     this.acceptsKeyChange = acceptsKeyChange;
     this.topicPrefix = topicPrefix;
     this.database = database;

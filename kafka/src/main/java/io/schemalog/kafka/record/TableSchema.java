@@ -1,15 +1,15 @@
 package io.schemalog.kafka.record;
 
-import io.schemalog.catalog.ColumnType;
-import io.schemalog.catalog.value.TypeConversion;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.stream.Row;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -70,7 +70,8 @@ final class TableSchema {
   boolean hasSameKeys(TableSchema next) {
     return Objects.equals(keySchema, next.keySchema)
         && IntStream.range(0, definition.primaryKeyOrdinals().size())
-            .allMatch(index -> TypeConversion.preservesEncoding(getKeyType(index), next.getKeyType(index)));
+            .allMatch(index ->
+                TypeConversion.preservesEncoding(getKeyType(index), next.getKeyType(index)));
   }
 
   private ColumnType getKeyType(int index) {

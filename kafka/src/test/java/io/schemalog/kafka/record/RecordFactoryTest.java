@@ -1,17 +1,15 @@
 package io.schemalog.kafka.record;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.schemalog.catalog.TypeKind;
-import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.connect.errors.ConnectException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Checkpoint;
@@ -20,7 +18,9 @@ import io.schemalog.stream.StartPoint;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +32,8 @@ final class RecordFactoryTest {
   private static final ShardOffset PREVIOUS = createOffset(new LogPosition(3, 1, 8));
   private static final ShardOffset NEXT = createOffset(POSITION);
 
-  private final RecordFactory factory = new RecordFactory("market", "orders", true, "accepted"::equals);
+  private final RecordFactory factory =
+      new RecordFactory("market", "orders", true, "accepted"::equals);
 
   @Test
   void onlyTheTombstoneOfADeleteAdvancesTheOffset() {
@@ -89,13 +90,16 @@ final class RecordFactoryTest {
   @Test
   void changeOfTheRecordKeyFailsUnlessAccepted() {
     Column id = COLUMNS.getFirst();
-    TableDefinition binary = KEYED.withColumns(List.of(id.withType(ColumnType.of(TypeKind.BINARY, 4, 0))));
+    TableDefinition binary =
+        KEYED.withColumns(List.of(id.withType(ColumnType.of(TypeKind.BINARY, 4, 0))));
     List<List<TableDefinition>> changes =
         List.of(
             List.of(KEYED, KEYED.withColumns(List.of(id.withName("invoice_id")))),
             List.of(KEYED.withColumns(List.of(id.withType(ColumnType.INT))), KEYED),
             List.of(KEYED, TableDefinition.of(COLUMNS, List.of())),
-            List.of(binary, KEYED.withColumns(List.of(id.withType(ColumnType.of(TypeKind.BINARY, 8, 0))))));
+            List.of(
+                binary,
+                KEYED.withColumns(List.of(id.withType(ColumnType.of(TypeKind.BINARY, 8, 0))))));
 
     for (List<TableDefinition> change : changes) {
       assertThatThrownBy(() -> alterTable("invoice", change.getFirst(), change.getLast()))
@@ -103,7 +107,8 @@ final class RecordFactoryTest {
           .hasMessageContaining("position 3:1:9 changes the record keys of table invoice");
       alterTable("accepted", change.getFirst(), change.getLast());
     }
-    alterTable("invoice", KEYED, KEYED.withColumns(List.of(Column.of(2, "n", ColumnType.INT, true), id)));
+    alterTable(
+        "invoice", KEYED, KEYED.withColumns(List.of(Column.of(2, "n", ColumnType.INT, true), id)));
     alterTable(
         "invoice",
         KEYED.withColumns(List.of(id.withType(ColumnType.varchar(4)))),
@@ -124,7 +129,9 @@ final class RecordFactoryTest {
   private void alterTable(String name, TableDefinition before, TableDefinition after) {
     var table = new ChangeEvent.ChangedTable(name, before, after, name);
     factory.onEvent(
-        new ChangeEvent.SchemaChanged(POSITION, 5, "c1", "ALTER ...", null, List.of(table)), PREVIOUS, NEXT);
+        new ChangeEvent.SchemaChanged(POSITION, 5, "c1", "ALTER ...", null, List.of(table)),
+        PREVIOUS,
+        NEXT);
   }
 
   private List<SourceRecord> convertDelete(String table, TableDefinition definition) {

@@ -79,6 +79,14 @@ public final class DdlResolver implements ChangeResolver {
     return namespace.computeChanges(now);
   }
 
+  public DdlStatement getStatement() {
+    return statement;
+  }
+
+  public boolean isForMysql() {
+    return rules.isOffline();
+  }
+
   public boolean renamesTable() {
     return statement instanceof RenameTables
         || (statement instanceof AlterTable alter

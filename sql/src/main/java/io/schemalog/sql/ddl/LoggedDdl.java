@@ -185,7 +185,10 @@ public final class LoggedDdl {
   }
 
   private void markTableCopy(
-      TableName table, List<TableClause> clauses, SchemaHistory history, List<TableChange> changes) {
+      TableName table,
+      List<TableClause> clauses,
+      SchemaHistory history,
+      List<TableChange> changes) {
     String name = mapName(table).name();
     TableVersion version = history.findCurrent(name);
     if (version == null) {

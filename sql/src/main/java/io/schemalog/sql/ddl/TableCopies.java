@@ -1,22 +1,22 @@
 package io.schemalog.sql.ddl;
 
-import io.schemalog.catalog.TableChange;
-import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that copies a table sets dates such as 2021-02-31 to zero, unless strict mode refuses
- * it. MySQL logs neither the algorithm nor {@code old_alter_table}, which makes every statement copy.
- * See journal/following-mysql.md.
+ * it. MySQL logs neither the algorithm nor {@code old_alter_table}, which makes every statement
+ * copy. See journal/following-mysql.md.
  */
 final class TableCopies {
   /** The clauses of {@code OPTIMIZE TABLE}, which ignores strict mode. */
@@ -46,7 +46,9 @@ final class TableCopies {
       return null;
     }
     if (!clauses.containsAll(OPTIMIZE)) {
-      if (session.isStrict() || hasAlgorithm(clauses, "INSTANT") || hasAlgorithm(clauses, "INPLACE")) {
+      if (session.isStrict()
+          || hasAlgorithm(clauses, "INSTANT")
+          || hasAlgorithm(clauses, "INPLACE")) {
         return null;
       }
       if (changesType
@@ -56,7 +58,9 @@ final class TableCopies {
         return "copying dates outside strict mode";
       }
     }
-    return session.server().mayHaveZeroedDates(change.name(), dates.stream().map(Column::name).toList())
+    return session
+            .server()
+            .mayHaveZeroedDates(change.name(), dates.stream().map(Column::name).toList())
         ? "a possible table copy, which sets invalid dates to zero"
         : null;
   }

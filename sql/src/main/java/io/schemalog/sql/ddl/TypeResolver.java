@@ -1,6 +1,5 @@
 package io.schemalog.sql.ddl;
 
-import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
@@ -12,6 +11,7 @@ import io.schemalog.sql.ddl.syntax.TypeSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a type as written into the type that MySQL records for it. */
 final class TypeResolver {

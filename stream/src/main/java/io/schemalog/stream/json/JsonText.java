@@ -1,6 +1,5 @@
 package io.schemalog.stream.json;
 
-import io.schemalog.catalog.row.Surrogates;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.catalog.row.Surrogates;
 import io.schemalog.catalog.value.TextWriter;
 import io.schemalog.codec.ByteWriter;
 import java.util.Base64;

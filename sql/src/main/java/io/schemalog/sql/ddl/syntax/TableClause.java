@@ -1,10 +1,10 @@
 package io.schemalog.sql.ddl.syntax;
 
-import io.schemalog.sql.parser.Token;
-import java.util.Locale;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.parser.Token;
 import java.math.BigInteger;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** One clause of {@code ALTER TABLE}, or one element or option of {@code CREATE TABLE}. */
@@ -75,8 +75,9 @@ public sealed interface TableClause {
   record SetEngine(String engine) implements TableClause {}
 
   /**
-   * A clause that affects only how MySQL stores or alters the table, as its first two words in upper
-   * case: {@code ALGORITHM COPY}, {@code ROW_FORMAT DYNAMIC}, {@code ADD PARTITION} or {@code FORCE}.
+   * A clause that affects only how MySQL stores or alters the table, as its first two words in
+   * upper case: {@code ALGORITHM COPY}, {@code ROW_FORMAT DYNAMIC}, {@code ADD PARTITION} or {@code
+   * FORCE}.
    */
   record StorageOption(String name, String value) implements TableClause {
     StorageOption(Token name, Token value) {

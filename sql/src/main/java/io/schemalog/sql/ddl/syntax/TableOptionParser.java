@@ -1,12 +1,12 @@
 package io.schemalog.sql.ddl.syntax;
 
-import io.schemalog.sql.parser.Token;
-import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
 import io.schemalog.sql.ddl.syntax.TableClause.SetAutoIncrement;
 import io.schemalog.sql.ddl.syntax.TableClause.SetCharacterSet;
 import io.schemalog.sql.ddl.syntax.TableClause.SetComment;
 import io.schemalog.sql.ddl.syntax.TableClause.SetEngine;
+import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
 import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
 import java.util.Locale;

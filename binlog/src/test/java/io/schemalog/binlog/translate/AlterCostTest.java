@@ -1,0 +1,114 @@
+package io.schemalog.binlog.translate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.innodb.AlterAlgorithm;
+import io.schemalog.innodb.AlterCost;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * The predicted cost of seeded statements is the cheapest that MySQL accepts. {@code
+ * -Dbinlog.statements=N} and {@code -Dbinlog.firstSeed=N} select the seeds.
+ */
+@ExtendWith(MysqlExtension.class)
+final class AlterCostTest {
+  private static final String PARENT = "CREATE TABLE t1 (id INT PRIMARY KEY)";
+
+  @Test
+  void predictsTheCheapestAlgorithmThatMysqlAccepts(FollowedDatabase database) throws Exception {
+    int firstSeed = Integer.getInteger("binlog.firstSeed", 0);
+    int seedCount = Integer.getInteger("binlog.statements", 400);
+    Map<String, Integer> counts = new TreeMap<>();
+    List<String> failures = new ArrayList<>();
+    database.execute("SET sql_log_bin = 0", PARENT);
+    for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+      RandomAlterations random = new RandomAlterations(seed);
+      String create = random.createTable();
+      String alter;
+      AlterCost predicted;
+      try {
+        InMemorySchema schema = new InMemorySchema(Map.of());
+        applyStatement(PARENT, schema);
+        TableDefinition source = applyStatement(create, schema);
+        alter = "ALTER TABLE t0 " + random.createClauses(source);
+        predicted =
+            AlterCost.predict(
+                ((DdlStatement.AlterTable) DdlParser.parseStatement(alter)).clauses(),
+                source,
+                applyStatement(alter, schema));
+      } catch (SqlException _) {
+        continue;
+      }
+      String actual = measureCost(create, alter, database);
+      if (actual != null) {
+        counts.merge(actual, 1, Integer::sum);
+        if (!actual.equals(formatCost(predicted.algorithm(), predicted.blocksWrites()))) {
+          failures.add(
+              "Seed %d: MySQL %s, %s\n  %s;\n  %s"
+                  .formatted(seed, actual, predicted, create, alter));
+        }
+      }
+    }
+    System.out.println(counts + ", " + failures.size() + " mispredicted");
+    assertThat(String.join("\n", failures)).isEmpty();
+    assertThat(counts).containsKeys("INSTANT", "IN_PLACE", "REBUILD", "COPY, blocking");
+  }
+
+  private static TableDefinition applyStatement(String sql, InMemorySchema schema) {
+    schema.applyChanges(
+        DdlResolver.parse(sql, DdlRules.OFFLINE).resolve(schema.getTables(), Instant.EPOCH));
+    return schema.getTables().get(schema.getTables().containsKey("t0") ? "t0" : "t1").definition();
+  }
+
+  /** Returns null if MySQL refuses a statement with every algorithm. A rebuild gives a new id. */
+  private static @Nullable String measureCost(
+      String create, String alter, FollowedDatabase database) throws SQLException {
+    database.execute("DROP TABLE IF EXISTS t0");
+    if (!tryExecute(create, database)) {
+      return null;
+    }
+    String idQuery =
+        "SELECT MAX(space) FROM information_schema.innodb_tables WHERE name = 'orders/t0'";
+    String oldId = database.session.queryValue(idQuery);
+    if (tryExecute(alter + ", ALGORITHM = INSTANT", database)) {
+      return formatCost(AlterAlgorithm.INSTANT, false);
+    }
+    for (boolean blocksWrites : List.of(false, true)) {
+      if (tryExecute(
+          alter + ", ALGORITHM = INPLACE" + (blocksWrites ? "" : ", LOCK = NONE"), database)) {
+        boolean isRebuilt = !database.session.queryValue(idQuery).equals(oldId);
+        return formatCost(
+            isRebuilt ? AlterAlgorithm.REBUILD : AlterAlgorithm.IN_PLACE, blocksWrites);
+      }
+    }
+    return tryExecute(alter, database) ? formatCost(AlterAlgorithm.COPY, true) : null;
+  }
+
+  private static boolean tryExecute(String sql, FollowedDatabase database) {
+    try {
+      database.execute(sql);
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  private static String formatCost(AlterAlgorithm algorithm, boolean blocksWrites) {
+    return algorithm + (blocksWrites ? ", blocking" : "");
+  }
+}
