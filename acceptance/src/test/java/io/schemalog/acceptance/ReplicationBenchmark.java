@@ -121,7 +121,7 @@ public final class ReplicationBenchmark implements StateMachine {
 
   @Override
   public boolean apply(LogEntry entry) {
-    if (entry.isNoOp()) {
+    if (entry.payload().length == 0) {
       return true;
     }
     Long proposedNanos = proposalNanos.poll();

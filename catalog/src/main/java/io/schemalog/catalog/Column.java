@@ -165,6 +165,14 @@ public record Column(
     return alias != null && alias.isOldName() ? alias.name() : name;
   }
 
+  /** Returns the type as SQL, with its collation only if that differs from {@code other}'s. */
+  public String describeType(Column other) {
+    Collation collation = type.collation();
+    return collation == null || collation.equals(other.type.collation())
+        ? type.toSql()
+        : type.toSql() + " COLLATE " + collation.name();
+  }
+
   /** Exchanges name and alias, if that makes the name the new one, or else the old one. */
   Column selectName(boolean newName) {
     return alias == null || alias.isOldName() == newName

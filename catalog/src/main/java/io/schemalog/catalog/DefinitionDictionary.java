@@ -20,10 +20,14 @@ public final class DefinitionDictionary {
     writer.writeVarLong(version.tableId());
     version.position().encode(writer);
     writer.writeVarInt(version.nextColumnId());
-    Integer ordinal = ordinals.putIfAbsent(version.definition(), ordinals.size() + 1);
+    encodeDefinition(version.definition(), writer);
+  }
+
+  public void encodeDefinition(TableDefinition definition, ByteWriter writer) {
+    Integer ordinal = ordinals.putIfAbsent(definition, ordinals.size() + 1);
     writer.writeVarInt(ordinal == null ? 0 : ordinal);
     if (ordinal == null) {
-      version.definition().encode(writer);
+      definition.encode(writer);
     }
   }
 
@@ -35,7 +39,7 @@ public final class DefinitionDictionary {
         decodeDefinition(reader));
   }
 
-  private TableDefinition decodeDefinition(ByteReader reader) {
+  public TableDefinition decodeDefinition(ByteReader reader) {
     int ordinal = reader.readVarInt();
     if (ordinal > definitions.size()) {
       throw new MalformedDataException(

@@ -17,14 +17,6 @@ public record Fingerprint(long high, long low) {
     }
   }
 
-  /** Parses 32 hexadecimal digits, or throws {@link IllegalArgumentException}. */
-  public static Fingerprint parse(String text) {
-    if (text.length() != 32) {
-      throw new IllegalArgumentException("expected 32 hexadecimal digits, found '" + text + "'");
-    }
-    return decode(new ByteReader(HexFormat.of().parseHex(text)));
-  }
-
   public void encode(ByteWriter writer) {
     writer.writeLong(high);
     writer.writeLong(low);

@@ -1,8 +1,5 @@
 package io.schemalog.catalog;
 
-import io.schemalog.codec.ByteReader;
-import io.schemalog.codec.ByteWriter;
-
 /**
  * One version of one table on one shard.
  *
@@ -20,20 +17,5 @@ public record TableVersion(
 
   public Fingerprint fingerprint() {
     return definition.fingerprint();
-  }
-
-  public void encode(ByteWriter writer) {
-    writer.writeVarLong(tableId);
-    position.encode(writer);
-    writer.writeVarInt(nextColumnId);
-    definition.encode(writer);
-  }
-
-  public static TableVersion decode(ByteReader reader) {
-    return new TableVersion(
-        reader.readVarLong(),
-        LogPosition.decode(reader),
-        reader.readVarInt(),
-        TableDefinition.decode(reader));
   }
 }

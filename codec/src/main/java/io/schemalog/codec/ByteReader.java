@@ -2,7 +2,9 @@ package io.schemalog.codec;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,15 @@ public final class ByteReader extends BoundedReader {
       elements.add(decoder.apply(this));
     }
     return Collections.unmodifiableList(elements);
+  }
+
+  /** Reads what {@link ByteWriter#writeMap} wrote, in that order. */
+  public <V> Map<String, V> readMap(Function<ByteReader, V> valueDecoder) {
+    Map<String, V> map = new LinkedHashMap<>();
+    for (int count = readLength(); count > 0; count--) {
+      map.put(readString(), valueDecoder.apply(this));
+    }
+    return map;
   }
 
   public <T> @Nullable T readNullable(Function<ByteReader, T> decoder) {

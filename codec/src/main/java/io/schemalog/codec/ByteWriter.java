@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,15 @@ public final class ByteWriter {
     for (T element : elements) {
       encoder.accept(element, this);
     }
+  }
+
+  /** Writes a count, and each key and value in the order of {@code map}. */
+  public <V> void writeMap(Map<String, V> map, BiConsumer<? super V, ByteWriter> valueEncoder) {
+    writeVarInt(map.size());
+    map.forEach((key, value) -> {
+      writeString(key);
+      valueEncoder.accept(value, this);
+    });
   }
 
   public <T> void writeNullable(@Nullable T value, BiConsumer<? super T, ByteWriter> encoder) {

@@ -17,9 +17,4 @@ public record LogEntry(long term, long index, long timestampMillis, byte[] paylo
   public int footprintBytes() {
     return OVERHEAD_BYTES + payload.length;
   }
-
-  /** Returns whether this is the entry that a leader appends when it is elected. */
-  public boolean isNoOp() {
-    return payload.length == 0;
-  }
 }

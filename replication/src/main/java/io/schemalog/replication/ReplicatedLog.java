@@ -93,9 +93,6 @@ public interface ReplicatedLog {
    */
   void pruneThrough(long index);
 
-  /** Writes a checkpoint soon. They are also written automatically, as the log grows. */
-  void requestCheckpoint();
-
   /**
    * Stops accepting proposals, commits those accepted, and hands leadership to {@code target}, or
    * to the most current follower if that is {@link #NO_MEMBER}. Succeeds once another member leads;

@@ -168,9 +168,6 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   }
 
   @Override
-  public void requestCheckpoint() {}
-
-  @Override
   public void transferLeadership(int target, Completion completion) {
     transferring = true;
     transferCompletion = completion;

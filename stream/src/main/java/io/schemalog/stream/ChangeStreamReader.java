@@ -54,7 +54,7 @@ public final class ChangeStreamReader implements AutoCloseable {
 
   private final List<ShardReaderGroup> groups = new ArrayList<>();
   private final List<NettyEventLoop> ownedLoops = new ArrayList<>();
-  private final List<ShardProgress> shardProgress = new ArrayList<>();
+  private final List<PollProgress> shardProgress = new ArrayList<>();
   private final ProgressEstimator estimator = new ProgressEstimator();
   private final AtomicInteger unfinishedShardCount = new AtomicInteger();
   private volatile Delivery.@Nullable Failure failure;

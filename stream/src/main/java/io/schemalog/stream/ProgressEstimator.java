@@ -14,10 +14,10 @@ final class ProgressEstimator {
   private Sample older = new Sample(System.nanoTime(), 0);
   private Sample newer = older;
 
-  CatchUpProgress estimate(List<ShardProgress> shards) {
-    long polledCount = shards.stream().mapToLong(ShardProgress::getPolledCount).sum();
-    long remainingCount = shards.stream().mapToLong(ShardProgress::getRemainingCount).sum();
-    long appendedCount = shards.stream().mapToLong(ShardProgress::getAppendedCount).sum();
+  CatchUpProgress estimate(List<PollProgress> shards) {
+    long polledCount = shards.stream().mapToLong(PollProgress::getPolledCount).sum();
+    long remainingCount = shards.stream().mapToLong(PollProgress::getRemainingCount).sum();
+    long appendedCount = shards.stream().mapToLong(PollProgress::getAppendedCount).sum();
     Sample current = new Sample(System.nanoTime(), polledCount - appendedCount);
     if (current.nanoTime - newer.nanoTime > SAMPLE_INTERVAL_NANOS) {
       older = newer;

@@ -12,7 +12,7 @@ import java.util.Queue;
 final class ReceiveWindow {
   private record Mark(long queuedTotal, long timestampMillis) {}
 
-  final ShardProgress progress = new ShardProgress();
+  final PollProgress progress = new PollProgress();
 
   private final int shard;
   private final int sizeBytes;

@@ -71,7 +71,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     this.attempt = rotation.nextAttempt();
   }
 
-  ShardProgress getProgress() {
+  PollProgress getProgress() {
     return window.progress;
   }
 

@@ -52,7 +52,7 @@ final class ShardReaderGroup {
   }
 
   /** Precedes {@link #start}. */
-  ShardProgress addShard(int shard, StartPoint start, DeliveryQueue deliveries) {
+  PollProgress addShard(int shard, StartPoint start, DeliveryQueue deliveries) {
     readers.add(new ShardReader(this, shard, start, deliveries));
     return readers.getLast().getProgress();
   }

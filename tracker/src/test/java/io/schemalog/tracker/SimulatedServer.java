@@ -44,7 +44,7 @@ class SimulatedServer implements StateMachine, PublisherHost {
 
   @Override
   public boolean apply(LogEntry entry) {
-    if (!entry.isNoOp()) {
+    if (entry.payload().length > 0) {
       ByteReader payload = new ByteReader(entry.payload());
       long pruneFloor = payload.readVarLong();
       SchemaChange change = SchemaChange.decode(payload);

@@ -110,7 +110,7 @@ final class SchemaPageTest extends PageFixture {
             .toString();
     cluster.runCommand("prune", "--through", position).requireSuccess();
 
-    openPage(0, "?table=audit&shard=1");
+    openPage(0, "#table=audit&shard=1");
     browser.waitForText(
         "#history",
         "ALTER TABLE audit ADD c9 INT COMMENT '" + MARKUP + "'",

@@ -70,7 +70,10 @@ class IsolatedPrimaryTest {
     SchemaChange lost = ddl.resolve("lost", "ALTER TABLE parcel ADD lost INT");
     NodeName isolated = findServers(ServerRole.PRIMARY).getFirst();
 
-    SERVERS.forEach(peer -> network.separate(isolated.toString(), peer.toString()));
+    for (NodeName peer : SERVERS) {
+      network.block(isolated.toString(), peer.toString());
+      network.block(peer.toString(), isolated.toString());
+    }
     assertThat(control.call(isolated, ControlRequest.ApplySchemaChanges.of(0, List.of(lost))))
         .isInstanceOf(ControlResponse.NotPrimary.class);
     assertThat(containsText(isolated, lost.ddl()))

@@ -75,7 +75,10 @@ class IsolatedRouterTest {
   @Test
   void rolloutStartsOnceThroughAnotherRouter() throws Exception {
     RolloutClient rollouts = cluster.getRollouts();
-    NodeName.serversOf(0).forEach(server -> network.separate(ROUTER.toString(), server.toString()));
+    for (NodeName server : NodeName.serversOf(0)) {
+      network.block(ROUTER.toString(), server.toString());
+      network.block(server.toString(), ROUTER.toString());
+    }
 
     Rollout started =
         rollouts.startRollout("CREATE TABLE parcel (id INT PRIMARY KEY)", Duration.ZERO, false);

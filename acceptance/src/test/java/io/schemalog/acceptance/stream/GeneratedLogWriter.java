@@ -84,7 +84,7 @@ public final class GeneratedLogWriter {
             disk,
             ReplicaHost.computeLogId(cluster.config(), shard),
             server.member(),
-            Generations.INITIAL);
+            new Generations(0, 0, 0));
     file.saveTerm(GeneratedLog.TERM_COUNT);
     file.deleteCreationFlag();
     segments.close();

@@ -25,18 +25,12 @@ public final class RolloutFences {
   }
 
   void encode(ByteWriter writer) {
-    writer.writeVarInt(epochs.size());
-    epochs.forEach((rolloutId, epoch) -> {
-      writer.writeString(rolloutId);
-      writer.writeVarLong(epoch);
-    });
+    writer.writeMap(epochs, (epoch, _) -> writer.writeVarLong(epoch));
   }
 
   static RolloutFences decode(ByteReader reader) {
     RolloutFences fences = new RolloutFences();
-    for (int count = reader.readLength(); count > 0; count--) {
-      fences.raise(reader.readString(), reader.readVarLong());
-    }
+    reader.readMap(ByteReader::readVarLong).forEach(fences::raise);
     return fences;
   }
 }

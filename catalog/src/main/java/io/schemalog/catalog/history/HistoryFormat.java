@@ -1,15 +1,13 @@
 package io.schemalog.catalog.history;
 
+import io.schemalog.catalog.DefinitionDictionary;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +22,7 @@ final class HistoryFormat {
   /** Written by release 0.2.0, with former column names after the baseline, which are skipped. */
   private static final int FORMER_NAMES_FORMAT_VERSION = 2;
 
-  private final Map<TableDefinition, Integer> numbers = new HashMap<>();
-  private final List<TableDefinition> definitions = new ArrayList<>();
+  private final DefinitionDictionary dictionary = new DefinitionDictionary();
 
   private HistoryFormat() {}
 
@@ -64,20 +61,14 @@ final class HistoryFormat {
     baseline.schemaPosition().encode(writer);
     writer.writeVarLong(baseline.lastReplacedIndex());
     writer.writeVarLong(baseline.nextTableId());
-    writer.writeList(
-        baseline.versions().entrySet(),
-        (entry, output) -> {
-          output.writeString(entry.getKey());
-          entry.getValue().position().encode(output);
-          writeVersion(entry.getValue(), output);
+    writer.writeMap(
+        baseline.versions(),
+        (version, output) -> {
+          version.position().encode(output);
+          writeVersion(version, output);
           afterElement.run();
         });
-    writer.writeList(
-        baseline.changePositions().entrySet(),
-        (entry, output) -> {
-          output.writeString(entry.getKey());
-          entry.getValue().encode(output);
-        });
+    writer.writeMap(baseline.changePositions(), LogPosition::encode);
   }
 
   private HistoryBaseline readBaseline(ByteReader reader) {
@@ -143,27 +134,11 @@ final class HistoryFormat {
   private void writeVersion(TableVersion version, ByteWriter writer) {
     writer.writeVarLong(version.tableId());
     writer.writeVarInt(version.nextColumnId());
-    Integer number = numbers.putIfAbsent(version.definition(), numbers.size() + 1);
-    writer.writeVarInt(number == null ? 0 : number);
-    if (number == null) {
-      version.definition().encode(writer);
-    }
+    dictionary.encodeDefinition(version.definition(), writer);
   }
 
   private TableVersion readVersion(LogPosition position, ByteReader reader) {
     return new TableVersion(
-        reader.readVarLong(), position, reader.readVarInt(), readDefinition(reader));
-  }
-
-  private TableDefinition readDefinition(ByteReader reader) {
-    int number = reader.readVarInt();
-    if (number > definitions.size()) {
-      throw new MalformedDataException("definition " + number + " is used before it is written");
-    }
-    if (number == 0) {
-      definitions.add(TableDefinition.decode(reader));
-      return definitions.getLast();
-    }
-    return definitions.get(number - 1);
+        reader.readVarLong(), position, reader.readVarInt(), dictionary.decodeDefinition(reader));
   }
 }

@@ -98,15 +98,6 @@ public final class SchemaHistory {
     return revision == null ? null : revision.version;
   }
 
-  /**
-   * Returns the index of the table's current version, or of its removal. For a name that the
-   * history does not know, returns the latest index at which a removal may have been pruned.
-   */
-  public long getLastChangedIndex(String table) {
-    Revision revision = state.revisions().get(table);
-    return revision == null ? baselinePosition.index() : revision.index;
-  }
-
   /** Returns the version in effect once the entry at {@code index} is applied. */
   public VersionLookup findVersion(String table, long index) {
     if (index < oldestIndex) {

@@ -16,8 +16,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /**
  * What a rollout resolves against so that shards which agree on a table, having got there by
@@ -57,18 +55,16 @@ public record ColumnAlignment(
   }
 
   public void encode(ByteWriter writer) {
-    writeMap(idFloors, (floor, output) -> output.writeVarInt(floor), writer);
-    writeMap(lineages, ColumnAlignment::writeReplacements, writer);
+    writer.writeMap(new TreeMap<>(idFloors), (floor, output) -> output.writeVarInt(floor));
+    writer.writeMap(new TreeMap<>(lineages), ColumnAlignment::writeReplacements);
   }
 
   /** Reads to the end of {@code reader}. Releases before 0.3.0 wrote the id floors only. */
   public static ColumnAlignment decode(ByteReader reader) {
-    Map<String, Integer> idFloors = readMap(ByteReader::readString, ByteReader::readVarInt, reader);
+    Map<String, Integer> idFloors = reader.readMap(ByteReader::readVarInt);
     return new ColumnAlignment(
         idFloors,
-        reader.remaining() == 0
-            ? Map.of()
-            : readMap(ByteReader::readString, ColumnAlignment::readReplacements, reader));
+        reader.remaining() == 0 ? Map.of() : reader.readMap(ColumnAlignment::readReplacements));
   }
 
   private static void writeReplacements(
@@ -77,34 +73,16 @@ public record ColumnAlignment(
         replacements.entrySet(),
         (entry, output) -> {
           entry.getKey().encode(output);
-          writeMap(entry.getValue(), ColumnLineage::encode, output);
+          output.writeMap(new TreeMap<>(entry.getValue()), ColumnLineage::encode);
         });
   }
 
   private static Map<Fingerprint, Map<String, ColumnLineage>> readReplacements(ByteReader reader) {
-    return readMap(
-        Fingerprint::decode,
-        input -> readMap(ByteReader::readString, ColumnLineage::decode, input),
-        reader);
-  }
-
-  private static <V> void writeMap(
-      Map<String, V> map, BiConsumer<V, ByteWriter> valueEncoder, ByteWriter writer) {
-    writer.writeList(
-        new TreeMap<>(map).entrySet(),
-        (entry, output) -> {
-          output.writeString(entry.getKey());
-          valueEncoder.accept(entry.getValue(), output);
-        });
-  }
-
-  private static <K, V> Map<K, V> readMap(
-      Function<ByteReader, K> keyDecoder, Function<ByteReader, V> valueDecoder, ByteReader reader) {
-    Map<K, V> map = new HashMap<>();
-    for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-      map.put(keyDecoder.apply(reader), valueDecoder.apply(reader));
+    Map<Fingerprint, Map<String, ColumnLineage>> replacements = new HashMap<>();
+    for (int count = reader.readLength(); count > 0; count--) {
+      replacements.put(Fingerprint.decode(reader), reader.readMap(ColumnLineage::decode));
     }
-    return map;
+    return replacements;
   }
 
   /** Collects the tables of all shards. Thread-safe. */

@@ -58,10 +58,6 @@ class SchemaHistoryTest {
     assertThat(history.lastReplacedIndex()).isGreaterThanOrEqualTo(unpruned.lastReplacedIndex());
     assertThat(history.getChangesAfter(0))
         .containsExactlyElementsOf(unpruned.getChangesAfter(history.oldestIndex()));
-    for (String name : NAMES) {
-      assertThat(history.getLastChangedIndex(name))
-          .isGreaterThanOrEqualTo(unpruned.getLastChangedIndex(name));
-    }
   }
 
   @Test

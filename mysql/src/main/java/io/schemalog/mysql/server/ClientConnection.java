@@ -44,7 +44,7 @@ public final class ClientConnection {
   private final Channel channel;
   private final int id;
   private final HandshakeResponse handshake;
-  private final MemoryBudget budget;
+  private final ConnectionBudget budget;
   private final Executor encodingExecutor;
   private final CommandHandler commands;
 
@@ -108,10 +108,6 @@ public final class ClientConnection {
     statementCharacterSet = characterSet;
   }
 
-  public CharacterSet getResultCharacterSet() {
-    return resultCharacterSet;
-  }
-
   public void setResultCharacterSet(CharacterSet characterSet) {
     resultCharacterSet = characterSet;
   }
@@ -173,7 +169,7 @@ public final class ClientConnection {
     lastAffectedRows = -1;
     int status = getStatusFlags();
     // The rows and their encoding.
-    long requiredBytes = 2 * MemoryBudget.estimateArrayBytes(rows.length);
+    long requiredBytes = 2 * ConnectionBudget.estimateArrayBytes(rows.length);
     if (rows.length <= MAX_INLINE_ROW_BYTES) {
       PacketWriter writer = beginReply();
       finishRows(
@@ -230,10 +226,12 @@ public final class ClientConnection {
   private void finishRows(PacketWriter writer, @Nullable SqlException encodingError) {
     int length = writer.size();
     long heldBytes =
-        length < MIN_CHUNKED_BYTES ? length : MemoryBudget.estimateArrayBytes(writer.getCapacity());
+        length < MIN_CHUNKED_BYTES
+            ? length
+            : ConnectionBudget.estimateArrayBytes(writer.getCapacity());
     if (encodingError != null) {
       sendError(encodingError);
-    } else if (length <= MemoryBudget.EXEMPT_LENGTH) {
+    } else if (length <= ConnectionBudget.EXEMPT_LENGTH) {
       finishReply(writer);
     } else if (budget.tryReserve(heldBytes)) {
       finishReply(writer, channel.newPromise().addListener(_ -> budget.release(heldBytes)));

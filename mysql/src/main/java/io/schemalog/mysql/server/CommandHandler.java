@@ -41,7 +41,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private static final int ASSEMBLY_EXPANSION = 4;
 
   private final Channel channel;
-  private final MemoryBudget budget;
+  private final ConnectionBudget budget;
   private final int maxPacketLength;
 
   /** Connector/J does, except with TLS, whose unread records never count as available. */
@@ -162,7 +162,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
           dispatchCommand(packet);
         } else if (!truncated && !tryReserve(assembler.getBufferedLength(), ASSEMBLY_EXPANSION)) {
           assembler.truncatePacket(
-              Math.max(MemoryBudget.EXEMPT_LENGTH, statements.getMaxHeaderLength()));
+              Math.max(ConnectionBudget.EXEMPT_LENGTH, statements.getMaxHeaderLength()));
           truncated = true;
         }
       }
@@ -210,7 +210,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
 
   /** Grows the current command's reservation, or gives all of it up if the budget is exhausted. */
   private boolean tryReserve(int length, int expansion) {
-    if (length <= MemoryBudget.EXEMPT_LENGTH) {
+    if (length <= ConnectionBudget.EXEMPT_LENGTH) {
       return true;
     }
     long required = estimateCommandBytes(length, expansion);
@@ -224,7 +224,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
 
   /** The packet's buffer and a decoded string are each up to twice as long as the command. */
   private static long estimateCommandBytes(int length, int expansion) {
-    return MemoryBudget.estimateArrayBytes(2L * length) * expansion / 2;
+    return ConnectionBudget.estimateArrayBytes(2L * length) * expansion / 2;
   }
 
   void reserveCommandMemory(long byteCount) {

@@ -17,8 +17,8 @@ public final class MysqlServer {
   private final Function<String, @Nullable String> passwordByUser;
   private final @Nullable Supplier<ChannelHandler> tlsHandlers;
   private final ServerLimits limits;
-  private final MemoryBudget bufferBudget;
-  private final MemoryBudget preparedBudget;
+  private final ConnectionBudget bufferBudget;
+  private final ConnectionBudget preparedBudget;
   private final Executor encodingExecutor;
   private final Map<SessionHandler.Statement, SharedStatement> sharedStatements =
       new ConcurrentHashMap<>();
@@ -41,8 +41,8 @@ public final class MysqlServer {
     this.passwordByUser = passwordByUser;
     this.tlsHandlers = tlsHandlers;
     this.limits = limits;
-    this.bufferBudget = new MemoryBudget(limits.maxBufferedBytes());
-    this.preparedBudget = new MemoryBudget(limits.maxPreparedBytes());
+    this.bufferBudget = new ConnectionBudget(limits.maxBufferedBytes());
+    this.preparedBudget = new ConnectionBudget(limits.maxPreparedBytes());
   }
 
   /**
@@ -63,7 +63,7 @@ public final class MysqlServer {
   }
 
   /** Returns the budget of large commands and results, which sessions charge too. */
-  public MemoryBudget getBufferBudget() {
+  public ConnectionBudget getBufferBudget() {
     return bufferBudget;
   }
 
@@ -80,7 +80,7 @@ public final class MysqlServer {
     return bufferBudget.getReservedBytes() + preparedBudget.getReservedBytes();
   }
 
-  MemoryBudget getPreparedBudget() {
+  ConnectionBudget getPreparedBudget() {
     return preparedBudget;
   }
 

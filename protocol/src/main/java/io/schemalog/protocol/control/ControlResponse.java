@@ -132,21 +132,12 @@ public sealed interface ControlResponse {
 
     private void encode(ByteWriter writer) {
       position.encode(writer);
-      DefinitionDictionary dictionary = new DefinitionDictionary();
-      writer.writeVarInt(tables.size());
-      tables.forEach((name, version) -> {
-        writer.writeString(name);
-        dictionary.encode(version, writer);
-      });
+      writer.writeMap(tables, new DefinitionDictionary()::encode);
     }
 
     private static Tables decode(ByteReader reader) {
       LogPosition position = LogPosition.decode(reader);
-      DefinitionDictionary dictionary = new DefinitionDictionary();
-      Map<String, TableVersion> tables = new LinkedHashMap<>();
-      for (int count = reader.readLength(); count > 0; count--) {
-        tables.put(reader.readString(), dictionary.decode(reader));
-      }
+      Map<String, TableVersion> tables = reader.readMap(new DefinitionDictionary()::decode);
       return new Tables(position, Collections.unmodifiableMap(tables));
     }
   }

@@ -239,12 +239,6 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
-  public void requestCheckpoint() {
-    checkpointer.requestCheckpoint(applier.appliedIndex());
-    runtime.requestStep();
-  }
-
-  @Override
   public void transferLeadership(int target, Completion completion) {
     Leader primary = findPrimary();
     if (primary == null || target == config.member()) {

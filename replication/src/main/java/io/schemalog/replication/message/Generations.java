@@ -8,7 +8,6 @@ import io.schemalog.codec.ByteWriter;
  * generation is lower than a known one is fenced.
  */
 public record Generations(int first, int second, int third) {
-  public static final Generations INITIAL = new Generations(0, 0, 0);
 
   public int get(int member) {
     return switch (member) {

@@ -290,7 +290,7 @@ final class AvailabilityTest {
               replica.createHello().logId(),
               replaced,
               1,
-              SimulatedFaults.incrementGeneration(Generations.INITIAL, replaced),
+              SimulatedFaults.incrementGeneration(new Generations(0, 0, 0), replaced),
               new PeerMessage.Hello()));
       assertThat(replica.witnessTerm()).isEqualTo(NO_TERM);
     });

@@ -80,7 +80,9 @@ final class HashChainApplication implements Application, Invariant {
         hashes.add(hash);
       }
       moveTo(
-          entry.index(), hash, entry.isNoOp() ? 0 : new ByteReader(entry.payload()).readVarLong());
+          entry.index(),
+          hash,
+          entry.payload().length == 0 ? 0 : new ByteReader(entry.payload()).readVarLong());
       return true;
     }
 

@@ -14,7 +14,7 @@ final class Machine {
   @Nullable SimulatedDisk backup;
 
   /** The generations in this machine's copy of the configuration. */
-  Generations generations = Generations.INITIAL;
+  Generations generations = new Generations(0, 0, 0);
 
   Machine(int memberIndex) {
     this.memberIndex = memberIndex;

@@ -105,6 +105,8 @@ final class QuorumReads implements Invariant {
   }
 
   private static int getKey(LogEntry entry) {
-    return entry.isNoOp() ? -1 : Math.floorMod(Arrays.hashCode(entry.payload()), KEY_COUNT);
+    return entry.payload().length == 0
+        ? -1
+        : Math.floorMod(Arrays.hashCode(entry.payload()), KEY_COUNT);
   }
 }

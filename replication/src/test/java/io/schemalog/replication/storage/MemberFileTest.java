@@ -13,7 +13,7 @@ final class MemberFileTest {
 
   @Test
   void keepsTheTermAndTheHighestGenerations() {
-    MemberFile file = new MemberFile(disk, 7, 0, Generations.INITIAL);
+    MemberFile file = new MemberFile(disk, 7, 0, new Generations(0, 0, 0));
     file.saveTerm(3);
     file.saveGenerations(new Generations(0, 2, 0));
     MemberFile reopened =
@@ -24,10 +24,10 @@ final class MemberFileTest {
 
   @Test
   void refusesTheDirectoryOfAnotherLogMemberOrGeneration() {
-    new MemberFile(disk, 7, 0, Generations.INITIAL).saveTerm(1);
-    assertThatThrownBy(() -> new MemberFile(disk, 8, 0, Generations.INITIAL))
+    new MemberFile(disk, 7, 0, new Generations(0, 0, 0)).saveTerm(1);
+    assertThatThrownBy(() -> new MemberFile(disk, 8, 0, new Generations(0, 0, 0)))
         .hasMessageContaining("belongs to member 0 of log 0000000000000007");
-    assertThatThrownBy(() -> new MemberFile(disk, 7, 1, Generations.INITIAL))
+    assertThatThrownBy(() -> new MemberFile(disk, 7, 1, new Generations(0, 0, 0)))
         .hasMessageContaining("not to member 1");
     assertThatThrownBy(() -> new MemberFile(disk, 7, 0, new Generations(1, 0, 0)))
         .hasMessageContaining("generation 1 has replaced");

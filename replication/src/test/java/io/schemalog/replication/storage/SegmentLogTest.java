@@ -244,7 +244,7 @@ final class SegmentLogTest {
     }
     assertThat(segment.loadIndex(disk).findPoint(Long.MAX_VALUE, Long.MAX_VALUE)).isEqualTo(-1);
     assertThat(openLog(disk).lastIndex()).isZero();
-    assertThat(new MemberFile(disk, 1, 0, Generations.INITIAL).term()).isZero();
+    assertThat(new MemberFile(disk, 1, 0, new Generations(0, 0, 0)).term()).isZero();
     assertThat(new CheckpointStore(disk, 64).verify()).isFalse();
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.router.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.value.ValueText;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -129,7 +130,7 @@ final class EngineTable<R> extends VirtualTable {
     private @Nullable String readKey(@Nullable SearchRow bound) {
       Value key = bound == null || keyIndex < 0 ? null : bound.getValue(keyIndex);
       String name = key == null ? null : key.getString();
-      return name == null ? null : PaddedCompareMode.removePadding(name);
+      return name == null ? null : ValueText.stripTrailingSpaces(name);
     }
 
     @Override

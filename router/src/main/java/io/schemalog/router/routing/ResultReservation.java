@@ -1,7 +1,7 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
-import io.schemalog.mysql.server.MemoryBudget;
+import io.schemalog.mysql.server.ConnectionBudget;
 import io.schemalog.plan.ResultRows;
 import io.schemalog.plan.StatementMemory;
 
@@ -10,11 +10,11 @@ final class ResultReservation {
   /** Smaller results are not reserved, so that large ones cannot make them fail. */
   private static final int EXEMPT_BYTES = 64 << 10;
 
-  private final MemoryBudget budget;
+  private final ConnectionBudget budget;
   private long byteCount;
   private long reservedBytes;
 
-  ResultReservation(MemoryBudget budget) {
+  ResultReservation(ConnectionBudget budget) {
     this.budget = budget;
   }
 
@@ -24,7 +24,7 @@ final class ResultReservation {
     if (addedBytes > 0 && totalBytes > EXEMPT_BYTES) {
       ResultRows.checkSize(totalBytes, StatementMemory.UNACCOUNTED);
       long requiredBytes =
-          Math.max(byteCount, reservedBytes) + MemoryBudget.estimateArrayBytes(addedBytes);
+          Math.max(byteCount, reservedBytes) + ConnectionBudget.estimateArrayBytes(addedBytes);
       if (!budget.tryReserve(requiredBytes - reservedBytes)) {
         throw budget.createOverloadError(totalBytes + " bytes of rows from shards");
       }

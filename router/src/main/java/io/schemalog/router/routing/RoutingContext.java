@@ -1,7 +1,7 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.mysql.server.MemoryBudget;
+import io.schemalog.mysql.server.ConnectionBudget;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.sql.query.PlanCache;
@@ -25,7 +25,7 @@ public record RoutingContext(
     PlanCache plans,
     RoutingSettings settings,
     RoutingMetrics metrics,
-    MemoryBudget resultBudget,
+    ConnectionBudget resultBudget,
     Executor mergeExecutor) {
   ClusterView view() {
     return tracker.view();

@@ -1,8 +1,7 @@
 // The selection lives only in the address's fragment, so every view can be shared and reloaded.
 
-/** Returns the selection. The query string counts too, for links to earlier releases' pages. */
 export function getSelection() {
-  return new URLSearchParams(location.hash ? location.hash.slice(1) : location.search);
+  return new URLSearchParams(location.hash.slice(1));
 }
 
 /** Returns the address of the selection with `changes`, in which null removes a parameter. */

@@ -8,7 +8,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.SchemaHistory;
-import io.schemalog.mysql.server.MemoryBudget;
+import io.schemalog.mysql.server.ConnectionBudget;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.ConnectionHandler;
@@ -66,7 +66,7 @@ final class RoutingFixture {
                 plans,
                 settings,
                 new RoutingMetrics(),
-                new MemoryBudget(1 << 20),
+                new ConnectionBudget(1 << 20),
                 loop),
             42);
     router.start();

@@ -1,12 +1,10 @@
 package io.schemalog.server.execution;
 
-import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.WorkMeter;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a plan, which proceeds in slices so that a long scan never stalls the event loop. */
 public interface Execution {
-  PlanKind kind();
 
   /**
    * Processes at most {@code rowBudget} rows, or fewer if they are expensive, and returns null if

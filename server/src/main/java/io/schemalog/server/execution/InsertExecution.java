@@ -12,7 +12,6 @@ import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
-import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.WorkMeter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +42,6 @@ final class InsertExecution implements Execution {
     this.autoIncrementOrdinal = changes.keys().autoIncrementOrdinal();
     this.updater = new RowUpdater(definition, plan.onDuplicateKey(), evaluator);
     this.omittedValues = computeOmittedValues(plan, definition.columns(), evaluator);
-  }
-
-  @Override
-  public PlanKind kind() {
-    return PlanKind.INSERT;
   }
 
   @Override

@@ -1,18 +1,12 @@
 package io.schemalog.server.execution;
 
 import io.schemalog.plan.Evaluator;
-import io.schemalog.plan.PlanKind;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a step early when its rows are large or their expressions are expensive. */
 record MeteredExecution(Execution rows, Evaluator evaluator) implements Execution {
   /** The work of a typical row, by which a budget of rows is also a budget of work. */
   private static final long WORK_PER_ROW = 1024;
-
-  @Override
-  public PlanKind kind() {
-    return rows.kind();
-  }
 
   @Override
   public @Nullable ExecutionResult resume(int rowBudget) {

@@ -3,7 +3,6 @@ package io.schemalog.server.execution;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
-import io.schemalog.plan.PlanKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +30,6 @@ final class ModifyExecution implements Execution, RowSelector.Sink {
             : null;
     this.limit = evaluator.evaluateRowCount(compiled.selection().limit(), Integer.MAX_VALUE);
     this.selector = new RowSelector(compiled, evaluator, changes.table(), limit);
-  }
-
-  @Override
-  public PlanKind kind() {
-    return compiled.plan().kind();
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Plan;
-import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.ResultRows;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.plan.WorkMeter;
@@ -51,11 +50,6 @@ final class SelectExecution implements Execution, RowSelector.Sink {
       aggregateValues[index] = plan.aggregates().get(index).function().getInitialValue();
     }
     this.locks = plan.locking() ? new RowLocks(memory) : null;
-  }
-
-  @Override
-  public PlanKind kind() {
-    return plan.kind();
   }
 
   @Override

@@ -176,7 +176,7 @@ public final class BreakingChanges {
     if (!TypeConversion.isWidening(old.type(), current.type())) {
       String description =
           "narrows column %s from %s to %s"
-              .formatted(name, describeType(old, current), describeType(current, old));
+              .formatted(name, old.describeType(current), current.describeType(old));
       found.add(new BreakingChange(Kind.NARROWING, description));
     } else if (!current.type().containsLabelsInOrder(old.type())) {
       // ORDER BY sorts by label number, so the results of old and new shards cannot be merged.
@@ -189,7 +189,7 @@ public final class BreakingChanges {
         && !Objects.equals(old.type().findCollator(), current.type().findCollator())) {
       String description =
           "changes which values of column %s are equal, from %s to %s"
-              .formatted(name, describeType(old, current), describeType(current, old));
+              .formatted(name, old.describeType(current), current.describeType(old));
       found.add(new BreakingChange(Kind.NARROWING, description));
     }
     if (old.nullable() && !current.nullable()) {
@@ -201,13 +201,6 @@ public final class BreakingChanges {
       WriteEffects.findChangedDefault(name, old, current, found);
     }
     WriteEffects.findChangedOnUpdate(name, old, current, found);
-  }
-
-  static String describeType(Column column, Column other) {
-    Collation collation = column.type().collation();
-    return collation == null || collation.equals(other.type().collation())
-        ? column.type().toSql()
-        : column.type().toSql() + " COLLATE " + collation.name();
   }
 
   private static boolean isComparable(Column column) {

@@ -77,9 +77,9 @@ final class ClusterConstraints {
           "changing the sharding column from %s %s to %s %s, which would move rows between shards"
               .formatted(
                   old.name(),
-                  BreakingChanges.describeType(old, current),
+                  old.describeType(current),
                   current.name(),
-                  BreakingChanges.describeType(current, old)));
+                  current.describeType(old)));
     }
   }
 

@@ -3,7 +3,6 @@ package io.schemalog.sql.drift;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.Constraint;
@@ -235,18 +234,10 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
       } else if (!TypeConversion.isWidening(column.type(), successor.type())) {
         losses.add(
             "narrows %s from %s to %s, which can round or convert its values"
-                .formatted(name, formatType(column, successor), formatType(successor, column)));
+                .formatted(name, column.describeType(successor), successor.describeType(column)));
       }
     }
     return losses;
-  }
-
-  /** Names the collation only if it differs from that of {@code other}. */
-  private static String formatType(Column column, Column other) {
-    Collation collation = column.type().collation();
-    return collation == null || collation.equals(other.type().collation())
-        ? column.type().toSql()
-        : column.type().toSql() + " COLLATE " + collation.name();
   }
 
   private static String getKey(Column column) {

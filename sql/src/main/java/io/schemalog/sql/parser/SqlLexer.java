@@ -45,11 +45,6 @@ public final class SqlLexer {
     return inVersionedComment;
   }
 
-  /** The offset after the last token, or of the token that could not be read. */
-  public int getOffset() {
-    return offset;
-  }
-
   /**
    * Returns the next token, or one of kind {@code END} after the last.
    *

@@ -9,7 +9,7 @@ import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.Metric;
-import io.schemalog.workload.result.SchemaSighting;
+import io.schemalog.workload.result.SchemaObservation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -55,9 +55,9 @@ public final class LagConsumer {
           } else if (event instanceof ChangeEvent.SchemaChanged change) {
             measurements.addToCounter(Metric.SCHEMA_EVENTS, 1);
             LogPosition position = change.position();
-            measurements.addSighting(
-                new SchemaSighting(
-                    SchemaSighting.LOG,
+            measurements.addObservation(
+                new SchemaObservation(
+                    SchemaObservation.LOG,
                     position.shard(),
                     position.index(),
                     change.timestampMillis()));

@@ -7,6 +7,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.HistoryPages;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -62,7 +63,9 @@ final class FinalStateReader {
     for (LogPosition end : readPositions()) {
       for (NodeName server : NodeName.serversOf(end.shard())) {
         waitUntilApplied(server, end);
-        histories.put(server, readHistory(server));
+        List<HistoryItem> items = new ArrayList<>();
+        HistoryPages.forEachItem(control, end.shard(), server, null, items::add);
+        histories.put(server, items);
       }
       for (HistoryItem item : requireNonNull(histories.get(NodeName.server(end.shard(), 0)))) {
         if (item.fingerprint() != null) {
@@ -90,19 +93,6 @@ final class FinalStateReader {
       }
       Futures.sleep(POLL_INTERVAL);
     }
-  }
-
-  private List<HistoryItem> readHistory(NodeName server) {
-    List<HistoryItem> items = new ArrayList<>();
-    ControlResponse.History page;
-    do {
-      long afterIndex = items.isEmpty() ? 0 : items.getLast().position().index();
-      page =
-          (ControlResponse.History)
-              control.call(server, new ControlRequest.GetHistory(null, afterIndex));
-      items.addAll(page.items());
-    } while (page.hasMore());
-    return items;
   }
 
   private List<String> readColumnNames(HistoryItem item) {

@@ -49,12 +49,6 @@ public final class PartitionableNetwork implements AutoCloseable {
     listDirections(sender, receiver).forEach(direction -> direction.setDatagramFaults(faults));
   }
 
-  /** Blocks both directions. */
-  public void separate(String first, String second) {
-    block(first, second);
-    block(second, first);
-  }
-
   /**
    * Ends the partitions of the servers of {@code shard}.
    *

@@ -173,7 +173,7 @@ public final class LoadGenerator implements AutoCloseable {
     }
     threads.forEach(
         thread -> thread.addMeasurements(timeline, measurementStart.toEpochMilli(), measurements));
-    timeline.addSightings(measurements);
+    timeline.addObservations(measurements);
     measurements.addToCounter(Metric.GENERATORS, 1);
     measurements.addToCounter(Metric.DECLARED_GENERATORS, settings.generatorCount());
     measurements.addToCounter(Metric.GENERATOR_SECONDS, Math.round(measuredNanos / 1e9));

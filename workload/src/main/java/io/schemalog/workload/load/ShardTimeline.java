@@ -2,7 +2,7 @@ package io.schemalog.workload.load;
 
 import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.workload.result.Measurements;
-import io.schemalog.workload.result.SchemaSighting;
+import io.schemalog.workload.result.SchemaObservation;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class ShardTimeline {
   private final List<BitSet> ddlSlots;
   private final List<BitSet> failoverSlots;
   private final BitSet anyFailoverSlots = new BitSet();
-  private final List<SchemaSighting> sightings = new ArrayList<>();
+  private final List<SchemaObservation> observations = new ArrayList<>();
 
   ShardTimeline(List<MysqlEndpoint> routers, int shardCount, Violations violations) {
     this.routers = routers;
@@ -45,8 +45,8 @@ final class ShardTimeline {
     ShardViewSample last = lastSamples[sample.routerIndex()][sample.shard()];
     lastSamples[sample.routerIndex()][sample.shard()] = sample;
     if (last == null || last.schemaIndex() != sample.schemaIndex()) {
-      sightings.add(
-          new SchemaSighting(
+      observations.add(
+          new SchemaObservation(
               routers.get(sample.routerIndex()).name(),
               sample.shard(),
               sample.schemaIndex(),
@@ -84,8 +84,8 @@ final class ShardTimeline {
     return anyFailoverSlots.get(toSlot(nanos));
   }
 
-  synchronized void addSightings(Measurements target) {
-    sightings.forEach(target::addSighting);
+  synchronized void addObservations(Measurements target) {
+    observations.forEach(target::addObservation);
   }
 
   private void markSlots(BitSet slots, long nanos, int millisBefore, int millisAfter) {

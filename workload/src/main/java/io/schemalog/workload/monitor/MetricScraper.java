@@ -10,7 +10,7 @@ import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.tracker.SchemaTimestamps;
-import io.schemalog.workload.result.SchemaSighting;
+import io.schemalog.workload.result.SchemaObservation;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,21 +79,21 @@ public final class MetricScraper {
   }
 
   /** Returns all of the node's {@link SchemaTimestamps}. */
-  Stream<SchemaSighting> readSightings(NodeName node) {
+  Stream<SchemaObservation> readObservations(NodeName node) {
     return node.isServer()
         ? Stream.concat(
-            readSightings(node, SchemaTimestamps.HTTP_PATH, SchemaSighting.COMMIT),
-            readSightings(
-                node, SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, SchemaSighting.ACKNOWLEDGEMENT))
-        : readSightings(node, SchemaTimestamps.HTTP_PATH, node.toString());
+            readObservations(node, SchemaTimestamps.HTTP_PATH, SchemaObservation.COMMIT),
+            readObservations(
+                node, SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, SchemaObservation.ACKNOWLEDGEMENT))
+        : readObservations(node, SchemaTimestamps.HTTP_PATH, node.toString());
   }
 
-  private Stream<SchemaSighting> readSightings(NodeName node, String path, String observer) {
+  private Stream<SchemaObservation> readObservations(NodeName node, String path, String observer) {
     return readLines(node, path)
         .filter(line -> !line.isEmpty())
         .map(line -> line.split(" ", 3))
         .map(fields ->
-            new SchemaSighting(
+            new SchemaObservation(
                 observer,
                 Integer.parseInt(fields[0]),
                 Long.parseLong(fields[1]),

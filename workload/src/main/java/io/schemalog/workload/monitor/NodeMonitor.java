@@ -65,7 +65,7 @@ public final class NodeMonitor {
     scrapeCounters()
         .forEach((node, counters) ->
             recordIncreases(node, initialCounters.getOrDefault(node, Map.of()), counters));
-    recordSightings(start);
+    recordObservations(start);
     return measurements;
   }
 
@@ -76,16 +76,16 @@ public final class NodeMonitor {
         .orElse("this machine");
   }
 
-  private void recordSightings(Instant start) {
+  private void recordObservations(Instant start) {
     for (NodeConfig node : cluster.getDirectory().config().nodes()) {
       if (cluster.findProcess(node.name()).isEmpty()) {
         continue;
       }
       try {
         scraper
-            .readSightings(node.name())
-            .filter(sighting -> sighting.epochMillis() >= start.toEpochMilli())
-            .forEach(measurements::addSighting);
+            .readObservations(node.name())
+            .filter(observation -> observation.epochMillis() >= start.toEpochMilli())
+            .forEach(measurements::addObservation);
       } catch (UncheckedIOException exception) {
         measurements.addWarning(
             "the schema timestamps of " + node.name() + " are missing: " + exception.getCause());

@@ -1,9 +1,10 @@
 package io.schemalog.workload.result;
 
+import static io.schemalog.workload.result.Report.formatMillis;
+
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -51,9 +52,5 @@ public final class GeneratorSpread {
           formatMillis(sorted.getLast()));
     });
     out.println();
-  }
-
-  private static String formatMillis(long micros) {
-    return String.format(Locale.ROOT, "%.2f", micros / 1000.0);
   }
 }

@@ -19,7 +19,7 @@ public final class Measurements {
   final NavigableMap<String, Histogram> histograms = new TreeMap<>();
   final NavigableMap<String, NavigableMap<Long, Histogram>> series = new TreeMap<>();
   final NavigableMap<String, TableBalance> tableBalances = new TreeMap<>();
-  final Set<SchemaSighting> sightings = new HashSet<>();
+  final Set<SchemaObservation> observations = new HashSet<>();
   final List<String> warnings = new ArrayList<>();
   final Violations violations = new Violations();
 
@@ -56,8 +56,8 @@ public final class Measurements {
     tableBalances.merge(table, balance, TableBalance::add);
   }
 
-  public void addSighting(SchemaSighting sighting) {
-    sightings.add(sighting);
+  public void addObservation(SchemaObservation observation) {
+    observations.add(observation);
   }
 
   /** Records a reason to distrust the figures. */
@@ -71,7 +71,7 @@ public final class Measurements {
     other.series.forEach((name, seconds) ->
         seconds.forEach((second, histogram) -> getHistogram(name, second).add(histogram)));
     other.tableBalances.forEach(this::addTableBalance);
-    sightings.addAll(other.sightings);
+    observations.addAll(other.observations);
     warnings.addAll(other.warnings);
     violations.addAll(other.violations.getSummaries());
   }

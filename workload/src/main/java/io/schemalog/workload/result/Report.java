@@ -136,6 +136,10 @@ public final class Report {
   }
 
   private static String formatPercentile(Histogram histogram, double percentile) {
-    return String.format(Locale.ROOT, "%.2f", histogram.getValueAtPercentile(percentile) / 1000.0);
+    return formatMillis(histogram.getValueAtPercentile(percentile));
+  }
+
+  static String formatMillis(long micros) {
+    return String.format(Locale.ROOT, "%.2f", micros / 1000.0);
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.workload.result;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ public final class ResultFile {
       Map<String, byte[]> histograms,
       Map<String, Map<Long, byte[]>> series,
       Map<String, TableBalance> tableBalances,
-      Set<SchemaSighting> sightings,
+      @JsonProperty("sightings") Set<SchemaObservation> observations,
       List<String> warnings,
       Map<ViolationKind, Violations.Summary> violations) {}
 
@@ -41,7 +42,7 @@ public final class ResultFile {
             encodeAll(measurements.histograms),
             series,
             measurements.tableBalances,
-            measurements.sightings,
+            measurements.observations,
             measurements.warnings,
             measurements.violations.getSummaries()));
   }
@@ -58,7 +59,7 @@ public final class ResultFile {
     content.series.forEach((name, seconds) ->
         seconds.forEach((second, bytes) -> target.getHistogram(name, second).add(decode(bytes))));
     content.tableBalances.forEach(target::addTableBalance);
-    target.sightings.addAll(content.sightings);
+    target.observations.addAll(content.observations);
     target.warnings.addAll(content.warnings);
     target.violations.addAll(content.violations);
   }

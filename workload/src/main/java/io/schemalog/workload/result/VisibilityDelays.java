@@ -16,18 +16,18 @@ import java.util.stream.Collectors;
 final class VisibilityDelays {
   private static final Map<String, String> HISTOGRAMS_BY_ORIGIN =
       Map.of(
-          SchemaSighting.LOG,
+          SchemaObservation.LOG,
           "schema change, from log entry to all routers",
-          SchemaSighting.COMMIT,
+          SchemaObservation.COMMIT,
           "schema change, from saved to all routers");
 
   private VisibilityDelays() {}
 
   static void record(Measurements measurements) {
-    measurements.sightings.stream()
-        .collect(Collectors.groupingBy(SchemaSighting::shard))
+    measurements.observations.stream()
+        .collect(Collectors.groupingBy(SchemaObservation::shard))
         .values()
-        .forEach(sightings -> recordShard(sightings, measurements));
+        .forEach(observations -> recordShard(observations, measurements));
   }
 
   /** Both times are from the primary's clock, so no offset between machines affects the result. */
@@ -45,24 +45,25 @@ final class VisibilityDelays {
     });
   }
 
-  private static void recordShard(List<SchemaSighting> sightings, Measurements measurements) {
+  private static void recordShard(List<SchemaObservation> observations, Measurements measurements) {
     Map<String, NavigableMap<Long, Long>> timesByRouter = new HashMap<>();
-    for (SchemaSighting sighting : sightings) {
+    for (SchemaObservation observation : observations) {
       timesByRouter
-          .computeIfAbsent(sighting.observer(), _ -> new TreeMap<>())
-          .merge(sighting.index(), sighting.epochMillis(), Math::min);
+          .computeIfAbsent(observation.observer(), _ -> new TreeMap<>())
+          .merge(observation.index(), observation.epochMillis(), Math::min);
     }
-    NavigableMap<Long, Long> commitTimes = timesByRouter.get(SchemaSighting.COMMIT);
+    NavigableMap<Long, Long> commitTimes = timesByRouter.get(SchemaObservation.COMMIT);
     NavigableMap<Long, Long> acknowledgementTimes =
-        timesByRouter.remove(SchemaSighting.ACKNOWLEDGEMENT);
+        timesByRouter.remove(SchemaObservation.ACKNOWLEDGEMENT);
     if (commitTimes != null && acknowledgementTimes != null) {
       recordRoundTrips(commitTimes, acknowledgementTimes, measurements);
     }
     Map<String, NavigableMap<Long, Long>> timesByOrigin = new HashMap<>(timesByRouter);
     timesByOrigin.keySet().retainAll(HISTOGRAMS_BY_ORIGIN.keySet());
     timesByRouter.keySet().removeAll(HISTOGRAMS_BY_ORIGIN.keySet());
-    for (long index : sightings.stream().mapToLong(SchemaSighting::index).distinct().toArray()) {
-      // A router's first sighting is its state when polling began, not a change.
+    for (long index :
+        observations.stream().mapToLong(SchemaObservation::index).distinct().toArray()) {
+      // A router's first observation is its state when polling began, not a change.
       long[] times =
           timesByRouter.values().stream()
               .filter(routerTimes -> routerTimes.firstKey() < index)

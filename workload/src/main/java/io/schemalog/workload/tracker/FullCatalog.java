@@ -1,12 +1,9 @@
 package io.schemalog.workload.tracker;
 
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.codec.ByteReader;
-import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
-import java.util.HashMap;
 import java.util.Map;
 
 /** The one message of {@link NotificationDesign#RESEND_EVERYTHING}. */
@@ -15,23 +12,10 @@ record FullCatalog(Map<String, TableDefinition> tables) {
       new Protocol<>(
           Service.CONTROL,
           TaggedCodec.builder(FullCatalog.class)
-              .add(1, FullCatalog.class, FullCatalog::encode, FullCatalog::decode)
+              .add(
+                  1,
+                  FullCatalog.class,
+                  (catalog, writer) -> writer.writeMap(catalog.tables, TableDefinition::encode),
+                  reader -> new FullCatalog(reader.readMap(TableDefinition::decode)))
               .build());
-
-  private void encode(ByteWriter writer) {
-    writer.writeList(
-        tables.entrySet(),
-        (table, output) -> {
-          output.writeString(table.getKey());
-          table.getValue().encode(output);
-        });
-  }
-
-  private static FullCatalog decode(ByteReader reader) {
-    Map<String, TableDefinition> tables = new HashMap<>();
-    for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-      tables.put(reader.readString(), TableDefinition.decode(reader));
-    }
-    return new FullCatalog(tables);
-  }
 }

@@ -44,15 +44,15 @@ final class ReportTest {
   void measuresVisibilityUntilSlowestRouter() {
     Measurements measurements = new Measurements();
     List.of(
-            new SchemaSighting("router0", 0, 5, 0),
-            new SchemaSighting("router1", 0, 5, 900),
-            new SchemaSighting(SchemaSighting.LOG, 0, 8, 1000),
-            new SchemaSighting(SchemaSighting.COMMIT, 0, 8, 1003),
-            new SchemaSighting(SchemaSighting.ACKNOWLEDGEMENT, 0, 9, 1025),
-            new SchemaSighting("router0", 0, 8, 1004),
-            new SchemaSighting("router0", 0, 8, 1200),
-            new SchemaSighting("router1", 0, 9, 1020))
-        .forEach(measurements::addSighting);
+            new SchemaObservation("router0", 0, 5, 0),
+            new SchemaObservation("router1", 0, 5, 900),
+            new SchemaObservation(SchemaObservation.LOG, 0, 8, 1000),
+            new SchemaObservation(SchemaObservation.COMMIT, 0, 8, 1003),
+            new SchemaObservation(SchemaObservation.ACKNOWLEDGEMENT, 0, 9, 1025),
+            new SchemaObservation("router0", 0, 8, 1004),
+            new SchemaObservation("router0", 0, 8, 1200),
+            new SchemaObservation("router1", 0, 9, 1020))
+        .forEach(measurements::addObservation);
     assertThat(print(new Report(measurements)::print))
         .containsPattern("from log entry to all routers +1 +20\\.")
         .containsPattern("from saved to all routers +1 +17\\.")

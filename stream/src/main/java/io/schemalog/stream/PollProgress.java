@@ -3,7 +3,7 @@ package io.schemalog.stream;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
 
 /** How far one shard's consumer has polled, and where the log ends. Thread-safe. */
-final class ShardProgress {
+final class PollProgress {
   private static final long UNKNOWN = Credit.NONE_POLLED;
 
   private long firstPolledIndex = UNKNOWN;

@@ -6,7 +6,7 @@ package io.schemalog.workload.result;
  * @param observer a router's name, {@link #LOG} for the log entry's own timestamp, or {@link
  *     #COMMIT} for the time at which the primary had saved it
  */
-public record SchemaSighting(String observer, int shard, long index, long epochMillis) {
+public record SchemaObservation(String observer, int shard, long index, long epochMillis) {
   public static final String LOG = "log";
   public static final String COMMIT = "commit";
 

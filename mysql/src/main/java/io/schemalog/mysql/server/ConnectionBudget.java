@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Bytes that all connections together may hold for one purpose. Per-connection limits alone would
  * let many connections exhaust the heap. Thread-safe.
  */
-public final class MemoryBudget {
+public final class ConnectionBudget {
   /** Packets and results up to this length are bounded by the connection limit instead. */
   static final int EXEMPT_LENGTH = 16 * 1024;
 
@@ -21,7 +21,7 @@ public final class MemoryBudget {
   private final long limit;
   private final AtomicLong reserved = new AtomicLong();
 
-  public MemoryBudget(long limit) {
+  public ConnectionBudget(long limit) {
     this.limit = limit;
   }
 
