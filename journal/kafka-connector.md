@@ -52,3 +52,10 @@ One shard that was down delayed the first snapshots of its whole task, and a lon
 
 The first comparison of a MySQL table with its mirror failed on `BIT`, `YEAR` and `DOUBLE`. The stored values were equal: the test
 read the two sides with different JDBC drivers.
+
+## A change of the record key
+
+A new name or type of a key column gives the same row another serialized key, and so another partition: a sink can apply the older update
+last, and compaction keeps the old key for ever. Choosing the partition in the connector from the key's value would need the partition
+count, and would not repair compaction. Pausing until sinks have caught up cannot be observed from a source. So the task fails before the
+statement, and `accept.key.changes` is for topics where neither matters.

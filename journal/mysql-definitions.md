@@ -85,7 +85,30 @@ CPU includes the start of every process, for Schemalog three members and a route
 - An update of a primary key was one event, so a consumer that upserts by key kept the old row. The decoder now splits it, as the stand-in
   does, and the connector's own split is deleted.
 - A table copy outside strict mode zeroes invalid dates. Marking every such `ALTER TABLE` would refuse the readers of most tables at each
-  added column, wherever `sql_mode` is empty. So only the forms that can copy are marked. `old_alter_table` is not logged, and stays undetected.
+  added column, wherever `sql_mode` is empty. So only the forms that can copy are marked. For the others, see below.
 - Routers answered `information_schema` without foreign keys, checks, engines and views. It is refused now; MySQL has the answer.
 - `schema diff --repair` had never run on MySQL. It crashed on a functional index, rebuilt each foreign key's index, and assumed `utf8mb4`.
   Afterwards, MySQL refused one statement in the repairs of 29 random drifts: it dropped a column that an unrepaired foreign key referenced.
+
+## Table copies that the log does not show
+
+`old_alter_table=ON` makes every `ALTER TABLE` copy. `OPTIMIZE TABLE` copies with that setting or a `FULLTEXT` index, and zeroes invalid
+dates even in strict mode, so that case needed no unusual setting. Five such scripts left a wrong mirror.
+
+| Option | Result |
+|---|---|
+| Read it from the event | The events of an instant and a copying statement differ only in their text. The time zone is logged after a copy of a valid `DATETIME`, but not of a `DATE`. |
+| Mark every statement that might copy | Each `OPTIMIZE TABLE`, and each `ALTER TABLE` outside strict mode, would refuse readers. |
+| Ask the server for the setting | The session is gone. |
+| **Look for the effect** | Chosen. A table without a zero date has lost none, or has had that row written again since. The scan stops at 2 million rows for each second that the statement took, since a larger table was not copied. |
+
+Limits: a table that holds zero dates anyway is marked although it may not have been copied. If the leader lags and the zeroed row is
+written again meanwhile, that event's `before` has the zero date; a mirror by key is right afterwards.
+
+## Text that is not UTF-8
+
+- `ucs2` accepts surrogates, and MySQL converts each to three bytes, also into `utf8mb4` columns. The binary log's decoder gave U+FFFD and
+  swallowed the next character, while a snapshot wrote invalid UTF-8. Fields now keep the three bytes, and readers decode them.
+- A binary `ENUM` label was expected to stream as U+FFFD. A hexadecimal one already stopped the shard. A string in a `latin1` connection
+  did not: it was recorded as other text than MySQL stores.
+- The cache of gb18030 could reach 158,760 pages, each fetched by a query. Its supplementary codes are linear, so they are computed.
