@@ -45,16 +45,23 @@ final class ScratchTable {
           List.of(
               new Plan.Assignment(FIELDS.get(1), applyParameter(Operator.ADD, 1)),
               new Plan.Assignment(FIELDS.get(2), new Expression.Parameter(2))));
-  static final Plan SELECT =
-      new Plan.Select(
-          BY_KEY,
-          List.of(),
-          FIELDS.stream().map(field -> new Plan.Output(field, field.type())).toList(),
-          /* distinct= */ false,
-          /* partial= */ false,
-          /* locking= */ false);
 
   private ScratchTable() {}
+
+  /** The plan contains {@code key}, so that a server decodes it as it does another table's. */
+  static Plan createSelect(long key, boolean reversesColumns) {
+    Expression condition =
+        new Expression.Call(
+            Operator.EQUAL, List.of(FIELDS.getFirst(), new Expression.Constant(key)));
+    return new Plan.Select(
+        new Plan.Selection(List.of(condition), List.of(), null, null),
+        List.of(),
+        (reversesColumns ? FIELDS.reversed() : FIELDS)
+            .stream().map(field -> new Plan.Output(field, field.type())).toList(),
+        /* distinct= */ false,
+        /* partial= */ false,
+        /* locking= */ false);
+  }
 
   static Parameters createParameters(Plan plan, long key) {
     @Nullable Object[] row = {key, 1L, "name", "9.99", "2020-02-29 03:04:05"};

@@ -131,7 +131,8 @@ public final class WarmUp implements ConnectionHandler<QueryMessage> {
   }
 
   private QueryRequest.Execute createRead(long key, ReadMode mode) {
-    return createRequest(ScratchTable.SELECT, key, mode, null, AUTOCOMMIT);
+    return createRequest(
+        ScratchTable.createSelect(key, mode == ReadMode.QUORUM), key, mode, null, AUTOCOMMIT);
   }
 
   private QueryRequest.Execute createRequest(
