@@ -12,6 +12,7 @@ import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.stream.StreamService;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.replication.LogEntry;
@@ -125,6 +126,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     }
     if (state.schemaIndex() == entry.index()) {
       recordIfPrimary(timestamps, state.schemaIndex());
+      OptimizerScheduler.recordSchemaChange();
       log.announceCommit();
       publisher.onSchemaChanged();
     } else if (record instanceof LogRecord.PruneFloor) {

@@ -24,6 +24,10 @@ public final class TableDefinition {
   private static final Interner<Column, Column> COLUMNS = new Interner<>();
   private static final Interner<IndexDefinition, IndexDefinition> INDEXES = new Interner<>();
 
+  /** A migration logs equal definitions by the thousand; see journal/whole-schema-migration.md. */
+  private static final DecodeCache<TableDefinition> DECODED =
+      new DecodeCache<>(TableDefinition::decodeUncached, 512 << 10);
+
   private final List<Column> columns;
   private final List<IndexDefinition> indexes;
   private final List<Constraint> constraints;
@@ -237,6 +241,10 @@ public final class TableDefinition {
   }
 
   public static TableDefinition decode(ByteReader reader) {
+    return DECODED.decode(reader);
+  }
+
+  private static TableDefinition decodeUncached(ByteReader reader) {
     int version = reader.readByte();
     if (version != FORMAT_VERSION && version != LEGACY_FORMAT_VERSION) {
       throw new MalformedDataException("unsupported table definition format " + version);

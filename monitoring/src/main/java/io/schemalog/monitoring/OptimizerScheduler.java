@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the optimizing compiler only the cores that queries leave idle, since in a new process it
@@ -30,6 +32,15 @@ public final class OptimizerScheduler {
 
   private static final double MIN_IDLE_SHARE = 0.2;
 
+  /**
+   * This many schema changes in an interval close the gate. A migration's step would otherwise cost
+   * a server as much compile time as it lasts; see journal/whole-schema-migration.md.
+   */
+  private static final int MIGRATION_CHANGE_COUNT = 16;
+
+  private static final AtomicInteger SCHEMA_CHANGE_COUNT = new AtomicInteger();
+  private static volatile @Nullable OptimizerGate processGate;
+
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final OptimizerGate gate;
@@ -45,7 +56,16 @@ public final class OptimizerScheduler {
     }
     OptimizerGate gate = new OptimizerGate();
     gate.setOpen(false);
+    processGate = gate;
     Thread.ofPlatform().name("optimizer").daemon().start(() -> new OptimizerScheduler(gate).run());
+  }
+
+  /** Called for each change that a server applies, so that the gate closes within the interval. */
+  public static void recordSchemaChange() {
+    OptimizerGate gate = processGate;
+    if (gate != null && SCHEMA_CHANGE_COUNT.incrementAndGet() == MIGRATION_CHANGE_COUNT) {
+      gate.setOpen(false);
+    }
   }
 
   /**
@@ -80,7 +100,7 @@ public final class OptimizerScheduler {
       CpuTicks elapsed = current.minus(previous);
       previous = current;
       isOpen =
-          shouldOpen(
+          SCHEMA_CHANGE_COUNT.getAndSet(0) < MIGRATION_CHANGE_COUNT && shouldOpen(
               isOpen,
               (double) elapsed.idle() / Math.max(1, elapsed.total()),
               usedCores / system.getAvailableProcessors(),

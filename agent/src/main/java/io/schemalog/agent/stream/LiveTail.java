@@ -131,7 +131,10 @@ final class LiveTail {
     lastChecksum = LogMark.computeChecksum(lastTimestampMillis, new ByteReader(entry.payload()));
     pending.add(translated);
     pendingBytes += translated.getSizeBytes();
-    while (pendingBytes >= MAX_PENDING_BYTES) {
+    // A whole group shares the cost of compressing, so its batches are kept small enough for that.
+    int flushBytes =
+        readers.size() < MIN_GROUP_SIZE ? MAX_PENDING_BYTES : BatchCompression.MAX_LIVE_RECORD_BYTES;
+    while (pendingBytes >= flushBytes) {
       flushGroup();
     }
     scheduleFlush();
