@@ -102,9 +102,17 @@ public final class Catalog {
 
   /** Returns the table whose name has this {@code hashCode}, unless none or several have it. */
   public @Nullable String findName(int nameHash) {
-    List<String> found =
-        findLeaf(nameHash).names.stream().filter(name -> name.hashCode() == nameHash).toList();
-    return found.size() == 1 ? found.getFirst() : null;
+    Catalog leaf = findLeaf(nameHash);
+    String found = null;
+    for (int index = 0; index < leaf.nameHashes.length; index++) {
+      if (leaf.nameHashes[index] == nameHash) {
+        if (found != null) {
+          return null;
+        }
+        found = leaf.names.get(index);
+      }
+    }
+    return found;
   }
 
   private Catalog findLeaf(int nameHash) {

@@ -9,8 +9,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recently decoded immutable values, by their bytes. No encoding is a prefix of another, so the only
- * one with which an input can start is its predecessor in sort order. Thread-safe.
+ * Recently decoded immutable values, by their bytes. No encoding is a prefix of another, so the
+ * only one with which an input can start is its predecessor in sort order. Thread-safe.
  */
 final class DecodeCache<T> {
   private final Function<ByteReader, T> decoder;

@@ -100,11 +100,12 @@ public final class OptimizerScheduler {
       CpuTicks elapsed = current.minus(previous);
       previous = current;
       isOpen =
-          SCHEMA_CHANGE_COUNT.getAndSet(0) < MIGRATION_CHANGE_COUNT && shouldOpen(
-              isOpen,
-              (double) elapsed.idle() / Math.max(1, elapsed.total()),
-              usedCores / system.getAvailableProcessors(),
-              ThreadLocalRandom.current().nextDouble());
+          SCHEMA_CHANGE_COUNT.getAndSet(0) < MIGRATION_CHANGE_COUNT
+              && shouldOpen(
+                  isOpen,
+                  (double) elapsed.idle() / Math.max(1, elapsed.total()),
+                  usedCores / system.getAvailableProcessors(),
+                  ThreadLocalRandom.current().nextDouble());
       gate.setOpen(isOpen);
     }
   }

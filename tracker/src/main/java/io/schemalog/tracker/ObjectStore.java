@@ -26,7 +26,8 @@ final class ObjectStore {
    */
   private static final int SPARE_DEFINITION_COUNT = 4096;
 
-  private static final int SPARE_SUBTREE_COUNT = 1024;
+  /** Holds the catalogs that every shard announces while 10,000 tables are altered. */
+  private static final int SPARE_SUBTREE_COUNT = 16_384;
 
   /** Read by query threads through {@link ClusterView}. */
   private final Map<Fingerprint, TableDefinition> definitions = new ConcurrentHashMap<>();

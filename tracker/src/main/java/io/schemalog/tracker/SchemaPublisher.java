@@ -1,9 +1,12 @@
 package io.schemalog.tracker;
 
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +19,14 @@ public final class SchemaPublisher {
   static final int UPDATE_BURST_SIZE = 32;
 
   /** The interval between further updates, which bounds the packets of a large migration. */
-  static final Duration UPDATE_INTERVAL = Duration.ofMillis(25);
+  static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * An update also follows each multiple of this many changes of one rollout, which is sooner.
+   * Every shard then announces the same catalogs, and a subscriber builds them for the first shard
+   * only.
+   */
+  static final int ALIGNED_CHANGE_COUNT = 128;
 
   private final EventLoop loop;
   private final PublisherHost host;
@@ -25,7 +35,12 @@ public final class SchemaPublisher {
 
   private EventLoop.@Nullable Timer heartbeatTimer;
   private LongConsumer acknowledgementListener = _ -> {};
-  private boolean publishScheduled;
+  private EventLoop.@Nullable Timer publishTimer;
+
+  /** The rollout of the last change, and the number of consecutive changes that it has made. */
+  private @Nullable String rolloutId;
+
+  private long rolloutChangeCount;
 
   /** The time up to which updates have used the budget of one for each {@link #UPDATE_INTERVAL}. */
   private long budgetUsedUntilNanos = Long.MIN_VALUE;
@@ -58,23 +73,29 @@ public final class SchemaPublisher {
     return new PublisherSession(host, updates, sessions, this::reportAcknowledgedIndex);
   }
 
-  /** Announces the host's history. All calls until the update is due make one update. */
+  /**
+   * Announces the host's history. Called after each change; all calls until the update is due make
+   * one update.
+   */
   public void onSchemaChanged() {
-    if (publishScheduled) {
-      return;
+    SchemaHistory history = host.getHistory();
+    SavedChange change = history.findChange(history.schemaPosition().index());
+    String changeRolloutId = change == null ? null : change.rolloutId();
+    rolloutChangeCount = Objects.equals(changeRolloutId, rolloutId) ? rolloutChangeCount + 1 : 1;
+    rolloutId = changeRolloutId;
+    if (rolloutId != null && rolloutChangeCount % ALIGNED_CHANGE_COUNT == 0) {
+      publish();
+    } else if (publishTimer == null) {
+      long nowNanos = loop.nanoTime();
+      long intervalNanos = UPDATE_INTERVAL.toNanos();
+      long requiredUntilNanos =
+          Math.max(budgetUsedUntilNanos, nowNanos - UPDATE_BURST_SIZE * intervalNanos)
+              + intervalNanos;
+      budgetUsedUntilNanos = Math.min(requiredUntilNanos, nowNanos + intervalNanos);
+      publishTimer =
+          loop.schedule(
+              requiredUntilNanos <= nowNanos ? Duration.ZERO : UPDATE_INTERVAL, this::publish);
     }
-    publishScheduled = true;
-    long nowNanos = loop.nanoTime();
-    long intervalNanos = UPDATE_INTERVAL.toNanos();
-    budgetUsedUntilNanos =
-        Math.max(budgetUsedUntilNanos, nowNanos - UPDATE_BURST_SIZE * intervalNanos)
-            + intervalNanos;
-    loop.schedule(
-        Duration.ofNanos(Math.max(0, budgetUsedUntilNanos - nowNanos)),
-        () -> {
-          publishScheduled = false;
-          sessions.forEach(PublisherSession::publish);
-        });
   }
 
   /** Announces a new role or term without waiting for the next heartbeat. */
@@ -91,6 +112,14 @@ public final class SchemaPublisher {
       heartbeatTimer.cancel();
     }
     sessions.forEach(PublisherSession::close);
+  }
+
+  private void publish() {
+    if (publishTimer != null) {
+      publishTimer.cancel();
+      publishTimer = null;
+    }
+    sessions.forEach(PublisherSession::publish);
   }
 
   private void reportAcknowledgedIndex() {

@@ -70,7 +70,11 @@ public final class ShardView {
   }
 
   ShardView advance(Delta delta, Catalog newCatalog) {
-    RecentIndexes changed = changedIndexes;
+    // The bound would forget most of a large delta's names anyway.
+    RecentIndexes changed =
+        delta.tables().size() > RecentIndexes.MAX_SIZE
+            ? RecentIndexes.startAt(delta.position().index())
+            : changedIndexes;
     RecentIndexes replaced = replacedIndexes;
     for (TableDelta table : delta.tables()) {
       changed = changed.with(table.name(), table.changedIndex());

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Real publishers and subscribers in simulated time, with roles and histories set by the test. */
 final class TrackerFixture implements SimulatedTransport.Timeline {
@@ -30,6 +31,8 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
 
   /** The one-way latency of each message. */
   LongSupplier latencyMillis = () -> 1;
+
+  @Nullable String rolloutId;
 
   private final SteppedLoop scheduler = new SteppedLoop();
   private final SimulatedTransport transport =
@@ -85,7 +88,7 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
     long index = before.knownIndex() + 1 + shard;
     SchemaHistory after =
         before.apply(
-            new SchemaChange("change" + index, "", null, List.of(resolver.apply(before))),
+            new SchemaChange("change" + index, "", rolloutId, List.of(resolver.apply(before))),
             new LogPosition(shard, 1, index));
     for (Server server : shards.get(shard)) {
       if (!server.heldBack) {

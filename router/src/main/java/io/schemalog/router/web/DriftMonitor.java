@@ -32,6 +32,9 @@ import java.util.function.Supplier;
 public final class DriftMonitor {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
+  /** A comparison takes time for each differing table, so thousands are compared less often. */
+  private static final int TABLES_PER_INTERVAL = 1000;
+
   /** Rollouts and views are read apart, so either may show a start or an end first. */
   private static final long CONFIRMATION_MILLIS = 4_000;
 
@@ -76,7 +79,7 @@ public final class DriftMonitor {
     List<?> comparedInputs = List.of();
     Map<String, NavigableMap<Integer, Catalog>> drifted = Map.of();
     while (true) {
-      Futures.sleep(INTERVAL);
+      Futures.sleep(INTERVAL.multipliedBy(1 + differingTableCount / TABLES_PER_INTERVAL));
       NavigableMap<Integer, Catalog> catalogs = listCatalogs();
       Map<Rollout, List<String>> rollouts = unfinishedRollouts.get();
       // Drift on a shard whose first view has just arrived did not begin now.
