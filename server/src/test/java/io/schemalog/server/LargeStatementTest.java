@@ -130,7 +130,8 @@ class LargeStatementTest {
     }
     assertThat(iterationCount).isGreaterThan(1);
     assertNegatedRowCount(replica, ROW_COUNT);
-    assertThat(replica.context.rows().sizeBytes()).isEqualTo(server.context.rows().sizeBytes());
+    assertThat(replica.context.rows().getSizeBytes())
+        .isEqualTo(server.context.rows().getSizeBytes());
   }
 
   @Test

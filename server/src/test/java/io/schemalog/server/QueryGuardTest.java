@@ -126,10 +126,10 @@ class QueryGuardTest {
     var drop = primary.submitDdl("DROP TABLE parcel");
     primary.loop.runIteration();
     primary.log.commitAndConfirm();
-    assertThat(primary.context.rows().tableCount()).isOne();
+    assertThat(primary.context.rows().getTableCount()).isOne();
     assertThat(scan).isNotDone();
     assertThat(primary.await(drop)).isInstanceOf(ChangeOutcome.Saved.class);
     assertThat(router.decodeRows(primary.await(scan))).containsExactly("30000");
-    assertThat(primary.context.rows().sizeBytes()).isZero();
+    assertThat(primary.context.rows().getSizeBytes()).isZero();
   }
 }

@@ -80,7 +80,7 @@ class RandomHistoryTest {
     replica.replicateFrom(primary);
     replica.runUntilIdle();
     assertThat(List.of(primary, replica))
-        .allMatch(server -> server.context.rows().sizeBytes() == 0);
+        .allMatch(server -> server.context.rows().getSizeBytes() == 0);
   }
 
   private static CompletableFuture<ChangeOutcome> submitApplicableChange(

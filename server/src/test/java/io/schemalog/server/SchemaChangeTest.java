@@ -58,7 +58,7 @@ class SchemaChangeTest {
   @Test
   void noOpAndValidationOnlyRequestsLogNothing() {
     long lastIndex = server.log.lastIndex();
-    long sizeBytes = server.context.rows().sizeBytes();
+    long sizeBytes = server.context.rows().getSizeBytes();
     assertThat(server.applyDdl("ALTER TABLE item MODIFY code INT")).isEqualTo(new NoEffect());
     waitUntilNotBusy();
     var request =
@@ -75,7 +75,7 @@ class SchemaChangeTest {
             .outcomes();
     assertThat(outcomes).hasExactlyElementsOfTypes(NoEffect.class, Rejected.class);
     assertThat(server.log.lastIndex()).isEqualTo(lastIndex);
-    assertThat(server.context.rows().sizeBytes()).isEqualTo(sizeBytes);
+    assertThat(server.context.rows().getSizeBytes()).isEqualTo(sizeBytes);
   }
 
   @Test
@@ -114,11 +114,11 @@ class SchemaChangeTest {
 
   @Test
   void writeBehindValidationScanFailsChangeAndLeavesNothing() {
-    long sizeBytes = server.context.rows().sizeBytes();
+    long sizeBytes = server.context.rows().getSizeBytes();
     var change = submitAndScanPartly("ALTER TABLE item ADD UNIQUE (code)");
     router.submit("UPDATE item SET code = 2 WHERE id = 1");
     assertRejected(server.await(change), SqlError.DUPLICATE_ENTRY);
-    assertThat(server.context.rows().sizeBytes()).isEqualTo(sizeBytes);
+    assertThat(server.context.rows().getSizeBytes()).isEqualTo(sizeBytes);
     assertThat(router.queryRows("SELECT id FROM item WHERE code = 2")).containsExactly("1", "2");
   }
 
@@ -180,7 +180,7 @@ class SchemaChangeTest {
     router.write("UPDATE item SET note = 1 WHERE id = " + ROW_COUNT);
     ServerFixture replica = ServerFixture.startReplica();
     replica.replicateFrom(server);
-    assertThat(replica.context.rows().findTable("item").layout().isRekeying()).isTrue();
+    assertThat(replica.context.rows().findTable("item").getLayout().isRekeying()).isTrue();
     replica.runUntilIdle();
     assertThat(
             new RouterFixture(replica).queryRows("SELECT note FROM item WHERE code = " + ROW_COUNT))
@@ -210,7 +210,7 @@ class SchemaChangeTest {
     assertRejected(
         ((ControlResponse.ChangeOutcomes) server.await(response)).outcomes().getLast(),
         SqlError.LIMIT_EXCEEDED);
-    assertThat(server.context.rows().tableCount()).isEqualTo(ServerFixture.MAX_TABLES);
+    assertThat(server.context.rows().getTableCount()).isEqualTo(ServerFixture.MAX_TABLES);
     assertThat(server.applyDdl("RENAME TABLE other TO renamed")).isInstanceOf(Saved.class);
   }
 

@@ -32,7 +32,7 @@ class StorageBudgetTest {
     assertThat(server.context.rows().getSnapshotBytes()).isZero();
     ServerFixture restored =
         ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
-    assertThat(restored.context.rows().sizeBytes()).isLessThan(ServerFixture.MAX_STORED_BYTES);
+    assertThat(restored.context.rows().getSizeBytes()).isLessThan(ServerFixture.MAX_STORED_BYTES);
   }
 
   @Test
@@ -100,7 +100,7 @@ class StorageBudgetTest {
                 .collect(Collectors.joining(",", "ALTER TABLE note ", "")));
     server.runWithoutCommitting();
     do {
-      assertThat(server.context.rows().sizeBytes())
+      assertThat(server.context.rows().getSizeBytes())
           .isLessThan(ServerFixture.MAX_STORED_BYTES * 9 / 8);
     } while (server.log.commitAndConfirm() || server.loop.runIteration());
     assertFull(change.join());

@@ -42,7 +42,7 @@ final class Checkpointer {
     current = store.current();
   }
 
-  CheckpointStore.Description current() {
+  CheckpointStore.Description getCurrent() {
     return current;
   }
 

@@ -170,7 +170,7 @@ final class Consensus implements RaftHost, Peers {
   }
 
   private RaftNode createRaftNode() {
-    CheckpointStore.Description checkpoint = checkpointer.current();
+    CheckpointStore.Description checkpoint = checkpointer.getCurrent();
     boolean checkpointInLog =
         checkpoint.index() > log.baseIndex()
             && checkpoint.index() <= log.lastIndex()

@@ -53,7 +53,7 @@ final class Election {
     this.random = random;
   }
 
-  long deadlineMillis() {
+  long getDeadlineMillis() {
     return deadlineMillis;
   }
 

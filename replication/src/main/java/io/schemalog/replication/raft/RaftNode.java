@@ -236,7 +236,7 @@ public final class RaftNode {
     if (leader != null) {
       return leader.nextDeadlineMillis();
     }
-    return election.hasLiveLeader() ? detector.getDeadlineMillis() : election.deadlineMillis();
+    return election.hasLiveLeader() ? detector.getDeadlineMillis() : election.getDeadlineMillis();
   }
 
   private void pingLeaderIfDue() {

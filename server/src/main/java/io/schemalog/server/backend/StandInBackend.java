@@ -142,7 +142,7 @@ public final class StandInBackend implements ShardBackend {
 
   @Override
   public long getStoredBytes() {
-    return context.rows().sizeBytes();
+    return context.rows().getSizeBytes();
   }
 
   private void awaitTransactions(long deadlineNanos, Consumer<Runnable> onDrained) {

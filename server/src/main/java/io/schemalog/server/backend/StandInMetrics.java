@@ -30,11 +30,11 @@ final class StandInMetrics {
     registry.addGauge(
         "server_pending_requests",
         "Query requests without a response yet.",
-        () -> queries.counters().pendingCount());
+        () -> queries.getCounters().getPendingCount());
     registry.addCounter(
         "server_responses",
         "Query responses by outcome.",
         "outcome",
-        () -> queries.counters().getResponseCounts());
+        () -> queries.getCounters().getResponseCounts());
   }
 }

@@ -90,15 +90,15 @@ final class ChangeBatch implements SliceScheduler.Task {
     }
     scheduled = true;
     if (request.validateOnly()) {
-      changer.context().slices().addMaintenance(this);
+      changer.getContext().slices().addMaintenance(this);
     } else {
-      changer.context().slices().add(this);
+      changer.getContext().slices().add(this);
     }
   }
 
   @Override
   public boolean runStep() {
-    boolean active = changer.term().isActive();
+    boolean active = changer.getTerm().isActive();
     if (!active || finishedCount == outcomes.size()) {
       // The batch stays marked as scheduled, so that it never runs again.
       changer.removeBatch(this);
@@ -109,13 +109,13 @@ final class ChangeBatch implements SliceScheduler.Task {
       scheduled = false;
       return true;
     }
-    SliceScheduler slices = changer.context().slices();
+    SliceScheduler slices = changer.getContext().slices();
     if (request.validateOnly() || !slices.isBusy()) {
       startChange(startedCount++);
       return false;
     }
-    Duration interval = TIME_PER_CHANGE.dividedBy(changer.context().options().ddlSpeed());
-    long nowNanos = changer.context().loop().nanoTime();
+    Duration interval = TIME_PER_CHANGE.dividedBy(changer.getContext().options().ddlSpeed());
+    long nowNanos = changer.getContext().loop().nanoTime();
     long dueCount =
         startedCount == 0 ? 0 : (nowNanos - lastGroupNanos) / Math.max(1, interval.toNanos());
     lastGroupNanos = nowNanos;
@@ -130,7 +130,10 @@ final class ChangeBatch implements SliceScheduler.Task {
       // Nothing was logged, as after a fence, whose sender waits for the end of this batch.
       slices.addMaintenance(this);
     } else {
-      changer.context().loop().schedule(interval.multipliedBy(GROUP_SIZE), () -> slices.add(this));
+      changer
+          .getContext()
+          .loop()
+          .schedule(interval.multipliedBy(GROUP_SIZE), () -> slices.add(this));
     }
     return true;
   }
@@ -148,7 +151,7 @@ final class ChangeBatch implements SliceScheduler.Task {
           finishedCount++;
           resume();
         };
-    int maxBytes = changer.context().memory().getLimits().statementBytes();
+    int maxBytes = changer.getContext().memory().getLimits().statementBytes();
     if (request.encodedChanges().get(ordinal).length > maxBytes) {
       listener.accept(
           new ChangeOutcome.Rejected(ControlService.createSizeError("schema change", maxBytes)));

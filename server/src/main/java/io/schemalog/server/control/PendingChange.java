@@ -59,8 +59,8 @@ final class PendingChange {
       boolean validateOnly,
       boolean requiresExactValues) {
     this.changer = changer;
-    this.state = changer.context().state();
-    this.term = changer.term();
+    this.state = changer.getContext().state();
+    this.term = changer.getTerm();
     this.change = change;
     this.validateOnly = validateOnly;
     this.requiresExactValues = requiresExactValues;
@@ -76,7 +76,7 @@ final class PendingChange {
   }
 
   void start() {
-    if (!tryAcquire(changer.changeGates(), this::start)) {
+    if (!tryAcquire(changer.getChangeGates(), this::start)) {
       return;
     }
     LogPosition savedPosition = state.findChangePosition(change.changeId());
@@ -116,14 +116,14 @@ final class PendingChange {
     for (TableChange.Alter alter : alters) {
       Validation validation =
           changer
-              .context()
+              .getContext()
               .rows()
               .startValidation(
                   getSource(alter),
                   alter,
                   requiresExactValues
                       ? new DataLoss(
-                          state.getHistory(), getSource(alter).version().definition(), alter)
+                          state.getHistory(), getSource(alter).getVersion().definition(), alter)
                       : null);
       if (validation != null) {
         validations.add(validation);
@@ -132,7 +132,7 @@ final class PendingChange {
         }
       }
     }
-    changer.context().slices().startMaintenance(this::runValidationStep);
+    changer.getContext().slices().startMaintenance(this::runValidationStep);
   }
 
   private boolean runValidationStep() {
@@ -162,14 +162,14 @@ final class PendingChange {
    * Returns what the change adds to the store, or null if it is refused or {@code retry} will run.
    */
   private @Nullable StorageGrowth admitGrowth(Runnable retry) {
-    SpaceAdmission admission = SpaceAdmission.evaluate(changer.context(), change);
+    SpaceAdmission admission = SpaceAdmission.evaluate(changer.getContext(), change);
     SqlException refusal = admission.refusal();
     if (refusal == null) {
       return admission.growth();
     }
     if (admission.isRedundant()) {
       finish(new ChangeOutcome.NoEffect());
-    } else if (!changer.context().rows().getBudget().waitForMaintenance(retry)) {
+    } else if (!changer.getContext().rows().getBudget().waitForMaintenance(retry)) {
       finish(new ChangeOutcome.Rejected(refusal));
     }
     return null;
@@ -194,7 +194,7 @@ final class PendingChange {
     if (growth == null) {
       return;
     }
-    StorageBudget storage = changer.context().rows().getBudget();
+    StorageBudget storage = changer.getContext().rows().getBudget();
     storage.reserve(growth);
     int addedTableCount = countAddedTables();
     changer.reserveTables(addedTableCount);
@@ -237,7 +237,7 @@ final class PendingChange {
       }
     }
     for (String name : requiredEmptyTables) {
-      StoredTable table = requireNonNull(changer.context().rows().findTable(name));
+      StoredTable table = requireNonNull(changer.getContext().rows().findTable(name));
       if (table.getRowCount() > 0 || table.isBuilding()) {
         return new ChangeOutcome.Rejected(DataLoss.createError("The rows of table " + name));
       }
@@ -247,7 +247,7 @@ final class PendingChange {
           new SqlException(
               SqlError.LIMIT_EXCEEDED,
               "Shard %d would exceed its limit of %d tables (max_tables)"
-                  .formatted(state.shard(), changer.context().options().maxTables())));
+                  .formatted(state.shard(), changer.getContext().options().maxTables())));
     }
     return null;
   }
@@ -273,7 +273,7 @@ final class PendingChange {
   }
 
   private StoredTable getSource(TableChange.Alter alter) {
-    return requireNonNull(changer.context().rows().findTable(alter.sourceName()));
+    return requireNonNull(changer.getContext().rows().findTable(alter.sourceName()));
   }
 
   private boolean tryAcquire(TableGates gates, Runnable retry) {

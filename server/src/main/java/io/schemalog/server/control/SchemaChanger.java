@@ -34,16 +34,16 @@ public final class SchemaChanger {
     this.changeGates = new TableGates(context.loop());
   }
 
-  ServerContext context() {
+  ServerContext getContext() {
     return context;
   }
 
-  PrimaryTerm term() {
+  PrimaryTerm getTerm() {
     return term;
   }
 
   /** Returns the gates that admit one change at a time to a table, from its checks to its end. */
-  TableGates changeGates() {
+  TableGates getChangeGates() {
     return changeGates;
   }
 
@@ -94,7 +94,7 @@ public final class SchemaChanger {
   /** Returns whether the shard can take {@code addedTableCount} tables beyond those logged. */
   boolean hasCapacityFor(int addedTableCount) {
     return addedTableCount == 0
-        || context.rows().tableCount() + reservedTableCount + addedTableCount
+        || context.rows().getTableCount() + reservedTableCount + addedTableCount
             <= context.options().maxTables();
   }
 

@@ -51,7 +51,8 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, bool
           discardsTables = false;
           affectedRowCount += source.getRowCount();
           rowBytes += context.rows().computeGrowthBytes(source, alter);
-          freesMemory &= countParts(alter.definition()) < countParts(source.version().definition());
+          freesMemory &=
+              countParts(alter.definition()) < countParts(source.getVersion().definition());
         }
       }
     }
@@ -75,7 +76,7 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, bool
         && !table.isBuilding()
         && table.getHighestAutoIncrement() == 0
         && create.autoIncrementStart() == 0
-        && table.version().fingerprint().equals(create.definition().fingerprint());
+        && table.getVersion().fingerprint().equals(create.definition().fingerprint());
   }
 
   private static boolean hasShortDdl(SchemaChange change) {

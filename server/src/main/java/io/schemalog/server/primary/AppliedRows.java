@@ -105,7 +105,7 @@ public final class AppliedRows {
       public Iterator<byte[]> scanRows(String name, TableVersion version) {
         if (tablesById.isEmpty()) {
           tables.forEach(table ->
-              tablesById.put(table.getValue().layout().version().tableId(), table.getValue()));
+              tablesById.put(table.getValue().layout().getVersion().tableId(), table.getValue()));
         }
         return requireNonNull(tablesById.get(version.tableId())).scanAllRows();
       }
@@ -145,10 +145,10 @@ public final class AppliedRows {
         block = reader.readBlock(beforeBlock)) {
       readRows(block, metadata.history(), restoredRows);
     }
-    if (restoredRows.tableCount() != metadata.history().catalog().size()) {
+    if (restoredRows.getTableCount() != metadata.history().catalog().size()) {
       throw new MalformedDataException(
           "the checkpoint has rows for %d of its %d tables"
-              .formatted(restoredRows.tableCount(), metadata.history().catalog().size()));
+              .formatted(restoredRows.getTableCount(), metadata.history().catalog().size()));
     }
     return () -> rows = restoredRows;
   }
@@ -160,7 +160,7 @@ public final class AppliedRows {
   private void makeRoomFor(RowStore restoredRows, int blockLength) {
     reportOvercommitment(restoredRows);
     RowStore liveRows = rows;
-    long liveBytes = liveRows.sizeBytes();
+    long liveBytes = liveRows.getSizeBytes();
     long restoredBytes =
         restoredRows.getBudget().getUsedBytes() + Math.min(blockLength, limits.storageBytes() / 2);
     if (liveBytes > 0 && liveBytes + restoredBytes > limits.storageBytes()) {
@@ -181,7 +181,7 @@ public final class AppliedRows {
 
   private void applyRows(RowBatch batch, long index) {
     StoredTable table = rows.findTable(batch.table());
-    if (table == null || table.version().index() != batch.versionIndex()) {
+    if (table == null || table.getVersion().index() != batch.versionIndex()) {
       throw new IllegalStateException(
           "entry %d has rows for version %d of table %s, which is not current"
               .formatted(index, batch.versionIndex(), batch.table()));

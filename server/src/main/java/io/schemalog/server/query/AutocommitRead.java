@@ -33,7 +33,7 @@ final class AutocommitRead extends StatementRun {
 
   /** {@code witnessedTerm} is another member's term after the read arrived at its router, or 0. */
   void start(long witnessedTerm) {
-    ReplicatedLog log = service.context().log();
+    ReplicatedLog log = service.getContext().log();
     // A replica may have served any committed entry, and only the read index waits to apply those.
     boolean isApplying = log.appliedIndex() < log.commitIndex();
     confirmed = witnessedTerm > 0 && witnessedTerm == log.term() && !isApplying;
@@ -51,7 +51,7 @@ final class AutocommitRead extends StatementRun {
       respondNotPrimary();
       return;
     }
-    path.term()
+    path.getTerm()
         .confirm(succeeded -> {
           confirmed = succeeded;
           if (succeeded) {
@@ -66,7 +66,7 @@ final class AutocommitRead extends StatementRun {
     if (connection.waitIfCongested(this::read)) {
       return;
     }
-    ServerContext context = service.context();
+    ServerContext context = service.getContext();
     boolean replicaRead = request.readMode() == ReadMode.REPLICA;
     if (!replicaRead && service.findWritePath() == null) {
       respondNotPrimary();
@@ -74,7 +74,7 @@ final class AutocommitRead extends StatementRun {
     }
     RowStore rows = context.rows();
     StoredTable table = rows.findTable(request.table());
-    boolean rekeying = table != null && table.layout().isRekeying();
+    boolean rekeying = table != null && table.getLayout().isRekeying();
     QueryResponse refusal =
         replicaRead && (rekeying || rows.isDiscarded() || context.log().role() == Role.RECOVERING)
             ? new QueryResponse.ServerBehind(
@@ -122,6 +122,6 @@ final class AutocommitRead extends StatementRun {
 
   private void respondNotPrimary() {
     connection.respond(
-        QueryService.createNotPrimary(service.context().log(), request.correlationId(), false));
+        QueryService.createNotPrimary(service.getContext().log(), request.correlationId(), false));
   }
 }

@@ -23,7 +23,7 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
     if (!path.admit(connection, correlationId, request.requestId(), this)) {
       return;
     }
-    OpenTransaction transaction = connection.transactions().get(request.transactionId());
+    OpenTransaction transaction = connection.getTransactions().get(request.transactionId());
     if (transaction == null) {
       // Admission has shown that no earlier attempt is in the log, and none can enter it now.
       connection.respond(
@@ -31,10 +31,10 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
               correlationId, OpenTransaction.createUnknownTransactionError()));
       return;
     }
-    List<OpenTransaction.TableWrites> tableWrites = transaction.tableWrites();
+    List<OpenTransaction.TableWrites> tableWrites = transaction.getTableWrites();
     for (OpenTransaction.TableWrites writes : tableWrites) {
-      if (path.term().writeGates().waitIfHeld(writes.table(), this)
-          || path.term().waitUnlessProposable(this)) {
+      if (path.getTerm().writeGates().waitIfHeld(writes.table(), this)
+          || path.getTerm().waitUnlessProposable(this)) {
         return;
       }
     }
@@ -42,10 +42,10 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
       WriteConversion.start(path, transaction, this);
       return;
     }
-    SqlException conflict = transaction.abortReason();
-    StorageBudget storage = path.context().rows().getBudget();
+    SqlException conflict = transaction.getAbortReason();
+    StorageBudget storage = path.getContext().rows().getBudget();
     if (conflict == null
-        && !storage.hasRoomForWrite(transaction.writes().getGrowth().byteCount())) {
+        && !storage.hasRoomForWrite(transaction.getWrites().getGrowth().byteCount())) {
       if (storage.waitForMaintenance(this)) {
         return;
       }
@@ -70,7 +70,7 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
           request.requestId(),
           result,
           tableWrites.stream().map(OpenTransaction.TableWrites::toBatch).toList(),
-          transaction.writes(),
+          transaction.getWrites(),
           transaction.getMemory());
     }
     // The next owner of each lock reads this transaction's rows from the overlay.
@@ -79,14 +79,14 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
 
   /** Holds the tables' gates meanwhile, so that the outcome is still true when it returns. */
   private void checkKeysOnWorker(UniqueKeyCheck check) {
-    TableGates gates = path.term().writeGates();
+    TableGates gates = path.getTerm().writeGates();
     check.getTables().forEach(gates::acquire);
-    StoreSnapshot snapshot = path.context().rows().takeSnapshot();
-    path.context()
+    StoreSnapshot snapshot = path.getContext().rows().takeSnapshot();
+    path.getContext()
         .worker()
         .execute(() -> {
           var _ = check.findConflict();
-          path.context()
+          path.getContext()
               .loop()
               .execute(() -> {
                 snapshot.close();

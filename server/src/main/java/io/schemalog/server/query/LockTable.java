@@ -132,7 +132,9 @@ final class LockTable {
 
   /** Returns whether {@code requester} would close a cycle by waiting for {@code lock}. */
   static boolean wouldDeadlock(OpenTransaction requester, RowLock lock) {
-    for (RowLock next = lock; next != null && next.owner != null; next = next.owner.awaitedLock()) {
+    for (RowLock next = lock;
+        next != null && next.owner != null;
+        next = next.owner.getAwaitedLock()) {
       if (next.owner.equals(requester)) {
         return true;
       }

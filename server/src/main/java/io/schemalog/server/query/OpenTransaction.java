@@ -118,7 +118,7 @@ final class OpenTransaction {
     return (before == null ? 0L : before.length) + (after == null ? 0 : after.length);
   }
 
-  @Nullable SqlException abortReason() {
+  @Nullable SqlException getAbortReason() {
     return abortReason;
   }
 
@@ -139,11 +139,11 @@ final class OpenTransaction {
     }
   }
 
-  WriteSet writes() {
+  WriteSet getWrites() {
     return writes;
   }
 
-  List<TableWrites> tableWrites() {
+  List<TableWrites> getTableWrites() {
     return tableWrites;
   }
 
@@ -200,7 +200,7 @@ final class OpenTransaction {
     lastUsedNanos = loop.nanoTime();
   }
 
-  @Nullable ReadSnapshot snapshot() {
+  @Nullable ReadSnapshot getSnapshot() {
     return snapshot;
   }
 
@@ -215,7 +215,7 @@ final class OpenTransaction {
     }
   }
 
-  LockTable.@Nullable RowLock awaitedLock() {
+  LockTable.@Nullable RowLock getAwaitedLock() {
     return lockWait == null ? null : lockWait.getAwaitedLock();
   }
 
@@ -265,14 +265,14 @@ final class OpenTransaction {
     registry.addBytes(byteCount);
     boolean forgetsRows = result instanceof ExecutionResult.Rows;
     if (storageKeys != null) {
-      registry.locks().acquireAll(storageKeys, this);
+      registry.getLocks().acquireAll(storageKeys, this);
       if (snapshot != null && forgetsRows) {
         snapshot.forgetRows(storageKeys);
       }
     } else {
       for (byte[] key : result.lockedKeys()) {
         byte[] storageKey = layout.getStorageKey(key);
-        LockTable.RowLock lock = registry.locks().acquire(storageKey, this);
+        LockTable.RowLock lock = registry.getLocks().acquire(storageKey, this);
         if (lock != null) {
           locks.add(lock);
         }
@@ -283,7 +283,7 @@ final class OpenTransaction {
     }
     if (result instanceof ExecutionResult.Changes changes && !changes.changes().isEmpty()) {
       if (tableWrites.isEmpty() || !tableWrites.getLast().table().equals(table)) {
-        tableWrites.add(new TableWrites(table, layout.version().index(), new ArrayList<>()));
+        tableWrites.add(new TableWrites(table, layout.getVersion().index(), new ArrayList<>()));
       }
       tableWrites.getLast().changes().addAll(changes.changes());
       writes = newWrites;
@@ -307,14 +307,14 @@ final class OpenTransaction {
       lockWait.cancel();
     }
     registry.getPredicateLocks().release(usedTables.keySet(), this);
-    registry.locks().release(this, locks);
+    registry.getLocks().release(this, locks);
     locks.clear();
   }
 
   /** Forgets the transaction, after a rollback or after its commit has been logged. */
   void close() {
     idleTimer.cancel();
-    connection.transactions().remove(id, this);
+    connection.getTransactions().remove(id, this);
     abort(createUnknownTransactionError());
   }
 

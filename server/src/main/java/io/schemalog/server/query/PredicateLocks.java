@@ -75,7 +75,7 @@ final class PredicateLocks {
       if (candidate.equals(reader) || !candidate.usesTable(table)) {
         continue;
       }
-      for (OpenTransaction.TableWrites writes : candidate.tableWrites()) {
+      for (OpenTransaction.TableWrites writes : candidate.getTableWrites()) {
         if (writes.table().equals(table)
             && predicate.mayMatch(
                 version.definition(),

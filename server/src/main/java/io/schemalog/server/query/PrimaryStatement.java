@@ -51,7 +51,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     super(service, connection, request);
     this.path = path;
     this.kind = kind;
-    this.transaction = connection.transactions().get(request.transactionId());
+    this.transaction = connection.getTransactions().get(request.transactionId());
   }
 
   @Override
@@ -64,25 +64,25 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       return;
     }
     boolean locking = kind != PlanKind.SELECT;
-    if (!locking && !mayTakeSnapshot && requireNonNull(transaction).snapshot() == null) {
+    if (!locking && !mayTakeSnapshot && requireNonNull(transaction).getSnapshot() == null) {
       awaitLoggedWrites();
       return;
     }
     if (locking
-        && (path.term().writeGates().waitIfHeld(request.table(), this)
-            || path.term().waitUnlessProposable(this))) {
+        && (path.getTerm().writeGates().waitIfHeld(request.table(), this)
+            || path.getTerm().waitUnlessProposable(this))) {
       return;
     }
-    if (kind.isWrite() && transaction == null && path.context().log().isOverloaded()) {
+    if (kind.isWrite() && transaction == null && path.getContext().log().isOverloaded()) {
       connection.respond(new QueryResponse.Overloaded(request.correlationId()));
       return;
     }
-    table = path.context().rows().findTable(request.table());
+    table = path.getContext().rows().findTable(request.table());
     QueryResponse refusal = findRefusal(table);
     if (refusal instanceof QueryResponse.ServerBehind && !confirmed) {
       // Either this primary is deposed, or it has yet to apply what a replica has announced.
       confirmed = true;
-      path.term().confirm(_ -> run());
+      path.getTerm().confirm(_ -> run());
     } else if (refusal != null) {
       connection.respond(refusal);
       if (transaction != null && request.beginsTransaction()) {
@@ -104,18 +104,18 @@ final class PrimaryStatement extends StatementRun implements Runnable {
         run();
       } else {
         connection.respond(
-            QueryService.createNotPrimary(path.context().log(), request.correlationId(), false));
+            QueryService.createNotPrimary(path.getContext().log(), request.correlationId(), false));
       }
     });
   }
 
   private void executeOn(StoredTable table, boolean locking) {
-    if (locking ? table.isBuilding() : table.layout().isRekeying()) {
+    if (locking ? table.isBuilding() : table.getLayout().isRekeying()) {
       table.awaitBuild(this);
       return;
     }
     if (transaction != null) {
-      transaction.recordUse(request.table(), table.layout().version().definition());
+      transaction.recordUse(request.table(), table.getLayout().getVersion().definition());
       if (transaction.findPendingConverter(request.table()) != null) {
         WriteConversion.start(path, transaction, this);
         return;
@@ -127,21 +127,21 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     }
     SortedView latest = path.getLatestView();
     if (!execute(
-        table.getView(transaction == null ? latest : transaction.writes().overlay(latest)))) {
+        table.getView(transaction == null ? latest : transaction.getWrites().overlay(latest)))) {
       // No other write may change the table before this statement's slices have finished.
-      path.term().writeGates().acquire(request.table());
+      path.getTerm().writeGates().acquire(request.table());
       holdsGate = true;
     }
   }
 
   private void readSnapshot(OpenTransaction transaction, StoredTable table) {
-    ReadSnapshot snapshot = transaction.snapshot();
+    ReadSnapshot snapshot = transaction.getSnapshot();
     if (snapshot == null) {
-      snapshot = new ReadSnapshot(path.context().rows());
+      snapshot = new ReadSnapshot(path.getContext().rows());
       transaction.setSnapshot(snapshot);
     }
-    if (snapshot.canRead(table.layout())) {
-      execute(snapshot.openTable(table, transaction.writes()));
+    if (snapshot.canRead(table.getLayout())) {
+      execute(snapshot.openTable(table, transaction.getWrites()));
     } else {
       rollBack(OpenTransaction.createTableChangedError(request.table()));
     }
@@ -161,7 +161,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       return true;
     }
     if (transaction == null) {
-      TransactionRegistry registry = path.transactions();
+      TransactionRegistry registry = path.getTransactions();
       if (!request.beginsTransaction()) {
         rollBack(OpenTransaction.createUnknownTransactionError());
         return false;
@@ -169,12 +169,12 @@ final class PrimaryStatement extends StatementRun implements Runnable {
         connection.respond(new QueryResponse.Overloaded(request.correlationId()));
         return false;
       } else if (registry.isDraining()) {
-        path.term().retryShortly(this);
+        path.getTerm().retryShortly(this);
         return false;
       }
       transaction = registry.begin(connection, request.transactionId());
     }
-    SqlException abortReason = transaction.abortReason();
+    SqlException abortReason = transaction.getAbortReason();
     if (abortReason != null) {
       rollBack(abortReason);
     }
@@ -208,8 +208,8 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   void onResult(ExecutionResult result) {
     if (holdsGate && transaction != null && LargeWrites.isLarge(result.lockedKeys().size())) {
       LockKeyCollector.collectKeys(
-          path.context().slices(),
-          requireNonNull(table).layout(),
+          path.getContext().slices(),
+          requireNonNull(table).getLayout(),
           result,
           getMemory(),
           keys -> {
@@ -224,7 +224,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private void stageResult(ExecutionResult result) {
     if (holdsGate && result instanceof ExecutionResult.Changes changes) {
       WriteStaging staging = createStaging(changes);
-      staging.runInSlices(path.context().slices(), getMemory(), () -> finish(result, staging));
+      staging.runInSlices(path.getContext().slices(), getMemory(), () -> finish(result, staging));
     } else {
       finish(result, null);
     }
@@ -232,7 +232,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
 
   private WriteStaging createStaging(ExecutionResult.Changes changes) {
     return new WriteStaging(
-        path, transaction, request.table(), requireNonNull(table).layout(), changes);
+        path, transaction, request.table(), requireNonNull(table).getLayout(), changes);
   }
 
   private void finish(ExecutionResult result, @Nullable WriteStaging staged) {
@@ -243,11 +243,11 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     }
     StoredTable table = requireNonNull(this.table);
     LockTable.RowLock conflict =
-        path.transactions()
-            .findConflict(request.table(), table.layout(), result, keys, predicate, transaction);
+        path.getTransactions()
+            .findConflict(request.table(), table.getLayout(), result, keys, predicate, transaction);
     long byteCount =
         OpenTransaction.measureBytes(result) + (predicate == null ? 0 : predicate.getSizeBytes());
-    int maxBytes = path.context().memory().getLimits().statementBytes();
+    int maxBytes = path.getContext().memory().getLimits().statementBytes();
     if (conflict != null) {
       waitForLock(conflict);
     } else if (byteCount + (transaction == null ? 0 : transaction.sizeBytes()) > maxBytes) {
@@ -266,7 +266,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       long byteCount) {
     Reservation memory = transaction != null ? transaction.getMemory() : getMemory();
     long earlierBytes = memory.getSizeBytes();
-    WriteSet writes = transaction == null ? WriteSet.EMPTY : transaction.writes();
+    WriteSet writes = transaction == null ? WriteSet.EMPTY : transaction.getWrites();
     try {
       if (result instanceof ExecutionResult.Changes changes) {
         memory.reserve(byteCount);
@@ -278,18 +278,18 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     } catch (SqlException e) {
       memory.release(memory.getSizeBytes() - earlierBytes);
       if (e.error() != SqlError.TABLE_FULL
-          || !path.context().rows().getBudget().waitForMaintenance(this)) {
+          || !path.getContext().rows().getBudget().waitForMaintenance(this)) {
         onError(e);
       }
       return;
     }
     if (predicate != null) {
-      path.transactions()
+      path.getTransactions()
           .getPredicateLocks()
           .acquire(request.table(), predicate, requireNonNull(transaction));
     }
     if (transaction != null) {
-      transaction.addStatement(request.table(), table.layout(), result, keys, byteCount, writes);
+      transaction.addStatement(request.table(), table.getLayout(), result, keys, byteCount, writes);
     }
     switch (result) {
       case ExecutionResult.Rows rows -> finishRead(rows);
@@ -301,7 +301,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private WriteSet stageWrites(
       ExecutionResult.Changes result, @Nullable WriteStaging staged, Reservation memory) {
     WriteSet writes = (staged != null ? staged : createStaging(result)).finish(memory);
-    StorageBudget storage = path.context().rows().getBudget();
+    StorageBudget storage = path.getContext().rows().getBudget();
     long growthBytes = writes.getGrowth().byteCount();
     boolean storesRows = kind != PlanKind.DELETE && !result.changes().isEmpty();
     if (storesRows && !(storage.hasRoomForWrite(growthBytes) && storage.hasRoomForUpdates())) {
@@ -317,11 +317,11 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     }
     if (holdsGate) {
       holdsGate = false;
-      path.term().writeGates().release(request.table());
+      path.getTerm().writeGates().release(request.table());
     }
-    if (!path.term().isActive()
-        || (kind != PlanKind.SELECT && !path.context().log().canPropose())
-        || (transaction != null && transaction.abortReason() != null)) {
+    if (!path.getTerm().isActive()
+        || (kind != PlanKind.SELECT && !path.getContext().log().canPropose())
+        || (transaction != null && transaction.getAbortReason() != null)) {
       run();
       return false;
     }
@@ -331,7 +331,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private void finishRead(ExecutionResult.Rows rows) {
     QueryResponse response =
         new QueryResponse.Rows(
-            request.correlationId(), path.term().number(), rows.rowCount(), rows.rows());
+            request.correlationId(), path.getTerm().number(), rows.rowCount(), rows.rows());
     if (kind == PlanKind.SELECT) {
       // The term was confirmed before the snapshot was taken.
       connection.respond(response);
@@ -358,7 +358,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       connection.respond(written);
     } else {
       RowBatch batch =
-          new OpenTransaction.TableWrites(request.table(), table.version().index(), changes)
+          new OpenTransaction.TableWrites(request.table(), table.getVersion().index(), changes)
               .toBatch();
       path.commit(
           connection, requireNonNull(request.requestId()), written, List.of(batch), writes, memory);
@@ -369,7 +369,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     // The next execution computes it again, and nothing is charged for its row meanwhile.
     predicate = null;
     if (lockWait == null) {
-      lockWait = new LockWait(path.context().loop(), transaction, this, this::rollBack);
+      lockWait = new LockWait(path.getContext().loop(), transaction, this, this::rollBack);
     }
     lockWait.waitFor(lock);
   }

@@ -11,7 +11,7 @@ public final class QueryCounters {
   private int pendingCount;
 
   /** Returns the number of requests that have no response yet. */
-  public int pendingCount() {
+  public int getPendingCount() {
     return pendingCount;
   }
 

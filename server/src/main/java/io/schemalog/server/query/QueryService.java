@@ -60,25 +60,25 @@ public final class QueryService {
             new PlanExecutor(context.state().shard(), context.options().shardCount()));
   }
 
-  public QueryCounters counters() {
+  public QueryCounters getCounters() {
     return counters;
   }
 
   public int getOpenTransactionCount() {
-    return writePath == null ? 0 : writePath.transactions().size();
+    return writePath == null ? 0 : writePath.getTransactions().size();
   }
 
   /** While true, a statement that would begin a transaction waits, so that the open ones drain. */
   public void setDraining(boolean draining) {
     if (writePath != null) {
-      writePath.transactions().setDraining(draining);
+      writePath.getTransactions().setDraining(draining);
     }
   }
 
   /** Ends the previous term's transactions; {@code term} is null unless this is the primary. */
   public void setPrimaryTerm(@Nullable PrimaryTerm term) {
     if (writePath != null) {
-      writePath.transactions().abortAll();
+      writePath.getTransactions().abortAll();
     }
     writePath = term == null ? null : new WritePath(context, term);
   }
@@ -87,7 +87,7 @@ public final class QueryService {
   public void abortLosingTransactions(SchemaChange applied) {
     for (TableChange change : applied.tables()) {
       if (writePath != null && change instanceof TableChange.Alter alter) {
-        writePath.transactions().abortLosing(context.state().getHistory(), alter);
+        writePath.getTransactions().abortLosing(context.state().getHistory(), alter);
       }
     }
   }
@@ -95,7 +95,7 @@ public final class QueryService {
   /** Tells the open transactions of {@code change}, which has been applied. */
   public void onSchemaChanged(SchemaChange change) {
     if (writePath != null) {
-      writePath.transactions().onSchemaChanged(change, context.rows());
+      writePath.getTransactions().onSchemaChanged(change, context.rows());
     }
   }
 
@@ -103,7 +103,7 @@ public final class QueryService {
     return new Handler();
   }
 
-  ServerContext context() {
+  ServerContext getContext() {
     return context;
   }
 
@@ -120,7 +120,7 @@ public final class QueryService {
     return worker;
   }
 
-  PlanExecutor executor() {
+  PlanExecutor getExecutor() {
     return executor;
   }
 
@@ -133,7 +133,7 @@ public final class QueryService {
 
   /** Returns the write path if this server is the primary. */
   @Nullable WritePath findWritePath() {
-    return writePath != null && writePath.term().isActive() ? writePath : null;
+    return writePath != null && writePath.getTerm().isActive() ? writePath : null;
   }
 
   private void handleRequest(RouterConnection connection, QueryRequest request) {
@@ -159,13 +159,13 @@ public final class QueryService {
         }
       }
       case QueryRequest.Rollback(long transactionId) -> {
-        OpenTransaction transaction = connection.transactions().get(transactionId);
+        OpenTransaction transaction = connection.getTransactions().get(transactionId);
         if (transaction != null) {
           transaction.close();
         }
       }
       case QueryRequest.Cancel(long correlationId) -> {
-        StatementRun statement = connection.slicedStatements().get(correlationId);
+        StatementRun statement = connection.getSlicedStatements().get(correlationId);
         if (statement != null) {
           statement.cancel();
         }
@@ -192,7 +192,7 @@ public final class QueryService {
     recordRequest();
     boolean autocommit = request.transactionId() == QueryRequest.AUTOCOMMIT;
     // Open transactions are not shed, since finishing them releases their locks.
-    if (counters.pendingCount() > MAX_PENDING_REQUESTS
+    if (counters.getPendingCount() > MAX_PENDING_REQUESTS
         && (autocommit || request.beginsTransaction())) {
       connection.respond(new QueryResponse.Overloaded(request.correlationId()));
       return;

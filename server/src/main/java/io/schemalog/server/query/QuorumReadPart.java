@@ -26,20 +26,20 @@ final class QuorumReadPart extends StatementRun {
   }
 
   void start() {
-    ServerContext context = service.context();
+    ServerContext context = service.getContext();
     RowStore rows = context.rows();
     StoredTable table = rows.findTable(request.table());
     LogTail tail = context.log().role() == Role.RECOVERING ? null : context.log().findTail();
     if (tail == null
         || table == null
-        || table.layout().isRekeying()
+        || table.getLayout().isRekeying()
         || rows.isDiscarded()
         || findRefusal(table) != null) {
       decline();
       return;
     }
     NavigableSet<byte[]> changedKeys =
-        service.getTailChanges(tail).findChangedKeys(request.table(), table.layout());
+        service.getTailChanges(tail).findChangedKeys(request.table(), table.getLayout());
     if (changedKeys == null) {
       decline();
       return;
@@ -68,6 +68,6 @@ final class QuorumReadPart extends StatementRun {
   private void decline() {
     connection.respond(
         new QueryResponse.ServerBehind(
-            request.correlationId(), service.context().state().schemaIndex(), null));
+            request.correlationId(), service.getContext().state().schemaIndex(), null));
   }
 }

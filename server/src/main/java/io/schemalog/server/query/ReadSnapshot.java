@@ -42,7 +42,7 @@ final class ReadSnapshot {
 
   ReadSnapshot(RowStore rows) {
     this.snapshot = rows.takeSnapshot();
-    this.layoutEpoch = rows.layoutEpoch();
+    this.layoutEpoch = rows.getLayoutEpoch();
     this.layoutChanges = rows.watchLayoutChanges();
   }
 
@@ -60,9 +60,9 @@ final class ReadSnapshot {
 
   /** Returns the snapshot as {@code layout} would store it, unless a change prevents that. */
   private @Nullable SortedView findView(TableLayout layout) {
-    if (layout.epoch() <= layoutEpoch) {
+    if (layout.getEpoch() <= layoutEpoch) {
       return snapshot.view();
-    } else if (lastConverted == null || lastConverted.getLayout().epoch() != layout.epoch()) {
+    } else if (lastConverted == null || lastConverted.getLayout().getEpoch() != layout.getEpoch()) {
       lastConverted = layoutChanges.convertSnapshot(snapshot.view(), layoutEpoch, layout);
     }
     return lastConverted;
@@ -70,7 +70,7 @@ final class ReadSnapshot {
 
   /** Returns a reader of the snapshot plus {@code ownWrites} that records the rows it returns. */
   TableReader openTable(StoredTable table, WriteSet ownWrites) {
-    SortedView base = requireNonNull(findView(table.layout()));
+    SortedView base = requireNonNull(findView(table.getLayout()));
     TableView view = table.getView(ownWrites.overlay(base));
     return new RecordingReader(
         base instanceof ConvertedSnapshot converted

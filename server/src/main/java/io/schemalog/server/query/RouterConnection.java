@@ -51,12 +51,12 @@ final class RouterConnection {
     return closed;
   }
 
-  Map<Long, OpenTransaction> transactions() {
+  Map<Long, OpenTransaction> getTransactions() {
     return transactions;
   }
 
   /** Returns the statements that are executing in slices, by correlation id. */
-  Map<Long, StatementRun> slicedStatements() {
+  Map<Long, StatementRun> getSlicedStatements() {
     return slicedStatements;
   }
 

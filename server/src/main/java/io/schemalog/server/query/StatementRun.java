@@ -64,8 +64,8 @@ abstract class StatementRun implements SliceScheduler.Task {
     this.connection = connection;
     this.request = request;
     this.kind = PlanCodec.peekKind(request.plan());
-    this.deadlineNanos = service.context().loop().nanoTime() + service.getTimeoutNanos();
-    MemoryBudget budget = service.context().memory();
+    this.deadlineNanos = service.getContext().loop().nanoTime() + service.getTimeoutNanos();
+    MemoryBudget budget = service.getContext().memory();
     this.memory =
         kind == PlanKind.DELETE ? budget.createDeleteReservation() : budget.createReservation();
   }
@@ -85,13 +85,15 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Returns the guard's refusal to run on {@code table}, which is null if it does not exist. */
   final @Nullable QueryResponse findRefusal(@Nullable StoredTable table) {
     return QueryGuard.findRefusal(
-        request, table == null ? null : table.version(), service.context().state().schemaIndex());
+        request,
+        table == null ? null : table.getVersion(),
+        service.getContext().state().schemaIndex());
   }
 
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
     this.table = table;
-    long remainingNanos = deadlineNanos - service.context().loop().nanoTime();
+    long remainingNanos = deadlineNanos - service.getContext().loop().nanoTime();
     if (remainingNanos <= 0) {
       failAsOverloaded(WAITED_TOO_LONG);
       return true;
@@ -109,8 +111,8 @@ abstract class StatementRun implements SliceScheduler.Task {
       return true;
     }
     // The execution's view must now outlive the writes between its slices.
-    snapshot = service.context().rows().takeSnapshot();
-    connection.slicedStatements().put(request.correlationId(), this);
+    snapshot = service.getContext().rows().takeSnapshot();
+    connection.getSlicedStatements().put(request.correlationId(), this);
     scheduleStep();
     return false;
   }
@@ -128,7 +130,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   @Override
   public final boolean runStep() {
     ScanQueue.Scan current = requireNonNull(scan);
-    EventLoop loop = service.context().loop();
+    EventLoop loop = service.getContext().loop();
     long startNanos = loop.nanoTime();
     if (cancelled || startNanos - deadlineNanos >= 0) {
       failAsOverloaded("The statement did not finish within query_timeout");
@@ -170,7 +172,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   }
 
   private void scheduleStep() {
-    service.context().slices().add(this);
+    service.getContext().slices().add(this);
   }
 
   /** Returns whether the execution has finished. */
@@ -181,7 +183,7 @@ abstract class StatementRun implements SliceScheduler.Task {
     }
     ExecutionResult result;
     try {
-      result = resumeExecution(service.executor(), ROWS_PER_STEP);
+      result = resumeExecution(service.getExecutor(), ROWS_PER_STEP);
     } catch (WorkMeter.PreemptedException _) {
       discardExecution();
       usesWorker = true;
@@ -200,10 +202,11 @@ abstract class StatementRun implements SliceScheduler.Task {
   private Runnable runStepOnWorker(PlanExecutor executor) {
     try {
       // Many steps can be queued ahead of this one, so the deadline may have passed since.
-      long startNanos = service.context().loop().nanoTime();
+      long startNanos = service.getContext().loop().nanoTime();
       boolean late = startNanos - deadlineNanos >= 0;
       ExecutionResult result = late ? null : resumeExecution(executor, ROWS_PER_WORKER_STEP);
-      long costNanos = Math.max(MIN_STEP_NANOS, service.context().loop().nanoTime() - startNanos);
+      long costNanos =
+          Math.max(MIN_STEP_NANOS, service.getContext().loop().nanoTime() - startNanos);
       return () -> {
         requireNonNull(scan).addCost(costNanos);
         if (result == null) {
@@ -256,7 +259,7 @@ abstract class StatementRun implements SliceScheduler.Task {
     if (scan != null) {
       scan.leave();
       scan = null;
-      connection.slicedStatements().remove(request.correlationId(), this);
+      connection.getSlicedStatements().remove(request.correlationId(), this);
     }
   }
 

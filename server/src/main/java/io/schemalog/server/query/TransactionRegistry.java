@@ -46,7 +46,7 @@ final class TransactionRegistry {
     return memory;
   }
 
-  LockTable locks() {
+  LockTable getLocks() {
     return locks;
   }
 
@@ -77,12 +77,12 @@ final class TransactionRegistry {
     OpenTransaction blocker =
         result instanceof ExecutionResult.Changes changes
             ? predicateLocks.findHolder(
-                table, layout.version().definition(), changes.changes(), requester)
+                table, layout.getVersion().definition(), changes.changes(), requester)
             : null;
     if (blocker == null && predicate != null) {
       blocker =
           PredicateLocks.findWriter(
-              open, table, layout.version(), predicate, requireNonNull(requester));
+              open, table, layout.getVersion(), predicate, requireNonNull(requester));
     }
     return blocker == null ? null : blocker.getEndLock();
   }
@@ -107,7 +107,7 @@ final class TransactionRegistry {
   OpenTransaction begin(RouterConnection connection, long transactionId) {
     OpenTransaction transaction = new OpenTransaction(this, loop, connection, transactionId);
     open.add(transaction);
-    connection.transactions().put(transactionId, transaction);
+    connection.getTransactions().put(transactionId, transaction);
     return transaction;
   }
 
@@ -151,7 +151,7 @@ final class TransactionRegistry {
   /** Aborts the transactions whose rows have a value in a column that {@code alter} has dropped. */
   void abortLosing(SchemaHistory history, TableChange.Alter alter) {
     for (OpenTransaction transaction : List.copyOf(open)) {
-      if (transaction.tableWrites().stream()
+      if (transaction.getTableWrites().stream()
           .anyMatch(writes ->
               writes.table().equals(alter.name()) && losesValue(writes, history, alter))) {
         transaction.abort(OpenTransaction.createTableChangedError(alter.name()));

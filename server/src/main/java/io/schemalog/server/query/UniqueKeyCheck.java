@@ -30,14 +30,14 @@ final class UniqueKeyCheck {
 
   UniqueKeyCheck(WritePath path, List<OpenTransaction.TableWrites> tableWrites) {
     for (OpenTransaction.TableWrites writes : tableWrites) {
-      StoredTable table = requireNonNull(path.context().rows().findTable(writes.table()));
+      StoredTable table = requireNonNull(path.getContext().rows().findTable(writes.table()));
       changesByTable
           .computeIfAbsent(
               writes.table(),
               _ -> new TableChanges(table.getView(path.getLatestView()), new ArrayList<>()))
           .changes()
           .addAll(writes.changes());
-      entryCount += (long) writes.changes().size() * table.layout().countEntriesPerRow();
+      entryCount += (long) writes.changes().size() * table.getLayout().countEntriesPerRow();
     }
   }
 

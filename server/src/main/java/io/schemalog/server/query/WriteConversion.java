@@ -46,21 +46,21 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
   /** Converts the writes, or aborts the transaction, or waits; and then runs {@code retry}. */
   static void start(WritePath path, OpenTransaction transaction, Runnable retry) {
     List<String> tables =
-        transaction.tableWrites().stream()
+        transaction.getTableWrites().stream()
             .map(OpenTransaction.TableWrites::table)
             .distinct()
             .toList();
     for (String name : tables) {
-      StoredTable table = requireNonNull(path.context().rows().findTable(name));
+      StoredTable table = requireNonNull(path.getContext().rows().findTable(name));
       if (table.isBuilding()) {
         table.awaitBuild(retry);
         return;
       }
     }
-    if (path.term().writeGates().tryAcquire(tables, retry)) {
+    if (path.getTerm().writeGates().tryAcquire(tables, retry)) {
       WriteConversion conversion = new WriteConversion(path, transaction, tables, retry);
       if (!conversion.runStep()) {
-        path.context().slices().add(conversion);
+        path.getContext().slices().add(conversion);
       }
     }
   }
@@ -68,7 +68,7 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
   @Override
   public boolean runStep() {
     try {
-      if (transaction.abortReason() == null && !convertRows()) {
+      if (transaction.getAbortReason() == null && !convertRows()) {
         return false;
       }
     } catch (SqlException e) {
@@ -80,14 +80,14 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
                   "The transaction was rolled back after a schema change: " + e.getMessage(),
                   e));
     }
-    tables.forEach(path.term().writeGates()::release);
+    tables.forEach(path.getTerm().writeGates()::release);
     onFinished.run();
     return true;
   }
 
   /** Converts one step's rows, and returns whether none are left. */
   private boolean convertRows() {
-    List<OpenTransaction.TableWrites> batches = transaction.tableWrites();
+    List<OpenTransaction.TableWrites> batches = transaction.getTableWrites();
     int entryCount = 0;
     long byteCount = 0;
     while (batchIndex < batches.size()) {
@@ -95,7 +95,8 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
         return false;
       }
       OpenTransaction.TableWrites batch = batches.get(batchIndex);
-      TableLayout layout = requireNonNull(path.context().rows().findTable(batch.table())).layout();
+      TableLayout layout =
+          requireNonNull(path.getContext().rows().findTable(batch.table())).getLayout();
       RowChange change =
           convertChange(
               batch.changes().get(rowIndex), transaction.findPendingConverter(batch.table()));
@@ -107,7 +108,7 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
         batches.set(
             batchIndex++,
             new OpenTransaction.TableWrites(
-                batch.table(), layout.version().index(), batch.changes()));
+                batch.table(), layout.getVersion().index(), batch.changes()));
         rowIndex = 0;
       }
     }

@@ -46,15 +46,15 @@ final class WritePath {
     this.transactions = new TransactionRegistry(context.loop(), context.memory());
   }
 
-  PrimaryTerm term() {
+  PrimaryTerm getTerm() {
     return term;
   }
 
-  ServerContext context() {
+  ServerContext getContext() {
     return context;
   }
 
-  TransactionRegistry transactions() {
+  TransactionRegistry getTransactions() {
     return transactions;
   }
 

@@ -38,7 +38,7 @@ final class WriteStaging {
     this.table = table;
     this.layout = layout;
     this.result = result;
-    this.writes = transaction == null ? WriteSet.EMPTY : transaction.writes();
+    this.writes = transaction == null ? WriteSet.EMPTY : transaction.getWrites();
   }
 
   /** Does the work of {@link #finish} in slices. {@code memory} is closed before the callback. */

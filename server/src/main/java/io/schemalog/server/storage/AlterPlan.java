@@ -19,7 +19,7 @@ record AlterPlan(
     List<FillValue> fillValues) {
   /** Returns the bytes that the added columns take in each existing row. */
   long computeFillBytes() {
-    TableDefinition before = source.version().definition();
+    TableDefinition before = source.getVersion().definition();
     long byteCount = 0;
     for (Column column : target.columns()) {
       byteCount += before.findOrdinalById(column.id()) < 0 ? 1 : 0;
@@ -38,7 +38,7 @@ record AlterPlan(
 
   /** Returns whether a column's values are converted, so that only a scan can tell their sizes. */
   boolean changesEncoding() {
-    TableDefinition before = source.version().definition();
+    TableDefinition before = source.getVersion().definition();
     return converter.canFail()
         && target.columns().stream()
             .anyMatch(column ->
@@ -47,7 +47,7 @@ record AlterPlan(
   }
 
   AlterEffects getEffects() {
-    return new AlterEffects(source.version().definition(), target, converter);
+    return new AlterEffects(source.getVersion().definition(), target, converter);
   }
 
   boolean changesPrimaryKey() {
@@ -64,7 +64,7 @@ record AlterPlan(
       return reusable;
     }
     for (IndexDefinition index : TableLayout.getSecondaryIndexes(target)) {
-      for (SecondaryIndex existing : source.indexes()) {
+      for (SecondaryIndex existing : source.getIndexes()) {
         if (getEffects().hasSameKeys(existing.definition(), index)
             && (existing.definition().isUnique() || !index.isUnique())
             && !reusable.containsValue(existing)) {

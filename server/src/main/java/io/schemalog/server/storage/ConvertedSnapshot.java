@@ -22,13 +22,18 @@ public final class ConvertedSnapshot implements SortedView {
     this.snapshot = snapshot;
     this.original = original;
     this.converter = converter;
-    List<SecondaryIndex> indexes = new ArrayList<>(current.indexes());
+    List<SecondaryIndex> indexes = new ArrayList<>(current.getIndexes());
     indexes.removeIf(index ->
-        original.indexes().stream()
+        original.getIndexes().stream()
             .noneMatch(old -> old.complete() && old.keyspace().equals(index.keyspace())));
     this.layout =
         new TableLayout(
-            current.version(), current.epoch(), current.rows(), current.formats(), indexes, null);
+            current.getVersion(),
+            current.getEpoch(),
+            current.getRows(),
+            current.getFormats(),
+            indexes,
+            null);
   }
 
   /** Returns the table's layout, without the indexes whose entries the snapshot lacks. */
@@ -52,10 +57,10 @@ public final class ConvertedSnapshot implements SortedView {
   }
 
   private boolean isRowKey(byte[] key) {
-    return ByteBuffer.wrap(key).getInt() == layout.rows().id();
+    return ByteBuffer.wrap(key).getInt() == layout.getRows().id();
   }
 
   private byte[] convertValue(byte[] value) {
-    return layout.formats().encode(converter.convert(original.formats().decode(value)));
+    return layout.getFormats().encode(converter.convert(original.getFormats().decode(value)));
   }
 }

@@ -37,7 +37,7 @@ final class LargeWrite {
         if (images.remaining() > 0) {
           StoredTable table = parts.get(partIndex).table();
           consumer.accept(table, RowImages.decode(images));
-          entryCount += table.layout().countEntriesPerRow();
+          entryCount += table.getLayout().countEntriesPerRow();
         } else if (partIndex + 1 < parts.size()) {
           images = new ByteReader(parts.get(++partIndex).batch().images());
         } else {

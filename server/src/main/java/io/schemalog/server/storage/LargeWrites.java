@@ -64,7 +64,7 @@ public final class LargeWrites {
       RowBatch batch = batches.get(index);
       StoredTable table = tables.apply(batch.table());
       entryCount +=
-          table == null ? 0 : (long) batch.rowCount() * table.layout().countEntriesPerRow();
+          table == null ? 0 : (long) batch.rowCount() * table.getLayout().countEntriesPerRow();
     }
     return isLarge(entryCount);
   }
@@ -180,7 +180,7 @@ public final class LargeWrites {
   private boolean waitIfRekeying(List<RowBatch> batches, Runnable retry) {
     for (RowBatch batch : batches) {
       StoredTable table = tables.apply(batch.table());
-      if (table != null && table.layout().isRekeying()) {
+      if (table != null && table.getLayout().isRekeying()) {
         table.awaitBuild(retry);
         return true;
       }
@@ -195,7 +195,7 @@ public final class LargeWrites {
     }
     for (RowBatch batch : batches) {
       StoredTable table = tables.apply(batch.table());
-      if (table == null || table.version().index() != batch.versionIndex()) {
+      if (table == null || table.getVersion().index() != batch.versionIndex()) {
         return false;
       }
     }
@@ -234,10 +234,12 @@ public final class LargeWrites {
     private void addRow(StoredTable table, RowImages images) {
       byte[] after = images.after();
       byte[] key =
-          table.layout().encodePrimaryKey(after != null ? after : requireNonNull(images.before()));
+          table
+              .getLayout()
+              .encodePrimaryKey(after != null ? after : requireNonNull(images.before()));
       writes =
           writes.plusChanges(
-              table.layout(), List.of(new RowChange(key, images.before(), after)), this);
+              table.getLayout(), List.of(new RowChange(key, images.before(), after)), this);
       if (after != null) {
         // A checkpoint may record the counter before the row is stored.
         table.observeAutoIncrement(after);

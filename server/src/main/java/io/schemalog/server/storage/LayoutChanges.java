@@ -17,7 +17,7 @@ public final class LayoutChanges {
   /** Appends to the list, which must be empty, and returns the empty list that follows. */
   LayoutChanges append(TableLayout before, TableLayout after, @Nullable RowConverter converter) {
     LayoutChanges later = new LayoutChanges();
-    first = new Change(before, after.rows(), converter, later);
+    first = new Change(before, after.getRows(), converter, later);
     return later;
   }
 
@@ -31,7 +31,7 @@ public final class LayoutChanges {
     TableLayout original = null;
     RowConverter converter = null;
     for (Change change = first; change != null; change = change.later().first) {
-      if (change.rows().equals(current.rows())) {
+      if (change.rows().equals(current.getRows())) {
         RowConverter step = change.converter();
         if (step == null) {
           return null;
@@ -40,7 +40,7 @@ public final class LayoutChanges {
         converter = converter == null ? step : converter.andThen(step);
       }
     }
-    return original == null || converter == null || original.epoch() > layoutEpoch
+    return original == null || converter == null || original.getEpoch() > layoutEpoch
         ? null
         : new ConvertedSnapshot(snapshot, original, converter, current);
   }

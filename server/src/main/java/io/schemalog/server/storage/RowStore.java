@@ -54,12 +54,12 @@ public final class RowStore {
     return tables.get(name);
   }
 
-  public int tableCount() {
+  public int getTableCount() {
     return tables.size();
   }
 
   /** Returns an estimate of the heap that rows and indexes occupy. */
-  public long sizeBytes() {
+  public long getSizeBytes() {
     return map.sizeBytes();
   }
 
@@ -86,7 +86,7 @@ public final class RowStore {
   }
 
   /** Returns a number that grows whenever a table gets a new layout. */
-  public long layoutEpoch() {
+  public long getLayoutEpoch() {
     return layoutEpoch;
   }
 
@@ -173,7 +173,7 @@ public final class RowStore {
    * built. New writes to {@code table} must be held.
    */
   public long computeGrowthBytes(StoredTable table, TableChange.Alter alter) {
-    Validation validation = table.validation();
+    Validation validation = table.getValidation();
     OptionalLong measured =
         validation == null ? OptionalLong.empty() : validation.findGrowthBytes();
     return measured.orElseGet(() ->
@@ -196,7 +196,7 @@ public final class RowStore {
     for (TableChange tableChange : change.tables()) {
       StoredTable table =
           tableChange instanceof TableChange.Alter alter ? tables.get(alter.sourceName()) : null;
-      if (table != null && table.layout().isRekeying()) {
+      if (table != null && table.getLayout().isRekeying()) {
         table.awaitBuild(retry);
         return true;
       } else if (largeWrites.waitIfStoring(tableChange.name(), retry)) {
@@ -235,7 +235,7 @@ public final class RowStore {
     for (StoredTable dropped : detached.values()) {
       stopTasks(dropped);
       dropped.recordDropped();
-      dropped.layout().getKeyspaces().forEach(budget::reclaim);
+      dropped.getLayout().getKeyspaces().forEach(budget::reclaim);
     }
   }
 
@@ -247,20 +247,20 @@ public final class RowStore {
 
   private AlterPlan planAlter(StoredTable table, TableChange.Alter alter) {
     return new AlterPlan(
-        table.layout(),
+        table.getLayout(),
         alter.definition(),
-        converters.getConverter(table.version().definition(), alter),
+        converters.getConverter(table.getVersion().definition(), alter),
         alter.fillValues());
   }
 
   private void alterTable(StoredTable table, TableChange.Alter alter, TableVersion version) {
-    if (table.layout().isRekeying()) {
+    if (table.getLayout().isRekeying()) {
       throw new IllegalStateException("table " + alter.sourceName() + " is still being rekeyed");
     }
     AlterPlan plan = planAlter(table, alter);
-    TableLayout source = table.layout();
+    TableLayout source = table.getLayout();
     Map<String, SecondaryIndex> existing = plan.findReusableIndexes();
-    Validation validation = table.validation();
+    Validation validation = table.getValidation();
     if (validation != null) {
       existing.putAll(validation.takeIndexes(alter));
     }
@@ -280,7 +280,7 @@ public final class RowStore {
     }
     TableLayout.Rekeying rekeying =
         plan.changesPrimaryKey()
-            ? new TableLayout.Rekeying(source.rows(), map.createKeyspace())
+            ? new TableLayout.Rekeying(source.getRows(), map.createKeyspace())
             : null;
     if (!alter.isRename() && plan.getEffects().preservesTransactions()) {
       transactionConverters.put(alter.name(), plan.converter());
@@ -291,12 +291,12 @@ public final class RowStore {
         new TableLayout(
             version,
             ++layoutEpoch,
-            rekeying == null ? source.rows() : map.createKeyspace(),
-            source.formats().evolve(plan.converter(), converters),
+            rekeying == null ? source.getRows() : map.createKeyspace(),
+            source.getFormats().evolve(plan.converter(), converters),
             indexes,
             rekeying));
     table.recordConversion(plan);
-    if (table.layout().formats().needsCompaction()) {
+    if (table.getLayout().getFormats().needsCompaction()) {
       startCompaction(table);
     }
     if (needsBuild) {
@@ -307,25 +307,25 @@ public final class RowStore {
   }
 
   private void finishBuild(StoredTable table) {
-    TableLayout layout = table.layout();
+    TableLayout layout = table.getLayout();
     stopTasks(table);
-    TableDefinition definition = layout.version().definition();
+    TableDefinition definition = layout.getVersion().definition();
     replaceLayout(
         table,
         layout.isRekeying() ? null : RowConverter.between(definition, definition, List.of()),
         new TableLayout(
-            layout.version(),
+            layout.getVersion(),
             ++layoutEpoch,
-            layout.rows(),
-            layout.formats(),
-            layout.indexes().stream().map(SecondaryIndex::markComplete).toList(),
+            layout.getRows(),
+            layout.getFormats(),
+            layout.getIndexes().stream().map(SecondaryIndex::markComplete).toList(),
             null));
   }
 
   private void replaceLayout(
       StoredTable table, @Nullable RowConverter transactionConverter, TableLayout layout) {
-    layoutChanges = layoutChanges.append(table.layout(), layout, transactionConverter);
-    List<Keyspace> unused = table.layout().getKeyspaces();
+    layoutChanges = layoutChanges.append(table.getLayout(), layout, transactionConverter);
+    List<Keyspace> unused = table.getLayout().getKeyspaces();
     unused.removeAll(layout.getKeyspaces());
     table.setLayout(layout);
     unused.forEach(budget::reclaim);
@@ -336,7 +336,7 @@ public final class RowStore {
     if (build != null) {
       build.end(loop);
     }
-    Validation validation = table.validation();
+    Validation validation = table.getValidation();
     if (validation != null) {
       validation.close();
     }

@@ -41,12 +41,12 @@ public final class StoredTable {
     this.layout = layout;
   }
 
-  public TableLayout layout() {
+  public TableLayout getLayout() {
     return layout;
   }
 
-  public TableVersion version() {
-    return layout.version();
+  public TableVersion getVersion() {
+    return layout.getVersion();
   }
 
   /** Returns the table as it is in {@code view}, which must not be older than its layout. */
@@ -83,7 +83,7 @@ public final class StoredTable {
     byte[] after = change.after();
     byte[] key = layout.encodePrimaryKey(after != null ? after : requireNonNull(change.before()));
     writeRow(key, change.before(), after);
-    TableLayout.Rekeying rekeying = layout.rekeying();
+    TableLayout.Rekeying rekeying = layout.getRekeying();
     if (rekeying != null) {
       map.write(rekeying.superseded().addPrefix(key), Keyspace.EMPTY);
     }
@@ -95,7 +95,7 @@ public final class StoredTable {
   private void writeRow(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
     byte[] previous =
         replaceValue(
-            layout.getStorageKey(key), after == null ? null : layout.formats().encode(after));
+            layout.getStorageKey(key), after == null ? null : layout.getFormats().encode(after));
     if (previous != null && before != null && deferredBytes > 0) {
       // A stored value has a header of at least one byte.
       setDeferredBytes(deferredBytes - Math.max(0, before.length + 1 - previous.length));
@@ -110,7 +110,7 @@ public final class StoredTable {
 
   /** Moves a row to its new primary key in the format that it has, so that it does not grow. */
   void moveRow(byte[] storageKey, byte[] storedValue, TableLayout.Rekeying rekeying) {
-    byte[] row = layout.formats().decode(storedValue);
+    byte[] row = layout.getFormats().decode(storedValue);
     byte[] key = layout.encodePrimaryKey(row);
     if (map.getCurrentView().get(rekeying.superseded().addPrefix(key)) == null) {
       var _ = replaceValue(layout.getStorageKey(key), storedValue);
@@ -160,7 +160,7 @@ public final class StoredTable {
     } else if (map.retainsTooMuch()) {
       return false;
     }
-    compactionKey = map.visitStep(layout.rows(), compactionKey, this::compactRow);
+    compactionKey = map.visitStep(layout.getRows(), compactionKey, this::compactRow);
     if (compactionKey == null) {
       finishCompaction(skippedBytes);
     }
@@ -168,8 +168,8 @@ public final class StoredTable {
   }
 
   private void compactRow(byte[] storageKey, byte[] storedValue) {
-    byte[] row = layout.formats().decode(storedValue);
-    byte[] value = layout.formats().encode(row);
+    byte[] row = layout.getFormats().decode(storedValue);
+    byte[] value = layout.getFormats().encode(row);
     int growthBytes = value.length - storedValue.length;
     maxRowBytes = Math.max(maxRowBytes, row.length);
     if (!budget.hasPhysicalRoom(growthBytes)) {
@@ -189,8 +189,8 @@ public final class StoredTable {
 
   private byte @Nullable [] replaceValue(byte[] storageKey, byte @Nullable [] value) {
     byte[] previous = map.replace(storageKey, value);
-    layout.formats().countRow(previous, -1);
-    layout.formats().countRow(value, 1);
+    layout.getFormats().countRow(previous, -1);
+    layout.getFormats().countRow(value, 1);
     rowCount += (value == null ? 0 : 1) - (previous == null ? 0 : 1);
     return previous;
   }
@@ -207,8 +207,8 @@ public final class StoredTable {
   }
 
   void observeAutoIncrement(byte[] row) {
-    if (layout.autoIncrementOrdinal() >= 0) {
-      RowCursor field = new RowCursor().reset(row).seek(layout.autoIncrementOrdinal());
+    if (layout.getAutoIncrementOrdinal() >= 0) {
+      RowCursor field = new RowCursor().reset(row).seek(layout.getAutoIncrementOrdinal());
       // A value that does not fit a long is a large BIGINT UNSIGNED, not a negative number.
       if (!field.isNull() && (field.getLong() > 0 || !field.fitsLong())) {
         raiseAutoIncrement(field.getLong());
@@ -238,7 +238,7 @@ public final class StoredTable {
     this.largeWrite = largeWrite;
   }
 
-  @Nullable Validation validation() {
+  @Nullable Validation getValidation() {
     return validation;
   }
 

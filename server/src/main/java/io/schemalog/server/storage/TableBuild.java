@@ -58,11 +58,11 @@ final class TableBuild implements SliceScheduler.Task {
     } else if (budget.yieldIfExhausted()) {
       return false;
     }
-    TableLayout layout = table.layout();
-    TableLayout.Rekeying rekeying = layout.rekeying();
+    TableLayout layout = table.getLayout();
+    TableLayout.Rekeying rekeying = layout.getRekeying();
     byte[] next =
         rekeying == null
-            ? map.visitStep(layout.rows(), nextKey, (key, value) -> indexRow(layout, key, value))
+            ? map.visitStep(layout.getRows(), nextKey, (key, value) -> indexRow(layout, key, value))
             : map.visitStep(
                 rekeying.source(), nextKey, (key, value) -> table.moveRow(key, value, rekeying));
     if (next == null) {
@@ -74,9 +74,9 @@ final class TableBuild implements SliceScheduler.Task {
   }
 
   private void indexRow(TableLayout layout, byte[] key, byte[] value) {
-    RowCursor row = layout.formats().openRow(value, cursor);
-    for (int ordinal = 0; ordinal < layout.indexes().size(); ordinal++) {
-      SecondaryIndex index = layout.indexes().get(ordinal);
+    RowCursor row = layout.getFormats().openRow(value, cursor);
+    for (int ordinal = 0; ordinal < layout.getIndexes().size(); ordinal++) {
+      SecondaryIndex index = layout.getIndexes().get(ordinal);
       if (!index.complete()) {
         loader.addRow(index, key, row);
       }

@@ -69,12 +69,12 @@ public final class TableLayout {
     return result;
   }
 
-  public TableVersion version() {
+  public TableVersion getVersion() {
     return version;
   }
 
   /** Returns the {@link RowStore#layoutEpoch} from which snapshots can be read with this layout. */
-  public long epoch() {
+  public long getEpoch() {
     return epoch;
   }
 
@@ -123,23 +123,23 @@ public final class TableLayout {
     return keyspaces;
   }
 
-  Keyspace rows() {
+  Keyspace getRows() {
     return rows;
   }
 
-  RowFormats formats() {
+  RowFormats getFormats() {
     return formats;
   }
 
-  List<SecondaryIndex> indexes() {
+  List<SecondaryIndex> getIndexes() {
     return indexes;
   }
 
-  @Nullable Rekeying rekeying() {
+  @Nullable Rekeying getRekeying() {
     return rekeying;
   }
 
-  int autoIncrementOrdinal() {
+  int getAutoIncrementOrdinal() {
     return autoIncrementOrdinal;
   }
 }

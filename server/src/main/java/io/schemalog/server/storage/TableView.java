@@ -19,27 +19,27 @@ public record TableView(TableLayout layout, SortedView view, long highestAutoInc
     implements TableReader {
   @Override
   public TableDefinition definition() {
-    return layout.version().definition();
+    return layout.getVersion().definition();
   }
 
   @Override
   public byte @Nullable [] getRow(byte[] key) {
     byte[] value = view.get(layout.getStorageKey(key));
-    return value == null ? null : layout.formats().decode(value);
+    return value == null ? null : layout.getFormats().decode(value);
   }
 
   @Override
   public Iterator<StoredRow> scanRows(KeyRange range, boolean descending) {
     return LookaheadIterator.<SortedView.Entry, StoredRow>mapNonNull(
-        layout.rows().scan(view, range.from(), range.to(), descending),
+        layout.getRows().scan(view, range.from(), range.to(), descending),
         entry ->
             new StoredRow(
-                Keyspace.removePrefix(entry.key()), layout.formats().decode(entry.value())));
+                Keyspace.removePrefix(entry.key()), layout.getFormats().decode(entry.value())));
   }
 
   @Override
   public @Nullable Iterator<StoredRow> scanIndex(IndexDefinition definition, KeyRange range) {
-    for (SecondaryIndex index : layout.indexes()) {
+    for (SecondaryIndex index : layout.getIndexes()) {
       if (index.complete() && index.definition().name().equals(definition.name())) {
         return LookaheadIterator.<SortedView.Entry, StoredRow>mapNonNull(
             index.keyspace().scan(view, range.from(), range.to(), false),
@@ -51,25 +51,25 @@ public record TableView(TableLayout layout, SortedView view, long highestAutoInc
 
   /** Iterates over all rows, also while the table is rekeyed; they are then not in key order. */
   public Iterator<byte[]> scanAllRows() {
-    Iterator<SortedView.Entry> moved = layout.rows().scanFrom(view, Keyspace.EMPTY);
+    Iterator<SortedView.Entry> moved = layout.getRows().scanFrom(view, Keyspace.EMPTY);
     Iterator<byte[]> unmoved = scanUnmovedRows();
     return new LookaheadIterator<byte[]>(() -> {
       if (moved.hasNext()) {
-        return layout.formats().decode(moved.next().value());
+        return layout.getFormats().decode(moved.next().value());
       }
       return unmoved.hasNext() ? unmoved.next() : null;
     });
   }
 
   private Iterator<byte[]> scanUnmovedRows() {
-    TableLayout.Rekeying rekeying = layout.rekeying();
+    TableLayout.Rekeying rekeying = layout.getRekeying();
     if (rekeying == null) {
       return Collections.emptyIterator();
     }
     return LookaheadIterator.<SortedView.Entry, byte[]>mapNonNull(
         rekeying.source().scanFrom(view, Keyspace.EMPTY),
         entry -> {
-          byte[] row = layout.formats().decode(entry.value());
+          byte[] row = layout.getFormats().decode(entry.value());
           return view.get(rekeying.superseded().addPrefix(layout.encodePrimaryKey(row))) == null
               ? row
               : null;

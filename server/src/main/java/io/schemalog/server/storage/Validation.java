@@ -76,7 +76,8 @@ public final class Validation {
     this.measuresRows = needsMeasurement(table, plan, maxRowBytes);
     if (plan.changesPrimaryKey()) {
       for (IndexDefinition index : TableLayout.getSecondaryIndexes(plan.target())) {
-        rebuiltIndexes.add(SecondaryIndex.create(plan.target(), index, plan.source().rows(), true));
+        rebuiltIndexes.add(
+            SecondaryIndex.create(plan.target(), index, plan.source().getRows(), true));
       }
     }
     this.newPrimaryKey =
@@ -137,7 +138,7 @@ public final class Validation {
         return false;
       }
       long sizeBytes = map.sizeBytes();
-      nextKey = map.visitStep(plan.source().rows(), from, this::checkStoredRow);
+      nextKey = map.visitStep(plan.source().getRows(), from, this::checkStoredRow);
       budget.recordAdmission(map.sizeBytes() - sizeBytes);
     }
     return nextKey == null || violation != null;
@@ -155,7 +156,7 @@ public final class Validation {
 
   /** Stops checking writes and discards the indexes that were not taken over. Idempotent. */
   public void close() {
-    if (equals(table.validation())) {
+    if (equals(table.getValidation())) {
       table.setValidation(null);
     }
     indexes.forEach(index -> budget.reclaim(index.keyspace()));
@@ -187,7 +188,7 @@ public final class Validation {
   }
 
   private void checkStoredRow(byte[] key, byte[] value) {
-    RowFormats formats = plan.source().formats();
+    RowFormats formats = plan.source().getFormats();
     if (needsConvertedRows) {
       checkRow(Keyspace.removePrefix(key), null, formats.decode(value));
     } else if (violation == null) {

@@ -75,7 +75,7 @@ public final class WriteSet {
     for (RowChange change : changes) {
       byte[] after = change.after();
       byte[] key = layout.getStorageKey(change.key());
-      sink.putWrite(key, after == null ? null : layout.formats().encode(after));
+      sink.putWrite(key, after == null ? null : layout.getFormats().encode(after));
       sink.growthBytes +=
           OrderedMap.estimateSize(key, after) - OrderedMap.estimateSize(key, change.before());
       addedRowCount += (after == null ? 0 : 1) - (change.before() == null ? 0 : 1);

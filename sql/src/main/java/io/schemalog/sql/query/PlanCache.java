@@ -34,7 +34,7 @@ public final class PlanCache {
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_SHAPE_BYTES)
           .<ShapeKey, Shape>weigher(
-              (_, shape) -> BYTES_PER_ENTRY + BYTES_PER_TEXT_BYTE * shape.textLength())
+              (_, shape) -> BYTES_PER_ENTRY + BYTES_PER_TEXT_BYTE * shape.getTextLength())
           .build();
 
   private final Cache<PlanKey, QueryPlan> plans =
@@ -83,7 +83,8 @@ public final class PlanCache {
     Map<PlanKey, QueryPlan> ownPlans = key.shape().getOwnPlans();
     QueryPlan plan = ownPlans == null ? plans.getIfPresent(key) : ownPlans.get(key);
     if (plan == null) {
-      plan = new QueryPlanner(key.definition()).createPlan(key.shape().statement(), key.partial());
+      plan =
+          new QueryPlanner(key.definition()).createPlan(key.shape().getStatement(), key.partial());
       if (ownPlans == null) {
         plans.put(key, plan);
       } else {
@@ -99,7 +100,7 @@ public final class PlanCache {
   /** The key's shape is counted too, since it stays reachable after its own eviction. */
   private static int estimatePlanBytes(PlanKey key, QueryPlan plan) {
     return BYTES_PER_ENTRY
-        + BYTES_PER_TEXT_BYTE * key.shape().textLength()
+        + BYTES_PER_TEXT_BYTE * key.shape().getTextLength()
         + BYTES_PER_RESULT_COLUMN * plan.columns().size();
   }
 }

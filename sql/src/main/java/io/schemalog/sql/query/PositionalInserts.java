@@ -15,7 +15,7 @@ public final class PositionalInserts {
    * position.
    */
   public static boolean isPositional(Query query, TableDefinition target) {
-    return query.shape().statement() instanceof Statement.Insert insert
+    return query.shape().getStatement() instanceof Statement.Insert insert
         && insert.columns() == null
         && query.parameters().rows().getFirst().length == target.columns().size();
   }

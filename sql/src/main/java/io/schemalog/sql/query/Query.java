@@ -68,8 +68,9 @@ public final class Query {
             ? connectionCollation
             : CollationRules.INTRODUCED;
     Parameters parameters = new Parameters(values, List.of(), timestampMicros, collation);
-    if (shape.statement() instanceof Statement.Insert insert) {
-      parameters = evaluateRows(insert, shape.parameterCount(), scanned.rowTemplates(), parameters);
+    if (shape.getStatement() instanceof Statement.Insert insert) {
+      parameters =
+          evaluateRows(insert, shape.getParameterCount(), scanned.rowTemplates(), parameters);
     }
     return new Query(
         shape, scanned.databaseName(), scanned.tableName(), parameters, KeyGeneration.DEFAULT);
@@ -85,7 +86,7 @@ public final class Query {
   }
 
   public PlanKind kind() {
-    return shape.statement().kind();
+    return shape.getStatement().kind();
   }
 
   public ColumnReferences getColumnReferences() {
@@ -98,7 +99,7 @@ public final class Query {
   }
 
   public boolean hasLimit() {
-    return switch (shape.statement()) {
+    return switch (shape.getStatement()) {
       case Statement.Select select -> select.selection().limit() != null;
       case Statement.Update update -> update.selection().limit() != null;
       case Statement.Delete delete -> delete.selection().limit() != null;
@@ -118,7 +119,7 @@ public final class Query {
       valueCount += 1 + row.length;
     }
     return HEAP_BYTES_PER_VALUE * valueCount
-        + (long) PlanCache.BYTES_PER_TEXT_BYTE * shape.textLength();
+        + (long) PlanCache.BYTES_PER_TEXT_BYTE * shape.getTextLength();
   }
 
   public boolean insertsManyRows() {
@@ -174,7 +175,7 @@ public final class Query {
 
   /** Returns the first column that the query names and {@code definition} lacks. */
   public @Nullable String findUnknownColumn(TableDefinition definition) {
-    return shape.columnNames().stream()
+    return shape.getColumnNames().stream()
         .filter(name -> definition.resolveOrdinal(name) < 0)
         .findFirst()
         .orElse(null);
@@ -202,7 +203,7 @@ public final class Query {
   /** Returns whether the query gives values for the sharding column of {@code definition}. */
   public boolean bindsShardingColumn(TableDefinition definition) {
     Column key = definition.getShardingColumn();
-    return shape.statement() instanceof Statement.Insert insert
+    return shape.getStatement() instanceof Statement.Insert insert
         ? insert.columns() == null || insert.columns().stream().anyMatch(key::hasName)
         : shape.findEquality(key) != null;
   }
@@ -247,7 +248,7 @@ public final class Query {
    * generated.
    */
   @Nullable Object[] listInsertedValues(int ordinal, Column column) {
-    List<String> names = ((Statement.Insert) shape.statement()).columns();
+    List<String> names = ((Statement.Insert) shape.getStatement()).columns();
     int valueIndex = names == null ? ordinal : names.size() - 1;
     while (names != null && valueIndex >= 0 && !column.hasName(names.get(valueIndex))) {
       valueIndex--;

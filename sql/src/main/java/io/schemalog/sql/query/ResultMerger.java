@@ -86,7 +86,7 @@ public final class ResultMerger {
    *     all; {@link #mergeShards} may throw it too
    */
   public ResultMerger(Query query, List<ShardResult> shards) {
-    this.select = (Statement.Select) query.shape().statement();
+    this.select = (Statement.Select) query.shape().getStatement();
     this.shards = shards;
     this.layout =
         new MergedLayout(select, shards.stream().map(ShardResult::partialPlan).distinct().toList());

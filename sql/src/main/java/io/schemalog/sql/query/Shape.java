@@ -64,11 +64,11 @@ final class Shape {
             .toList();
   }
 
-  Statement statement() {
+  Statement getStatement() {
     return statement;
   }
 
-  int textLength() {
+  int getTextLength() {
     return textLength;
   }
 
@@ -77,11 +77,11 @@ final class Shape {
     return usesDoublePipe;
   }
 
-  int parameterCount() {
+  int getParameterCount() {
     return parameterCount;
   }
 
-  List<String> columnNames() {
+  List<String> getColumnNames() {
     return columnNames;
   }
 

@@ -46,7 +46,7 @@ final class ShardSelector {
     Column firstKey = first.columns().get(firstOrdinal);
     Column secondKey = second.columns().get(secondOrdinal);
     boolean sameColumn =
-        (shape.statement() instanceof Statement.Insert insert && insert.columns() == null)
+        (shape.getStatement() instanceof Statement.Insert insert && insert.columns() == null)
             ? firstOrdinal == secondOrdinal
             : areNamedAlike(shape, firstKey, secondKey);
     return sameColumn
@@ -61,12 +61,12 @@ final class ShardSelector {
       return first.name().equalsIgnoreCase(second.name());
     }
     return first.sharesNameWith(second)
-        && shape.columnNames().stream()
+        && shape.getColumnNames().stream()
             .allMatch(name -> first.hasName(name) == second.hasName(name));
   }
 
   Route computeRoute() {
-    if (query.shape().statement() instanceof Statement.Insert) {
+    if (query.shape().getStatement() instanceof Statement.Insert) {
       return routeRows();
     }
     ColumnCondition equality = query.shape().findEquality(keyColumn);

@@ -26,7 +26,7 @@ final class UnsignedParameters {
   /** Returns the indexes of those placeholders. */
   static BitSet find(Shape shape, ScannedStatement scanned, TableDefinition definition) {
     UnsignedParameters finder = new UnsignedParameters(definition);
-    finder.visitStatement(shape.statement());
+    finder.visitStatement(shape.getStatement());
     int[] slots = listSlots(shape, scanned);
     BitSet placeholders = new BitSet();
     int placeholderIndex = 0;
@@ -42,7 +42,7 @@ final class UnsignedParameters {
   private static int[] listSlots(Shape shape, ScannedStatement scanned) {
     int[] slots = new int[scanned.values().length];
     int index = 0;
-    if (shape.statement() instanceof Statement.Insert insert) {
+    if (shape.getStatement() instanceof Statement.Insert insert) {
       for (int templateIndex : scanned.rowTemplates()) {
         Statement.RowTemplate template = insert.rows().get(templateIndex);
         for (int offset = 0; offset < template.parameterCount(); offset++) {
@@ -51,7 +51,7 @@ final class UnsignedParameters {
       }
     }
     for (; index < slots.length; index++) {
-      slots[index] = shape.parameterCount() - slots.length + index;
+      slots[index] = shape.getParameterCount() - slots.length + index;
     }
     return slots;
   }
