@@ -9,9 +9,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
 /** Runs the manual's shell commands in a {@code directory} that has a {@code bin/schemalog}. */
-record ManualShell(Path directory) {
+public record ManualShell(Path directory) {
   /** Writes a {@code bin/schemalog} that runs {@code command}, in which "$@" is its arguments. */
-  static ManualShell create(Path directory, List<String> command) throws IOException {
+  public static ManualShell create(Path directory, List<String> command) throws IOException {
     Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("schemalog");
     String words = command.stream().map(word -> '"' + word + '"').collect(joining(" "));
     Files.writeString(launcher, "#!/bin/sh\nexec " + words + "\n");
@@ -20,7 +20,7 @@ record ManualShell(Path directory) {
   }
 
   /** Runs {@code commands} until one of them fails. */
-  CommandResult run(String commands) {
+  public CommandResult run(String commands) {
     return CommandResult.run(List.of("sh", "-ec", "cd \"$0\"\n" + commands, directory.toString()));
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.binlog;
 
+import io.schemalog.binlog.change.ChangeExecutor;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
@@ -43,6 +44,7 @@ final class MysqlBackend implements ShardBackend {
   private final Path spoolDirectory;
   private final SnapshotOpener snapshots;
   private @Nullable Tailer tailer;
+  private @Nullable ChangeExecutor executor;
 
   // Written by the event loop, and also read by the tailer.
   private volatile AppliedSource applied = AppliedSource.EMPTY;
@@ -74,14 +76,19 @@ final class MysqlBackend implements ShardBackend {
     if (tailer != null) {
       tailer.close();
       tailer = null;
+ requireNonNull(executor).close();
+ executor = null;
     }
     if (term != null) {
       Tailer created =
           new Tailer(shard, context.loop(), term, () -> applied, () -> history, spoolDirectory);
+      ChangeExecutor createdExecutor = new ChangeExecutor(shard, created.getMonitor(), context, term, () -> applied);
       tailer = created;
+      executor = createdExecutor;
       term.awaitLogged(isActive -> {
         if (isActive) {
           created.start();
+ createdExecutor.start();
         }
       });
     }
@@ -91,15 +98,17 @@ final class MysqlBackend implements ShardBackend {
   public void executeChanges(
       ControlRequest.ApplySchemaChanges request,
       Consumer<@Nullable List<ChangeOutcome>> onFinished) {
-    SqlException refusal =
-        new SqlException(SqlError.NOT_SUPPORTED, MysqlSources.describeRefusal("Schema changes"));
-    onFinished.accept(
-        Collections.nCopies(request.encodedChanges().size(), new ChangeOutcome.Rejected(refusal)));
+    requireNonNull(executor).executeChanges(request, onFinished);
   }
 
   @Override
   public boolean isChangePending(String changeId) {
-    return false;
+    return applied.attempts().open().stream().anyMatch(attempt -> attempt.changeId().equals(changeId));
+  }
+
+  @Override
+  public @Nullable String findPendingReason(String rolloutId) {
+    return requireNonNull(executor).findPendingReason(rolloutId);
   }
 
   @Override

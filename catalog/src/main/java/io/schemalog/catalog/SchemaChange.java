@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record SchemaChange(
     String changeId, String ddl, @Nullable String rolloutId, List<TableChange> tables) {
+  /** Ends the id of a change from MySQL, with its GTID. A rollout's own id and a space precede. */
+  public static final String GTID_PREFIX = "gtid=";
+
   public SchemaChange {
     tables = List.copyOf(tables);
     Set<String> names = new HashSet<>();

@@ -107,6 +107,19 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
     return steps.stream().flatMap(step -> step.listColumnRenames().stream()).toList();
   }
 
+  /** Throws for a statement that a rollout cannot run on MySQL's {@code database}. */
+  void requireMysqlRollout(String database) {
+    for (Step step : steps) {
+      if (step.resolver() instanceof DdlResolver ddl) {
+        ddl.findUntrackedFeature(database)
+            .ifPresent(feature -> {
+              throw step.addLineTo(
+                  new SqlException(SqlError.NOT_SUPPORTED, "a rollout cannot include " + feature));
+            });
+      }
+    }
+  }
+
   private static ParsedScript groupSteps(List<Step> steps, int aliasStepCount) {
     List<List<Step>> batches = new ArrayList<>();
     Set<String> batchTables = new HashSet<>();

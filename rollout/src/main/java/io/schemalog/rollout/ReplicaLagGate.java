@@ -1,5 +1,7 @@
 package io.schemalog.rollout;
 
+import java.io.UncheckedIOException;
+import java.util.TreeMap;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
@@ -25,7 +27,7 @@ record ReplicaLagGate(RolloutContext context, RolloutLease lease, @Nullable Dura
   boolean waitForReplica(ShardProgress known, BooleanSupplier hasFailed) {
     boolean hasWaited = false;
     while (maxLag != null && !hasFailed.getAsBoolean()) {
-      String reason = findHoldReason(context.serverStatuses().apply(known.shard()), maxLag);
+      String reason = findHoldReason(fetchLagMillis(known.shard()), maxLag);
       if (reason == null) {
         break;
       }
@@ -37,19 +39,36 @@ record ReplicaLagGate(RolloutContext context, RolloutLease lease, @Nullable Dura
   }
 
   /** An apply delay counts as lag even on an idle shard, since the change would wait that long. */
-  private static @Nullable String findHoldReason(
-      Map<NodeName, ControlResponse.Status> statuses, Duration maxLag) {
-    List<String> lags = new ArrayList<>();
-    for (Map.Entry<NodeName, ControlResponse.Status> server : statuses.entrySet()) {
-      ControlResponse.Status status = server.getValue();
-      if (status.role() == ServerRole.REPLICA) {
-        long lagMillis = Math.max(status.lagMillis(), status.applyDelayMillis());
-        if (lagMillis <= maxLag.toMillis()) {
-          return null;
-        }
-        lags.add(server.getKey() + String.format(Locale.ROOT, " lags by %.1fs", lagMillis / 1e3));
+  private Map<String, Long> fetchLagMillis(int shard) {
+    Map<String, Long> lags = new TreeMap<>();
+    if (context.followsMysql()) {
+      try {
+        context.fetchSourceStatus(shard).servers().stream()
+            .filter(server -> server.role().equals("replica") && server.lagSeconds() >= 0)
+            .forEach(server -> lags.put(server.address(), server.lagSeconds() * 1000));
+      } catch (UncheckedIOException _) {
+        // No replica is known to be serving.
       }
+      return lags;
     }
+    context
+        .serverStatuses()
+        .apply(shard)
+        .forEach((server, status) -> {
+          if (status.role() == ServerRole.REPLICA) {
+            lags.put(server.toString(), Math.max(status.lagMillis(), status.applyDelayMillis()));
+          }
+        });
+    return lags;
+  }
+
+  private static @Nullable String findHoldReason(Map<String, Long> lagMillis, Duration maxLag) {
+    if (lagMillis.values().stream().anyMatch(lag -> lag <= maxLag.toMillis())) {
+      return null;
+    }
+    List<String> lags = new ArrayList<>();
+    lagMillis.forEach(
+        (server, lag) -> lags.add(server + String.format(Locale.ROOT, " lags by %.1fs", lag / 1e3)));
     return "no replica is within --max-replica-lag "
         + Durations.format(maxLag)
         + " ("

@@ -1,5 +1,7 @@
 package io.schemalog.rollout;
 
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
@@ -114,7 +116,7 @@ record RolloutCheck(
     return new RolloutCheck(
         analysis.listNotes(MAX_LISTED_CHANGES),
         analysis.isBreaking(),
-        coversCluster ? alignment.build() : ColumnAlignment.NONE,
+        coversCluster && !context.followsMysql() ? alignment.build() : ColumnAlignment.NONE,
         analysis.listAffected());
   }
 
@@ -123,7 +125,15 @@ record RolloutCheck(
     try {
       Map<String, TableVersion> tables =
           context.describeTables(shard, plan.spec().tables()).tables();
-      if (plan.spec().origin() == RolloutSpec.Origin.SESSION && plan.scriptsByShard().size() > 1) {
+      if (context.followsMysql()) {
+        for (ChangeOutcome outcome :
+            ShardMigration.awaitValidation(
+                context, shard, new ControlRequest.ApplySchemaChanges(0, true, List.of()))) {
+          if (outcome instanceof ChangeOutcome.Rejected(SqlException error)) {
+            throw error;
+          }
+        }
+      } else if (plan.spec().origin() == RolloutSpec.Origin.SESSION && plan.scriptsByShard().size() > 1) {
         // A client expects a failed statement to change nothing, on any shard.
         new ShardMigration(context, shard, plan.getScript(shard), null, 0).validate(tables);
       }

@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
@@ -57,7 +58,7 @@ final class RolloutCommands {
             request.pauseAfter(),
             request.allowBreaking(),
             request.keepOldNames(),
-            shardCount);
+            context);
     List<String> notes = new ArrayList<>();
     script.describeSkippedStatements().ifPresent(skipped -> notes.add("not run: " + skipped));
     if (request.dryRun()) {
@@ -89,6 +90,9 @@ final class RolloutCommands {
             "shard " + shard + " does not exist: the cluster has shards 0 to " + (shardCount - 1));
       }
     }
+    if (request.keepOldNames() && context.followsMysql()) {
+      throw new RolloutException(MysqlSources.describeQueryOption("--keep-old-names"));
+    }
     if (request.keepOldNames()
         && !request.shards().isEmpty()
         && Set.copyOf(request.shards()).size() < shardCount) {
@@ -108,7 +112,7 @@ final class RolloutCommands {
             0,
             /* allowBreaking= */ true,
             /* keepOldNames= */ false,
-            shardCount);
+            context);
     Rollout rollout = controller.run(plan, sql, isDisconnected);
     String id = rollout.id();
     if (rollout.status() == RolloutStatus.DONE) {
@@ -200,7 +204,7 @@ final class RolloutCommands {
           List.of(),
           List.of("no old name of rollout " + id + " remains, so there is nothing to complete"));
     }
-    RolloutPlan completion = RolloutPlan.createCompletion(removal, shardCount);
+    RolloutPlan completion = RolloutPlan.createCompletion(removal, context);
     if (!dryRun) {
       return controller.submit(completion, "completion of " + id, null);
     }
@@ -231,7 +235,7 @@ final class RolloutCommands {
           controller
               .submit(
                   plan.createRevert(
-                      stopped, check.listChangedShards(), duration, allowBreaking, shardCount),
+                      stopped, check.listChangedShards(), duration, allowBreaking, context),
                   "revert of " + id + ": " + stopped.summary(),
                   null)
               .rollouts();
@@ -250,7 +254,7 @@ final class RolloutCommands {
           .forEachConcurrently(
               stopped.shards(),
               RolloutPlan.MAX_CONCURRENT_SHARDS,
-              progress -> context.control().callPrimary(progress.shard(), fence));
+              progress -> context.withWaiting(_ -> {}).control().callPrimary(progress.shard(), fence));
     }
   }
 

@@ -1,5 +1,11 @@
 package io.schemalog.rollout;
 
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.catalog.Collation;
+import io.schemalog.sql.ddl.DdlRules;
+import java.util.function.Consumer;
+import java.time.Duration;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -21,13 +27,61 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serverStatuses blocks, and gives the statuses of those servers of a shard that answer
  * @param knownDefinitions gives a definition if the router has it
+ * @param mysqlDatabase the database that the shards follow, or null if they are stand-ins
  */
 record RolloutContext(
     PrimaryCaller control,
     IntFunction<Map<NodeName, ControlResponse.Status>> serverStatuses,
     Function<Fingerprint, @Nullable TableDefinition> knownDefinitions,
     Scheduler scheduler,
-    int shardCount) {
+    int shardCount,
+    @Nullable String mysqlDatabase) {
+  private static final Duration WAIT_POLL_INTERVAL = Duration.ofMillis(200);
+
+  boolean followsMysql() {
+    return mysqlDatabase != null;
+  }
+
+  DdlRules createRules(Collation defaultCollation) {
+    return followsMysql()
+        ? DdlRules.forMysql(defaultCollation)
+        : DdlRules.forCluster(shardCount, defaultCollation);
+  }
+
+  /** Returns the collation of a new table that declares none. */
+  Collation fetchDefaultCollation() {
+    String name = followsMysql() ? fetchSourceStatus(0).databaseCollation() : "";
+    return name.isEmpty() ? Collation.SERVER_DEFAULT : new Collation(name);
+  }
+
+  SourceStatus fetchSourceStatus(int shard) {
+    return control
+        .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+        .status();
+  }
+
+  /**
+   * Returns a context that repeats a request while it gets {@link ChangeOutcome.Waiting}, and
+   * passes each reason to {@code onWaiting}, which may throw.
+   */
+  RolloutContext withWaiting(Consumer<String> onWaiting) {
+    PrimaryCaller repeating =
+        (shard, request) -> {
+          while (true) {
+            ControlResponse response = control.callPrimary(shard, request);
+            if (!(response instanceof ControlResponse.ChangeOutcomes(List<ChangeOutcome> outcomes)
+                && outcomes.size() == 1
+                && outcomes.getFirst() instanceof ChangeOutcome.Waiting(String reason))) {
+              return response;
+            }
+            onWaiting.accept(reason);
+            scheduler.sleep(WAIT_POLL_INTERVAL);
+          }
+        };
+    return new RolloutContext(
+        repeating, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase);
+  }
+
   /**
    * Returns the current versions of those of {@code tables} that exist. Their definitions are
    * transferred only if the router lacks one.

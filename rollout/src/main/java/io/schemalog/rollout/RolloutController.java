@@ -224,7 +224,7 @@ final class RolloutController {
 
   /** Precedes a takeover, since parsing a long script could outlast the new lease. */
   RolloutPlan loadPlan(String id) {
-    return RolloutPlan.parse(store.getSpec(id), context.shardCount());
+    return RolloutPlan.parse(store.getSpec(id), context);
   }
 
   private Optional<Rollout> takeOver(RolloutStore.Stored expected, Rollout next, RolloutPlan plan) {

@@ -301,9 +301,9 @@ final class RolloutDriver {
 
   private Optional<SqlException> migrateShard(
       ShardProgress known, boolean storesProgress, int endIndex) {
-    int shard = known.shard();
-    ShardTask task = createTask(shard);
-    lease.setProgress(known.withState(ShardProgress.State.PENDING));
+    ShardProgress pending = known.withState(ShardProgress.State.PENDING);
+    ShardTask task = createTask(pending);
+    lease.setProgress(pending);
     if (storesProgress) {
       lease.renew();
     }
@@ -347,7 +347,7 @@ final class RolloutDriver {
         rollout.started() ? listUnsaved(rollout.shards()) : List.<ShardProgress>of(),
         RolloutPlan.MAX_CONCURRENT_SHARDS,
         known -> {
-          ShardTask task = createTask(known.shard());
+          ShardTask task = createTask(known);
           retryWhileUnreachable(() -> task.recover(known));
           if (known.state() != ShardProgress.State.FAILED) {
             lease.setProgress(task.getProgress());
@@ -356,11 +356,17 @@ final class RolloutDriver {
     finish(status, /* audits= */ true);
   }
 
-  private ShardTask createTask(int shard) {
+  private ShardTask createTask(ShardProgress known) {
+    int shard = known.shard();
+    RolloutContext waiting =
+        context.withWaiting(reason -> {
+          lease.setProgress(known.withHold(reason));
+          lease.sleep(Duration.ZERO);
+        });
     String revertedId = plan.spec().revertedId();
     return revertedId != null
-        ? new ShardRevert(context, shard, revertedId, id, epoch, plan.spec().allowBreaking())
-        : new ShardMigration(context, shard, plan.getScript(shard).withRolloutId(id), id, epoch);
+        ? new ShardRevert(waiting, shard, revertedId, id, epoch, plan.spec().allowBreaking())
+        : new ShardMigration(waiting, shard, plan.getScript(shard).withRolloutId(id), id, epoch);
   }
 
   private void retryWhileUnreachable(Runnable action) {

@@ -34,15 +34,18 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
       int pauseAfter,
       boolean allowBreaking,
       boolean keepOldNames,
-      int shardCount) {
-    DdlRules rules = DdlRules.forCluster(shardCount);
+      RolloutContext context) {
+    DdlRules rules = context.createRules(context.fetchDefaultCollation());
     ParsedScript ddl = ParsedScript.parse(statements, rules);
+    if (context.mysqlDatabase() != null) {
+      ddl.requireMysqlRollout(context.mysqlDatabase());
+    }
     RolloutAliases aliases =
         keepOldNames ? new RolloutAliases(ddl.listAliasedRenames(), false) : RolloutAliases.NONE;
     ParsedScript parsed = ddl.withAliases(aliases);
     List<Integer> shards =
         selectedShards.isEmpty()
-            ? IntStream.range(0, shardCount).boxed().toList()
+            ? IntStream.range(0, context.shardCount()).boxed().toList()
             : List.copyOf(new TreeSet<>(selectedShards));
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     shards.forEach(shard -> scriptsByShard.put(shard, parsed));
@@ -61,8 +64,8 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
         scriptsByShard);
   }
 
-  static RolloutPlan parse(RolloutSpec spec, int shardCount) {
-    DdlRules rules = DdlRules.forCluster(shardCount, spec.defaultCollation());
+  static RolloutPlan parse(RolloutSpec spec, RolloutContext context) {
+    DdlRules rules = context.createRules(spec.defaultCollation());
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     for (RolloutSpec.Script script : spec.scripts()) {
       ParsedScript parsed =
@@ -78,7 +81,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
       List<Integer> shards,
       Duration duration,
       boolean allowBreaking,
-      int shardCount) {
+      RolloutContext context) {
     return parse(
         new RolloutSpec(
             RolloutSpec.Origin.REVERT,
@@ -91,25 +94,25 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             reverted.id(),
             reverted.epoch(),
             RolloutAliases.NONE),
-        shardCount);
+        context);
   }
 
   /** Returns the plan that makes {@code removal} on all shards at once. */
-  static RolloutPlan createCompletion(RolloutAliases removal, int shardCount) {
+  static RolloutPlan createCompletion(RolloutAliases removal, RolloutContext context) {
     return parse(
         new RolloutSpec(
             RolloutSpec.Origin.COMMAND,
             List.of(
-                new RolloutSpec.Script(IntStream.range(0, shardCount).boxed().toList(), List.of())),
+                new RolloutSpec.Script(IntStream.range(0, context.shardCount()).boxed().toList(), List.of())),
             removal.renames().stream().map(ColumnRename::table).distinct().toList(),
             new RolloutPace(Duration.ZERO, null),
             0,
             true,
-            DdlRules.forCluster(shardCount).databaseCollation(),
+            context.fetchDefaultCollation(),
             null,
             0,
             removal),
-        shardCount);
+        context);
   }
 
   /** Returns how many shards can be asked at once for all of the plan's tables. */

@@ -55,13 +55,14 @@ public final class RolloutService implements SchemaChangeService {
     loop = controlLoop;
     this.view = view;
     ControlClient control = new ControlClient(controlLoop);
+    MysqlSources mysql = controlLoop.getDirectory().config().findMysql();
     context =
         new RolloutContext(
             control::callPrimary,
             shard -> control.getStatuses(NodeName.serversOf(shard)),
             view::findDefinition,
             new VirtualThreadScheduler(),
-            controlLoop.getDirectory().config().shardCount());
+            controlLoop.getDirectory().config().shardCount(), mysql == null ? null : mysql.database());
     store = new RolloutStore(context);
     controller = new RolloutController(context, store, router);
     commands = new RolloutCommands(context, store, controller);
@@ -78,9 +79,6 @@ public final class RolloutService implements SchemaChangeService {
               responder.accept(
                   new RouterResponse.Status(
                       ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
-            } else if (request instanceof RouterRequest.StartRollout
-                && loop.getDirectory().config().findMysql() != null) {
-              responder.accept(new RouterResponse.Failed(MysqlSources.describeRefusal("rollouts")));
             } else {
               CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
                   .thenAcceptAsync(responder, loop);

@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -72,7 +73,7 @@ final class ShardRevert implements ShardTask {
             revertedId,
             history.changes(),
             alignment.alignTables(history.current().tables()),
-            DdlRules.forCluster(context.shardCount()),
+            context.createRules(Collation.SERVER_DEFAULT),
             context.scheduler().now()));
   }
 
@@ -81,7 +82,7 @@ final class ShardRevert implements ShardTask {
       RolloutContext context, int shard, Revert revert, Map<String, TableVersion> tables) {
     List<Revert.Change> lossy =
         revert.changes().stream()
-            .filter(change -> DataLoss.isPossible(tables, change.tables()))
+            .filter(change -> needsValueCheck(context, tables, change))
             .toList();
     List<String> conflicts = new ArrayList<>();
     try {
@@ -106,6 +107,12 @@ final class ShardRevert implements ShardTask {
       conflicts.add("the rows cannot be checked without --allow-breaking: " + e.getMessage());
     }
     return conflicts;
+  }
+
+  /** A MySQL shard decides this itself, by MySQL's conversions. */
+  private static boolean needsValueCheck(
+      RolloutContext context, Map<String, TableVersion> tables, Revert.Change change) {
+    return context.followsMysql() || DataLoss.isPossible(tables, change.tables());
   }
 
   private static List<List<Revert.Change>> splitIntoBatches(List<Revert.Change> changes) {
@@ -182,7 +189,7 @@ final class ShardRevert implements ShardTask {
               /* validateOnly= */ false,
               /* requiresExactValues= */ !allowBreaking
                   && batch.stream()
-                      .anyMatch(change -> DataLoss.isPossible(plannedTables, change.tables())),
+                      .anyMatch(change -> needsValueCheck(context, plannedTables, change)),
               encodeChanges(batch, rolloutId));
       List<ChangeOutcome> outcomes =
           context
@@ -191,7 +198,7 @@ final class ShardRevert implements ShardTask {
               .outcomes();
       for (ChangeOutcome outcome : outcomes) {
         if (outcome instanceof ChangeOutcome.Rejected rejected) {
-          throw allowBreaking || rejected.error().error() != SqlError.ROLLOUT_STOPPED
+          throw allowBreaking || !rejected.error().getMessage().endsWith("--allow-breaking")
               ? rejected.error()
               : new SqlException(
                   SqlError.ROLLOUT_STOPPED,

@@ -65,7 +65,7 @@ final class SimulatedCluster {
                 _ -> Map.of(),
                 this::findDefinition,
                 client,
-                SHARD_COUNT));
+                SHARD_COUNT, null));
     for (SimulatedShard shard : shards) {
       shard.execute("CREATE TABLE blue (id INT PRIMARY KEY, b INT)");
       shard.execute("CREATE TABLE green (id INT PRIMARY KEY, g INT)");
@@ -81,7 +81,7 @@ final class SimulatedCluster {
     SeededScheduler.SimulatedProcess process = scheduler.new SimulatedProcess();
     RolloutContext context =
         new RolloutContext(
-            this::callPrimary, _ -> Map.of(), this::findDefinition, process, SHARD_COUNT);
+            this::callPrimary, _ -> Map.of(), this::findDefinition, process, SHARD_COUNT, null);
     RolloutStore store = new RolloutStore(context);
     RolloutController controller =
         new RolloutController(context, store, NodeName.router(routerCount++));

@@ -1,5 +1,12 @@
 package io.schemalog.acceptance.follow;
 
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.local.LocalMysql;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -84,6 +91,37 @@ final class FollowedShard implements AutoCloseable {
 
   List<JsonNode> runForJson(String... arguments) {
     return run(arguments).requireSuccess().lines().map(FollowedShard::parseJson).toList();
+  }
+
+  static void grantRollouts(ReplicaSet mysql) throws SQLException {
+    mysql
+        .getPrimary()
+        .execute("GRANT ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* TO schemalog");
+  }
+
+  /** Returns MySQL's own text of each table, without the order of its indexes. */
+  static Map<String, String> readDefinitions(LocalMysql server) throws SQLException {
+    Map<String, String> definitions = new TreeMap<>();
+    try (MysqlSession session = new MysqlSession(server)) {
+      for (List<String> row : session.queryRows("SHOW TABLES FROM shop")) {
+        String text = session.queryRows("SHOW CREATE TABLE shop." + row.getFirst()).getFirst().get(1);
+        definitions.put(
+            row.getFirst(),
+            text.lines()
+                .map(line -> line.replaceFirst(",$", ""))
+                .sorted(Comparator.comparing(line -> line.startsWith("  `") ? "" : line))
+                .collect(Collectors.joining("\n")));
+      }
+    }
+    return definitions;
+  }
+
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    Deadline deadline = Deadline.after(Duration.ofSeconds(120));
+    while (!condition.call()) {
+      assertThat(deadline.hasPassed()).as("timed out").isFalse();
+      Futures.sleep(Duration.ofMillis(20));
+    }
   }
 
   /** Executes {@code statements} in one session on the primary, and returns the last GTID. */

@@ -201,9 +201,6 @@ final class MysqlFollowTest {
   }
 
   private void assertRefusals(FollowedShard shard) throws Exception {
-    Path script = Files.writeString(directory.resolve("change.sql"), "ALTER TABLE item ADD a INT;");
-    assertThat(shard.run("rollout", "start", "--file", script.toString()).errors())
-        .contains("rollouts are not supported on a cluster that follows MySQL");
     ClusterDirectory cluster = ClusterDirectory.open(shard.cluster);
     try (Connection connection =
             DriverManager.getConnection(

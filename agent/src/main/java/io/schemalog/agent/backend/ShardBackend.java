@@ -76,6 +76,11 @@ public interface ShardBackend {
   /** Returns whether {@link #executeChanges} may still log the change in this term. */
   boolean isChangePending(String changeId);
 
+  /** Returns why an external database may still save a change of a fenced rollout, or null. */
+  default @Nullable String findPendingReason(String rolloutId) {
+    return null;
+  }
+
   /** See {@link StreamSource#openRowSnapshot}. */
   void openRowSnapshot(
       TableFilter filter, Consumer<StreamSource.RowSnapshot> onOpened, Consumer<String> onFailed);

@@ -154,7 +154,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
       case ControlRequest.FenceRollout(String rolloutId, long epoch) ->
           write(
               responder,
-              primary -> primary.fenceRollout(rolloutId, epoch, respondWhenDone(responder)));
+              primary -> primary.fenceRollout(rolloutId, epoch, applied -> responder.accept(applied ? describeFence(rolloutId) : createNotPrimary())));
       case ControlRequest.GetRolloutChanges(String rolloutId) ->
           read(
               responder,
@@ -220,6 +220,13 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     return backend.isChangePending(changeId)
         ? new ChangeOutcome.Pending()
         : new ChangeOutcome.Absent();
+  }
+
+  private ControlResponse describeFence(String rolloutId) {
+    String reason = backend.findPendingReason(rolloutId);
+    return reason == null
+        ? new Done()
+        : new ControlResponse.ChangeOutcomes(List.of(new ChangeOutcome.Waiting(reason)));
   }
 
   private void respondToBatch(

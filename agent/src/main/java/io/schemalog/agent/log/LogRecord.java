@@ -58,6 +58,12 @@ public sealed interface LogRecord {
               SourceStopped.class,
               (record, writer) -> writer.writeNullableString(record.reason()),
               reader -> new SourceStopped(reader.readNullableString()))
+          .add(23, StatementAttempt.class, StatementAttempt::encode, StatementAttempt::decode)
+          .add(
+              24,
+              AttemptsEnded.class,
+              (record, writer) -> writer.writeString(record.rolloutId()),
+              reader -> new AttemptsEnded(reader.readString()))
           .build();
 
   /** Decodes the payload of any entry. Thread-safe. */
@@ -144,6 +150,34 @@ public sealed interface LogRecord {
 
   /** Why the log cannot follow MySQL from here, or null once it can again. */
   record SourceStopped(@Nullable String reason) implements LogRecord {}
+
+  /**
+   * A rollout's statement is about to be sent to MySQL. Its transaction will have this server's
+   * UUID in its GTID, this connection id, and this start time.
+   */
+  record StatementAttempt(
+      String rolloutId, String changeId, String serverUuid, long connectionId, long epochSecond)
+      implements LogRecord {
+    public void encode(ByteWriter writer) {
+      writer.writeString(rolloutId);
+      writer.writeString(changeId);
+      writer.writeString(serverUuid);
+      writer.writeVarLong(connectionId);
+      writer.writeVarLong(epochSecond);
+    }
+
+    public static StatementAttempt decode(ByteReader reader) {
+      return new StatementAttempt(
+          reader.readString(),
+          reader.readString(),
+          reader.readString(),
+          reader.readVarLong(),
+          reader.readVarLong());
+    }
+  }
+
+  /** No later entry has a transaction of the rollout's earlier {@link StatementAttempt}s. */
+  record AttemptsEnded(String rolloutId) implements LogRecord {}
 
   /** From here on, {@code floor} is the earliest position at which a reader can resume. */
   record PruneFloor(LogPosition floor) implements LogRecord {}

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param text in the character set of {@code clientCollation}
  */
 public record QueryEvent(
+    long connectionId,
     Instant startTime,
     long durationSeconds,
     @Nullable String database,
@@ -29,8 +30,7 @@ public record QueryEvent(
 
   /** Parses the body of an event whose header has the time {@code epochSecond}. */
   public static QueryEvent parse(long epochSecond, EventReader body) {
-    // The thread.
-    body.skip(4);
+    long connectionId = body.readLittleEndian(4);
     long durationSeconds = body.readLittleEndian(4);
     int databaseLength = body.readByte();
     int errorCode = body.readSize(2);
@@ -56,6 +56,7 @@ public record QueryEvent(
       }
     }
     return new QueryEvent(
+ connectionId,
         Instant.ofEpochSecond(epochSecond, micros * 1000),
         durationSeconds,
         database.isEmpty() ? null : database,

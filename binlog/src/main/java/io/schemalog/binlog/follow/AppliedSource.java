@@ -1,5 +1,6 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.binlog.source.Attempts;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -18,20 +19,20 @@ import org.jspecify.annotations.Nullable;
  * @param stopReason null unless the shard is stopped
  */
 public record AppliedSource(
-    @Nullable SourceState state, long attachedIndex, @Nullable String stopReason) {
-  public static final AppliedSource EMPTY = new AppliedSource(null, 0, null);
+    @Nullable SourceState state, long attachedIndex, @Nullable String stopReason, Attempts attempts) {
+  public static final AppliedSource EMPTY = new AppliedSource(null, 0, null, Attempts.EMPTY);
 
   /** Returns the result of applying {@code record}, the entry at {@code index}. */
   public AppliedSource advance(long index, LogRecord record) {
     return switch (record) {
       case LogRecord.Followed(SourceRecord source) ->
-          new AppliedSource(requireNonNull(state).advance(source), attachedIndex, null);
+          new AppliedSource(requireNonNull(state).advance(source), attachedIndex, null, attempts);
       case LogRecord.Attached attached ->
           new AppliedSource(
-              SourceState.decode(new ByteReader(attached.sourceState())), index, null);
+              SourceState.decode(new ByteReader(attached.sourceState())), index, null, attempts.advance(record));
       case LogRecord.SourceStopped(String reason) ->
-          new AppliedSource(state, attachedIndex, reason);
-      default -> this;
+          new AppliedSource(state, attachedIndex, reason, attempts);
+      default -> new AppliedSource(state, attachedIndex, stopReason, attempts.advance(record));
     };
   }
 
@@ -43,12 +44,13 @@ public record AppliedSource(
     writer.writeNullable(state, SourceState::encode);
     writer.writeVarLong(attachedIndex);
     writer.writeNullableString(stopReason);
+ attempts.encode(writer);
   }
 
   public static AppliedSource decode(ByteReader reader) {
     return new AppliedSource(
         reader.readNullable(SourceState::decode),
         reader.readVarLong(),
-        reader.readNullableString());
+        reader.readNullableString(), reader.remaining() == 0 ? Attempts.EMPTY : Attempts.decode(reader));
   }
 }

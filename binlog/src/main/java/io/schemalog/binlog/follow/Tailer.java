@@ -74,6 +74,10 @@ public final class Tailer implements AutoCloseable {
     thread.start();
   }
 
+  public TopologyMonitor getMonitor() {
+    return context.monitor();
+  }
+
   /** Reads all definitions again, unless that has been done since {@code attachedIndex}. */
   public void requestResync(long attachedIndex) {
     context.progress().setResyncIndex(attachedIndex);

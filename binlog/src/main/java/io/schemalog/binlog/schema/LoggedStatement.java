@@ -1,5 +1,7 @@
 package io.schemalog.binlog.schema;
 
+import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.binlog.source.Attempts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.binlog.event.QueryEvent;
@@ -112,7 +114,7 @@ public final class LoggedStatement {
   }
 
   /** Returns the statement's effect on the current tables of {@code history}, or null for none. */
-  public @Nullable SchemaChange resolveChange(SchemaHistory history, Collation databaseCollation)
+  public @Nullable SchemaChange resolveChange(SchemaHistory history, Collation databaseCollation, Attempts attempts)
       throws UnfollowableException {
     List<TableChange> changes = List.of();
     LoggedDdl ddl = createResolver(databaseCollation);
@@ -138,7 +140,14 @@ public final class LoggedStatement {
         throw createUnreadable(String.valueOf(failure.getMessage()));
       }
     }
-    SchemaChange change = new SchemaChange(gtid.toChangeId(), sql, null, changes);
+    StatementAttempt attempt = attempts.findOrigin(gtid, event);
+    String rolloutId = attempt == null ? null : attempt.rolloutId();
+    String changeId = (attempt == null ? "" : attempt.changeId() + " ") + gtid.toChangeId();
+    SchemaChange change = new SchemaChange(changeId, sql, rolloutId, changes);
+    if (attempt != null && history.check(change) instanceof ChangeCheck.NoEffect) {
+      // A rollout must not repeat a change of partitions or options, which no definition shows.
+      change = new SchemaChange(changeId, sql, rolloutId, ddl.listNeutralChanges(sql, history));
+    }
     return history.check(change) instanceof ChangeCheck.Applicable ? change : null;
   }
 

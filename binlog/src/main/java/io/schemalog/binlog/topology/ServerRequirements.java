@@ -34,6 +34,8 @@ public final class ServerRequirements {
       List.of("REPLICATION SLAVE", "REPLICATION CLIENT", "BACKUP_ADMIN", "XA_RECOVER_ADMIN");
   public static final List<String> DATABASE_PRIVILEGES = List.of("SELECT", "LOCK TABLES");
 
+  private static final List<String> ROLLOUT_PRIVILEGES =
+      List.of("ALTER", "CREATE", "DROP", "INDEX", "INSERT", "REFERENCES");
   private static final Pattern GRANT =
       Pattern.compile("(GRANT|REVOKE) ([A-Z_, ]+) ON (?:\\*|[`\"](.+)[`\"])\\.\\* (?:TO|FROM) .*");
 
@@ -68,15 +70,21 @@ public final class ServerRequirements {
         problems.add("set " + name + "=" + expected + " (it is " + values.get(name) + ")");
       }
     });
-    List<String> missingGrants = findMissingGrants(session, database);
+    List<String> missingGrants = findMissingGrants(session, database, DATABASE_PRIVILEGES);
     problems.addAll(missingGrants.isEmpty() ? findFilters(session) : missingGrants);
     return problems;
   }
 
-  private static List<String> findMissingGrants(MysqlSession session, String database)
+  /** Returns the GRANT statements that the account lacks for rollouts. */
+  public static List<String> findRolloutGrants(MysqlSession session, String database)
+      throws SQLException {
+    return findMissingGrants(session, database, ROLLOUT_PRIVILEGES);
+  }
+
+  private static List<String> findMissingGrants(MysqlSession session, String database, List<String> databasePrivileges)
       throws SQLException {
     List<String> missingGlobal = new ArrayList<>(GLOBAL_PRIVILEGES);
-    List<String> missingOnDatabase = new ArrayList<>(DATABASE_PRIVILEGES);
+    List<String> missingOnDatabase = new ArrayList<>(databasePrivileges);
     Set<String> revoked = new HashSet<>();
     // This includes the privileges of the account's default roles.
     for (List<String> row : session.queryRows("SHOW GRANTS")) {
@@ -87,7 +95,7 @@ public final class ServerRequirements {
       String pattern = grant.group(3);
       List<String> privileges =
           grant.group(2).equals("ALL PRIVILEGES")
-              ? DATABASE_PRIVILEGES
+              ? databasePrivileges
               : List.of(grant.group(2).split(", ?", -1));
       if (pattern == null) {
         missingGlobal.removeAll(privileges);
@@ -101,7 +109,7 @@ public final class ServerRequirements {
                 : revoked.addAll(privileges);
       }
     }
-    DATABASE_PRIVILEGES.stream().filter(revoked::contains).forEach(missingOnDatabase::add);
+    databasePrivileges.stream().filter(revoked::contains).forEach(missingOnDatabase::add);
     String account = session.queryValue("SELECT CURRENT_USER()");
     int separator = account.lastIndexOf('@');
     String grantee =

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicationError the last error of its receiver or applier, or null if it has none
  * @param isRefusedBySource whether its source has refused its GTID set, so that the two may use one
  *     GTID for different transactions
+ * @param lagSeconds the larger of its lag and its delay, or -1 if it does not replicate
  */
 public record ServerState(
     String uuid,
@@ -24,7 +25,8 @@ public record ServerState(
     boolean isReceiving,
     @Nullable String sourceUuid,
     @Nullable String replicationError,
-    boolean isRefusedBySource) {
+    boolean isRefusedBySource,
+ long lagSeconds) {
   /** {@code ER_SERVER_SOURCE_FATAL_ERROR_READING_BINLOG}. */
   private static final int SOURCE_FATAL_ERROR = 13114;
 
@@ -33,6 +35,7 @@ public record ServerState(
     boolean isRefused = false;
     String sourceUuid = null;
     String error = null;
+    long lagSeconds = -1;
     try (Statement statement = session.getConnection().createStatement()) {
       ResultSet channel = statement.executeQuery("SHOW REPLICA STATUS");
       while (channel.next()) {
@@ -40,6 +43,9 @@ public record ServerState(
         isReceiving |= !"No".equals(receiver);
         isRefused |= channel.getInt("Last_IO_Errno") == SOURCE_FATAL_ERROR;
         sourceUuid = "Yes".equals(receiver) ? channel.getString("Source_UUID") : sourceUuid;
+        if (channel.getString("Seconds_Behind_Source") != null) {
+          lagSeconds = Math.max(channel.getLong("Seconds_Behind_Source"), channel.getLong("SQL_Delay"));
+        }
         for (String column : List.of("Last_IO_Error", "Last_SQL_Error")) {
           error = channel.getString(column).isEmpty() ? error : channel.getString(column);
         }
@@ -54,7 +60,7 @@ public record ServerState(
         isReceiving,
         sourceUuid,
         error,
-        isRefused);
+        isRefused, lagSeconds);
   }
 
   /** Returns whether applications can write to the server, and it replicates from no other. */
@@ -76,6 +82,6 @@ public record ServerState(
         isReceiving,
         sourceUuid,
         replicationError,
-        isRefusedBySource);
+        isRefusedBySource, lagSeconds);
   }
 }

@@ -117,7 +117,7 @@ public record Topology(List<Observation> servers) {
         }
       }
       descriptions.add(
-          new SourceStatus.Server(observation.address().toString(), role, missingCount, problem));
+          new SourceStatus.Server(observation.address().toString(), role, missingCount, state == null ? -1 : state.lagSeconds(), problem));
     }
     return descriptions;
   }
@@ -143,7 +143,8 @@ public record Topology(List<Observation> servers) {
     return state != null && state.actsAsPrimary();
   }
 
-  private boolean hasReplicas(int server) {
+  /** Returns whether the receiver of another server is connected to {@code server}. */
+  public boolean hasReplicas(int server) {
     ServerState state = findState(server);
     return state != null
         && servers.stream()

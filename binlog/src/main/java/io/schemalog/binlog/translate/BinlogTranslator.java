@@ -1,5 +1,6 @@
 package io.schemalog.binlog.translate;
 
+import io.schemalog.binlog.source.Attempts;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.binlog.event.CompressedEvents;
@@ -58,6 +59,7 @@ public final class BinlogTranslator implements Closeable {
   private final String database;
   private final ServerFacts server;
   private final Supplier<SchemaHistory> history;
+  private final Supplier<Attempts> attempts;
   private final SourceState start;
   private final Path spoolDirectory;
   private final RowEventReader rowReader;
@@ -77,11 +79,13 @@ public final class BinlogTranslator implements Closeable {
       String database,
       MysqlConnector connector,
       Supplier<SchemaHistory> history,
+ Supplier<Attempts> attempts,
       SourceState start,
       Path spoolDirectory) {
     this.database = database;
     this.server = new ServerFacts(connector);
     this.history = history;
+    this.attempts = attempts;
     this.start = start;
     this.spoolDirectory = spoolDirectory;
     this.rowReader = new RowEventReader(database, server, this::findDefinition);
@@ -208,7 +212,7 @@ public final class BinlogTranslator implements Closeable {
     }
     // A leader may have saved the change of CREATE TABLE ... SELECT, and not all of its rows.
     if (!isPartlyLogged(current.header.gtid())) {
-      current.change = statement.resolveChange(history.get(), context.databaseCollation());
+      current.change = statement.resolveChange(history.get(), context.databaseCollation(), attempts.get());
       context =
           context.withDatabaseCollation(
               statement.resolveDatabaseCollation(context.databaseCollation()));

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.translate;
 
+import io.schemalog.binlog.source.Attempts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.binlog.event.EventReader;
@@ -107,7 +108,7 @@ final class FollowedDatabase implements AutoCloseable {
     state.encode(writer);
     state = SourceState.decode(new ByteReader(writer.toByteArray()));
     translator =
-        new BinlogTranslator("orders", mysql, () -> history, state, directory.resolve("spool"));
+        new BinlogTranslator("orders", mysql, () -> history, () -> Attempts.EMPTY, state, directory.resolve("spool"));
     resumeSet = state.getResumeSet();
     fileOffset = MAGIC_LENGTH;
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a change discards stored values. Immutable. */
 public final class DataLoss {
   /** Equals no value. */
-  private static final Object NO_VALUE = new Object();
+  public static final Object NO_VALUE = new Object();
 
   /** {@code unwrittenValue} is what a row has in the column until a statement sets it. */
   private record DroppedColumn(int ordinal, Column column, @Nullable Object unwrittenValue) {}
@@ -97,7 +97,7 @@ public final class DataLoss {
    * Returns the value that the column was added with or, failing that, its earliest known constant
    * default. A later default is a value that a statement may have set.
    */
-  private static @Nullable Object findUnwrittenValue(
+  public static @Nullable Object findUnwrittenValue(
       SchemaHistory history, String table, Column column) {
     Column added = column;
     long addedIndex = 0;

@@ -114,7 +114,7 @@ public final class RolloutArchive {
     PMap<String, LogPosition> nextPositions = changePositions;
     for (SavedChange change : added) {
       nextChanges = nextChanges.plus(change.index(), change);
-      nextPositions = nextPositions.plus(change.changeId(), change.position());
+      nextPositions = nextPositions.plus(change.requestedId(), change.position());
     }
     return new RolloutArchive(nextChanges, nextPositions, floorIndex);
   }

@@ -1,5 +1,6 @@
 package io.schemalog.catalog.history;
 
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,12 @@ public record SavedChange(
     List<TableTransition> tables) {
   public SavedChange {
     tables = List.copyOf(tables);
+  }
+
+  /** Returns the id that its sender gave the change, without a GTID that MySQL has added. */
+  public String requestedId() {
+    int index = changeId.indexOf(" " + SchemaChange.GTID_PREFIX);
+    return index < 0 ? changeId : changeId.substring(0, index);
   }
 
   public long index() {

@@ -315,7 +315,7 @@ public final class SchemaHistory {
             catalog,
             revisions,
             state.changes().plus(change.index(), change),
-            state.changePositions().plus(change.changeId(), change.position()),
+            state.changePositions().plus(change.requestedId(), change.position()),
             definitions);
     return new SchemaHistory(next, oldestIndex, baselinePosition, change.index());
   }

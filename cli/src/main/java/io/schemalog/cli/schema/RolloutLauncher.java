@@ -1,5 +1,6 @@
 package io.schemalog.cli.schema;
 
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.ProgressReporter;
@@ -40,7 +41,9 @@ final class RolloutLauncher implements AutoCloseable {
    * @param unusedFor if not null, throws unless the evidence shows no use in that time
    */
   Preview preview(RouterRequest dryRun, @Nullable Duration unusedFor, PrintStream output) {
-    if (unusedFor != null && dryRun instanceof RouterRequest.PreviewRevert) {
+    if (unusedFor != null && loop.getDirectory().config().findMysql() != null) {
+      throw new RolloutException(MysqlSources.describeQueryOption("--require-unused-for"));
+    } else if (unusedFor != null && dryRun instanceof RouterRequest.PreviewRevert) {
       client.requireCurrentRouter("--require-unused-for on a revert");
     }
     RouterResponse.Rollouts response;

@@ -56,7 +56,10 @@ final class UsageReport {
         new ArrayList<>(config.routers().stream().map(NodeConfig::name).toList());
     ReaderSurvey readers = ReaderSurvey.collect(new ControlClient(loop), config);
     UsageReport report = new UsageReport();
-    for (int start = 0; start < subjects.size(); start += SUBJECTS_PER_REQUEST) {
+    if (config.findMysql() != null) {
+      report.lines.add("unknown: all queries, which go to MySQL directly");
+    }
+    for (int start = 0; config.findMysql() == null && start < subjects.size(); start += SUBJECTS_PER_REQUEST) {
       List<UsageSubject> page =
           subjects.subList(start, Math.min(subjects.size(), start + SUBJECTS_PER_REQUEST));
       Map<NodeName, RouterResponse.Usage> answers = client.getUsage(routers, page);

@@ -10,6 +10,12 @@ import java.util.List;
 public record MysqlSources(String database, String user, List<List<Address>> shards) {
   public static final int SERVER_COUNT = 3;
 
+  /** Returns the message that refuses an {@code option} which needs a router's queries. */
+  public static String describeQueryOption(String option) {
+    return option
+        + " is not supported on a cluster that follows MySQL, whose queries do not pass through routers";
+  }
+
   /** Returns the message that refuses {@code feature}, a plural, on such a cluster. */
   public static String describeRefusal(String feature) {
     return feature + " are not supported on a cluster that follows MySQL; use MySQL directly";

@@ -1,5 +1,6 @@
 package io.schemalog.protocol.change;
 
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -11,18 +12,16 @@ import org.jspecify.annotations.Nullable;
  *     one
  */
 public record Gtid(String source, long number) {
-  private static final String CHANGE_ID_PREFIX = "gtid=";
 
-  /** Returns the GTID in a result of {@link #toChangeId}, or null for any other change id. */
+  /** Returns the GTID that ends {@code changeId}, as {@link #toChangeId} gives it, or null. */
   public static @Nullable String findInChangeId(String changeId) {
-    return changeId.startsWith(CHANGE_ID_PREFIX)
-        ? changeId.substring(CHANGE_ID_PREFIX.length())
-        : null;
+    int index = changeId.indexOf(SchemaChange.GTID_PREFIX);
+    return index < 0 ? null : changeId.substring(index + SchemaChange.GTID_PREFIX.length());
   }
 
   /** Returns the id of the schema change that this transaction makes. */
   public String toChangeId() {
-    return CHANGE_ID_PREFIX + this;
+    return SchemaChange.GTID_PREFIX + this;
   }
 
   public void encode(ByteWriter writer) {

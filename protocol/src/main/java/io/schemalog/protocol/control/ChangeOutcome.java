@@ -32,6 +32,11 @@ public sealed interface ChangeOutcome {
               Fenced.class,
               (fenced, writer) -> writer.writeVarLong(fenced.epoch()),
               reader -> new Fenced(reader.readVarLong()))
+          .add(
+              8,
+              Waiting.class,
+              (waiting, writer) -> writer.writeString(waiting.reason()),
+              reader -> new Waiting(reader.readString()))
           .build();
 
   /** The change is committed, by this request or by an earlier one with its change id. */
@@ -39,6 +44,9 @@ public sealed interface ChangeOutcome {
 
   /** The change was not logged: it alters nothing, or it passed a validation-only request. */
   record NoEffect() implements ChangeOutcome {}
+
+  /** From MySQL only, as a request's only outcome: it is unfinished, and must be sent again. */
+  record Waiting(String reason) implements ChangeOutcome {}
 
   /** Status only: the change is queued, being validated, or logged but not committed. */
   record Pending() implements ChangeOutcome {}

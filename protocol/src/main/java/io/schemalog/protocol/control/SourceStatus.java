@@ -43,12 +43,14 @@ public record SourceStatus(
    *
    * @param role {@code primary}, {@code replica}, {@code detached} or {@code down}
    * @param missingCount the primary's transactions that it has not executed
+   * @param lagSeconds the larger of its lag and its delay, or -1 if it does not replicate
    */
-  public record Server(String address, String role, long missingCount, @Nullable String problem) {
+  public record Server(String address, String role, long missingCount, long lagSeconds, @Nullable String problem) {
     private void encode(ByteWriter writer) {
       writer.writeString(address);
       writer.writeString(role);
       writer.writeVarLong(missingCount);
+ writer.writeLong(lagSeconds);
       writer.writeNullableString(problem);
     }
 
@@ -57,6 +59,7 @@ public record SourceStatus(
           reader.readString(),
           reader.readString(),
           reader.readVarLong(),
+          reader.readLong(),
           reader.readNullableString());
     }
   }

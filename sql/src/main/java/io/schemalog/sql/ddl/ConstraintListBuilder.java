@@ -204,7 +204,7 @@ final class ConstraintListBuilder {
     return table + (kind == Kind.FOREIGN_KEY ? "_ibfk_" : "_chk_");
   }
 
-  private static List<Constraint> sortConstraints(Stream<Constraint> constraints) {
+  static List<Constraint> sortConstraints(Stream<Constraint> constraints) {
     return constraints
         .sorted(
             Comparator.comparing(Constraint::kind)

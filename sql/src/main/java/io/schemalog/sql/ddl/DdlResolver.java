@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl;
 
+import java.util.Optional;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
@@ -85,6 +86,19 @@ public final class DdlResolver implements ChangeResolver {
 
   public boolean isForMysql() {
     return rules.isOffline();
+  }
+
+  /** Names what makes the statement more than a change of the definitions in {@code database}. */
+  public Optional<String> findUntrackedFeature(String database) {
+    return switch (statement) {
+      case Temporary _ -> Optional.of("temporary tables");
+      case CreateTableAsSelect _ -> Optional.of("CREATE TABLE ... SELECT");
+      default ->
+          statement.listTables().stream()
+              .filter(table -> table.database() != null && !table.database().equals(database))
+              .map(table -> "table %s.%s, which is not in database %s".formatted(table.database(), table.name(), database))
+              .findFirst();
+    };
   }
 
   public boolean renamesTable() {

@@ -36,7 +36,7 @@ record DefinitionMerge(
     return TableDefinition.of(
         columns,
         mergeIndexes(columns),
-        current.constraints(),
+        MysqlUndo.mergeConstraints(table, before, after, current),
         mergeValue("the default collation", TableDefinition::collation),
         mergeValue("the comment", TableDefinition::comment));
   }
@@ -167,7 +167,7 @@ record DefinitionMerge(
 
   private void checkKeyParts(IndexDefinition index, List<Column> columns) {
     for (IndexDefinition.KeyPart part : index.parts()) {
-      if (columns.stream().noneMatch(column -> column.id() == part.columnId())) {
+      if (part.expression() == null && columns.stream().noneMatch(column -> column.id() == part.columnId())) {
         throw new RevertConflict(
             "index " + index.name() + " of table " + table + " would lose one of its columns");
       }

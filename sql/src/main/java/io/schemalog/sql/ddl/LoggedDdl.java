@@ -118,6 +118,20 @@ public final class LoggedDdl {
     return changes;
   }
 
+  /** Returns, if {@code sql} alters a table, a change that gives it an equal, new version. */
+  public List<TableChange> listNeutralChanges(String sql, SchemaHistory history) {
+    String name =
+        DdlParser.parseStatement(createCursor(sql)) instanceof AlterTable alter
+            ? mapName(alter.table()).name()
+            : "";
+    TableVersion version = history.findCurrent(name);
+    // AUTO_INCREMENT = 1 changes nothing, and makes the history keep the change.
+    return version == null
+        ? List.of()
+        : List.of(
+            new TableChange.Alter(name, version.index(), name, version.definition(), List.of(), 1));
+  }
+
   /** Returns the part of {@code statement} that concerns tracked tables, with unqualified names. */
   private @Nullable DdlStatement selectTracked(DdlStatement statement, SchemaHistory history) {
     if (statement.listTables().stream().noneMatch(table -> isTrackedDatabase(table.database()))) {

@@ -31,6 +31,11 @@ public record Revert(List<Change> changes, List<String> notes, List<String> conf
     }
   }
 
+  /** Returns whether {@code changeId} is that of a {@link Change}. */
+  public static boolean isUndo(String changeId) {
+    return changeId.contains(TableTimeline.UNDO_MARKER);
+  }
+
   /**
    * Plans the revert of rollout {@code rolloutId}, which must have stopped.
    *

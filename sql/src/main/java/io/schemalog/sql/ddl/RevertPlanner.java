@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl;
 
+import java.util.Collections;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -28,10 +29,22 @@ import org.jspecify.annotations.Nullable;
 final class RevertPlanner {
   /** The undo of tables that pass names among themselves, which must be one atomic change. */
   private record Group(String changeId, List<TableUndo> undos) {
-    /** Drops free names for renames, and both free names for the tables that are recreated. */
+    /**
+     * Drops free names for renames, and both free names for the tables that are recreated. A
+     * foreign key is dropped before its parent, and added after it.
+     */
     int getPhase() {
       TableUndo undo = undos.getFirst();
-      return undo.targetName() == null ? 0 : undo.source() != null ? 1 : 2;
+      State source = undo.source();
+      TableDefinition target = undo.targetDefinition();
+      if (source == null || target == null) {
+        return target == null ? 1 : 3;
+      } else if (!source.name().equals(undo.targetName())) {
+        return 2;
+      }
+      return MysqlUndo.addsForeignKey(source.definition(), target)
+          ? 4
+          : MysqlUndo.addsForeignKey(target, source.definition()) ? 0 : 2;
     }
   }
 
@@ -48,7 +61,7 @@ final class RevertPlanner {
   }
 
   Revert planRevert(String rolloutId, Instant now) {
-    Set<String> savedIds = history.stream().map(SavedChange::changeId).collect(Collectors.toSet());
+    Set<String> savedIds = history.stream().map(SavedChange::requestedId).collect(Collectors.toSet());
     List<Group> groups = new ArrayList<>();
     for (List<TableTimeline> timelines : groupByNames(TableTimeline.listAll(rolloutId, history))) {
       String changeId = timelines.getFirst().getUndoChangeId();
@@ -63,16 +76,24 @@ final class RevertPlanner {
     List<Revert.Change> changes = new ArrayList<>();
     if (conflicts.isEmpty()) {
       InMemorySchema schema = new InMemorySchema(tables);
+      if (rules.isOffline()) {
+        // A child table was created after its parent, and dropped before it.
+        Collections.reverse(groups);
+      }
       groups.sort(Comparator.comparingInt(Group::getPhase));
       for (Group group : groups) {
         Revert.Change change = resolveGroup(group, schema.getTables(), now);
         schema.applyChanges(change.tables());
-        if (!change.tables().isEmpty()) {
+        if (rules.isOffline() && change.statements().size() > 1) {
+          conflicts.add(
+              "MySQL cannot apply these statements atomically; roll them out yourself: "
+                  + String.join("; ", change.statements()));
+        } else if (!change.tables().isEmpty() && !(rules.isOffline() && change.statements().isEmpty())) {
           changes.add(change);
         }
       }
     }
-    return new Revert(changes, List.copyOf(notes), conflicts);
+    return new Revert(conflicts.isEmpty() ? changes : List.of(), List.copyOf(notes), conflicts);
   }
 
   /** Groups the renamed tables into chains and cycles; every other table is a group by itself. */
@@ -117,6 +138,16 @@ final class RevertPlanner {
     List<TableUndo> undos = new ArrayList<>();
     for (TableTimeline timeline : timelines) {
       timeline.listOwnSteps().forEach(step -> notes.addAll(RevertNotes.listNotes(step)));
+      for (TableTimeline.Step step : timeline.listOwnSteps()) {
+        if (rules.isOffline()
+            && step.before() != null
+            && step.after() != null
+            && !step.isTruncation()
+            && step.before().name().equals(step.after().name())
+            && step.before().definition().equals(step.after().definition())) {
+          notes.add("the partitions and storage options of table %s are not restored".formatted(step.before().name()));
+        }
+      }
       try {
         TableUndo undo = TableUndo.of(timeline, tables, rules);
         if (undo.source() != null || undo.targetName() != null) {
@@ -159,7 +190,7 @@ final class RevertPlanner {
     return null;
   }
 
-  private static Revert.Change resolveGroup(
+  private Revert.Change resolveGroup(
       Group group, Map<String, TableVersion> tables, Instant now) {
     List<String> names =
         group.undos().stream()
@@ -172,6 +203,7 @@ final class RevertPlanner {
     TableNamespace namespace = new TableNamespace(names, tables);
     List<String> statements = new ArrayList<>();
     Map<String, String> targetsByName = new LinkedHashMap<>();
+    boolean isMysqlTable = rules.isOffline() && group.undos().size() == 1;
     for (TableUndo undo : group.undos()) {
       State source = undo.source();
       TableDefinition target = undo.targetDefinition();
@@ -183,15 +215,12 @@ final class RevertPlanner {
         String name = requireNonNull(undo.targetName());
         namespace.replaceTable(name, target, 0);
         statements.add(CreateTableText.format(name, target));
-        statements.addAll(AlterClauses.listDropDefaults(name, target));
+        statements.addAll(AlterClauses.listDropDefaults(name, target.columns()));
       } else {
         namespace.alterTable(source.name(), target, 0);
-        List<String> clauses = AlterClauses.listClauses(source.definition(), target);
-        if (!clauses.isEmpty()) {
-          statements.add(
-              "ALTER TABLE " + quoteIdentifier(source.name()) + " " + String.join(", ", clauses));
-          statements.addAll(AlterClauses.listDropDefaults(source.name(), target));
-        }
+        String newName = isMysqlTable ? requireNonNull(undo.targetName()) : source.name();
+        statements.addAll(
+            MysqlUndo.listAlterStatements(source.name(), newName, source.definition(), target));
         if (!source.name().equals(undo.targetName())) {
           targetsByName.put(source.name(), requireNonNull(undo.targetName()));
         }
@@ -200,7 +229,9 @@ final class RevertPlanner {
     if (!targetsByName.isEmpty()) {
       List<RenameSequence.Step> steps = RenameSequence.listSteps(targetsByName);
       steps.forEach(step -> namespace.renameTable(step.from(), step.to()));
-      statements.add(RenameSequence.formatStatement(steps));
+      if (!isMysqlTable || statements.isEmpty()) {
+ statements.add(RenameSequence.formatStatement(steps));
+}
     }
     List<TableChange> changes = namespace.computeChanges(now);
     return new Revert.Change(group.changeId(), statements, changes);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * not the name, and continues through a TRUNCATE and through a drop that was reverted.
  */
 record TableTimeline(String rolloutId, List<Step> steps) {
-  private static final String UNDO_MARKER = ".undo.";
+  static final String UNDO_MARKER = ".undo.";
 
   /** A table version with the name that it had. */
   record State(String name, TableVersion version) {

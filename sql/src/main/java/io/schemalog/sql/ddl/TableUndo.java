@@ -56,6 +56,9 @@ record TableUndo(
               + describeCause(findMove(timeline, name)));
     }
     State source = name == null ? null : new State(name, requireNonNull(current));
+    if (source != null && timeline.findOriginalName() != null) {
+      MysqlUndo.requireNoReplacedForeignKey(timeline, source.definition());
+    }
     try {
       return new TableUndo(
           source,
@@ -244,11 +247,11 @@ record TableUndo(
         index.parts().stream()
             .map(part ->
                 new KeyPart(
-                    newIds.applyAsInt(part.columnId()),
+                    part.expression() != null ? 0 : newIds.applyAsInt(part.columnId()),
                     part.prefixLength(),
                     part.descending(),
                     part.expression()))
             .toList();
-    return new IndexDefinition(index.name(), index.kind(), parts, index.comment(), index.visible());
+    return new IndexDefinition(index.name(), index.kind(), parts, index.comment(), index.visible(), index.origin());
   }
 }

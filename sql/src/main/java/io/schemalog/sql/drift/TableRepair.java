@@ -64,7 +64,7 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
       statements.add("ALTER TABLE " + quoteIdentifier(table) + " " + String.join(", ", clauses));
     }
     if (!statements.isEmpty()) {
-      statements.addAll(AlterClauses.listDropDefaults(table, target));
+      statements.addAll(AlterClauses.listDropDefaults(table, target.columns()));
     }
     TableDefinition result = resolveStatements(table, actual, statements, otherDefinitions, rules);
     if (!TableEquivalence.areEquivalent(removeIdentity(result), removeIdentity(intended))) {

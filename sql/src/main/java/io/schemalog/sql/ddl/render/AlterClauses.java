@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl.render;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
@@ -53,9 +54,20 @@ public final class AlterClauses {
     return clauses;
   }
 
+  /** Returns the columns of {@code to} whose definitions {@link #listClauses} has. */
+  public static List<Column> listRedefinedColumns(TableDefinition from, TableDefinition to) {
+    ColumnMapping mapping = ColumnMapping.matchById(from, to);
+    return IntStream.range(0, to.columns().size())
+        .filter(ordinal ->
+            mapping.isMoved(ordinal) || !to.columns().get(ordinal).equals(mapping.findSource(ordinal)))
+        .mapToObj(to.columns()::get)
+        .toList();
+  }
+
   /** No column definition can say that a nullable column has no default. */
-  public static List<String> listDropDefaults(String table, TableDefinition definition) {
-    return definition.columns().stream()
+  public static List<String> listDropDefaults(String table, List<Column> columns) {
+    return columns.stream()
+.filter(column -> column.generation() == null)
         .filter(column -> column.nullable() && column.defaultValue().equals(ColumnDefault.NONE))
         .map(Column::name)
         .map(column ->

@@ -1,0 +1,99 @@
+package io.schemalog.binlog.change;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.binlog.follow.AppliedSource;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.control.ChangeOutcome;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Blocking access to the shard's log during one term. Thread-safe; never called on the event loop.
+ * Once the term has ended, waiting ends only by an interrupt.
+ */
+record AttemptLog(AgentContext context, PrimaryTerm term, Supplier<AppliedSource> applied) {
+  SchemaHistory getHistory() throws InterruptedException {
+    return callOnLoop(result -> result.accept(context.state().getHistory()));
+  }
+
+  Optional<ChangeOutcome> findSaved(SchemaChange change) throws InterruptedException {
+    return callOnLoop(result -> result.accept(lookUpSaved(change)));
+  }
+
+  /**
+   * Logs {@code attempt}, which allows MySQL to execute {@code change}. Returns the change's
+   * outcome instead if it must not be executed.
+   */
+  Optional<ChangeOutcome> startAttempt(
+      SchemaChange change, long epoch, LogRecord.StatementAttempt attempt)
+      throws InterruptedException {
+    return callOnLoop(result -> {
+      Optional<ChangeOutcome> outcome = lookUpSaved(change).or(() -> findRefusal(change, epoch));
+      if (outcome.isPresent()) {
+        result.accept(outcome);
+      } else {
+        propose(attempt, () -> result.accept(outcome));
+      }
+    });
+  }
+
+  void endAttempts(String rolloutId) throws InterruptedException {
+    this.<Boolean>callOnLoop(
+        result -> propose(new LogRecord.AttemptsEnded(rolloutId), () -> result.accept(true)));
+  }
+
+  private Optional<ChangeOutcome> lookUpSaved(SchemaChange change) {
+    LogPosition position = context.state().findChangePosition(change.changeId());
+    return position == null ? Optional.empty() : Optional.of(new ChangeOutcome.Saved(position));
+  }
+
+  private Optional<ChangeOutcome> findRefusal(SchemaChange change, long epoch) {
+    long fenceEpoch = term.getFenceEpoch(requireNonNull(change.rolloutId()));
+    if (fenceEpoch > epoch) {
+      return Optional.of(new ChangeOutcome.Fenced(fenceEpoch));
+    } else if (applied.get().attempts().unknownChangeIds().contains(change.changeId())) {
+      return Optional.of(
+          new ChangeOutcome.Rejected(
+              new SqlException(
+                  SqlError.ROLLOUT_STOPPED,
+                  "the shard was resynchronized after the statement was sent, so its outcome is unknown; cancel the rollout, and see 'schema diff'")));
+    }
+    return context.state().getHistory().check(change) instanceof ChangeCheck.Conflict(String table)
+        ? Optional.of(new ChangeOutcome.Stale(table))
+        : Optional.empty();
+  }
+
+  private void propose(LogRecord record, Runnable onApplied) {
+    term.propose(
+        record,
+        isApplied -> {
+          if (isApplied) {
+            onApplied.run();
+          }
+        });
+  }
+
+  private <T> T callOnLoop(Consumer<Consumer<T>> action) throws InterruptedException {
+    BlockingQueue<T> result = new ArrayBlockingQueue<>(1);
+    context.loop().execute(() -> runWhenProposable(() -> action.accept(result::add)));
+    return result.take();
+  }
+
+  private void runWhenProposable(Runnable action) {
+    if (term.isActive() && !term.waitUnlessProposable(() -> runWhenProposable(action))) {
+      action.run();
+    }
+  }
+}

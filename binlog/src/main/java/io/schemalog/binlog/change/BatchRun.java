@@ -1,0 +1,265 @@
+package io.schemalog.binlog.change;
+
+import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerRequirements;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.sql.ddl.Revert;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.sql.SQLTransientException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the statements of one request in order, up to the first that is refused. Only one run at
+ * a time exists for a rollout. Confined to its own thread, except for {@link #getWaitReason}.
+ *
+ * <p>Each execution is an <em>attempt</em>, which the shard's log has before MySQL gets the
+ * statement. An attempt ends once its connection is gone or its server is replaced, and the log
+ * then has all transactions of the primary. So the log has the statement, or never will, and only
+ * then is it executed again. See journal/rollouts-on-mysql.md.
+ */
+final class BatchRun {
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
+  private static final Duration RUNNING_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration FIRST_LOCK_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration MAX_LOCK_RETRY_DELAY = Duration.ofSeconds(16);
+
+  /** A lock wait timeout and a deadlock. */
+  private static final Set<Integer> LOCK_ERRORS = Set.of(1205, 1213);
+
+  /** A shutdown, and a read-only server. */
+  private static final Set<Integer> FAILOVER_ERRORS = Set.of(1053, 1290, 1836);
+
+  private static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1044, 1142, 1227);
+
+  private final MysqlShard shard;
+  private final TopologyMonitor monitor;
+  private final AttemptLog log;
+  private final String rolloutId;
+  private final ControlRequest.ApplySchemaChanges request;
+  private final List<SchemaChange> changes;
+
+  /** By change id. */
+  private final Map<String, ChangeOutcome> outcomes = new HashMap<>();
+
+  /** The UUID of the server that has executed each change since the last {@link #endAttempts}. */
+  private final Map<String, String> executingServers = new HashMap<>();
+
+  private Duration lockRetryDelay = FIRST_LOCK_RETRY_DELAY;
+  private volatile String waitReason = "MySQL has not answered yet";
+
+  BatchRun(
+      MysqlShard shard,
+      TopologyMonitor monitor,
+      AttemptLog log,
+      String rolloutId,
+      ControlRequest.ApplySchemaChanges request,
+      List<SchemaChange> changes) {
+    this.shard = shard;
+    this.monitor = monitor;
+    this.log = log;
+    this.rolloutId = rolloutId;
+    this.request = request;
+    this.changes = changes;
+  }
+
+  String getWaitReason() {
+    return waitReason;
+  }
+
+  /** Returns the outcomes by change id, once the rollout has no open attempt. */
+  Map<String, ChangeOutcome> executeChanges() throws InterruptedException {
+    Duration delay = Duration.ZERO;
+    while (true) {
+      String cause = waitReason;
+      if (!log.applied().get().attempts().listOpen(rolloutId).isEmpty()) {
+        recordOutcomes(endAttempts());
+      }
+      List<SchemaChange> remaining = listRemaining();
+      if (remaining.isEmpty()) {
+        return outcomes;
+      }
+      waitReason = cause;
+      Thread.sleep(delay);
+      delay = executeUntilFailure(remaining);
+    }
+  }
+
+  private List<SchemaChange> listRemaining() {
+    List<SchemaChange> remaining = new ArrayList<>();
+    for (SchemaChange change : changes) {
+      switch (outcomes.get(change.changeId())) {
+        case null -> remaining.add(change);
+        case ChangeOutcome.Saved _, ChangeOutcome.NoEffect _ -> {}
+        default -> {
+          return remaining;
+        }
+      }
+    }
+    return remaining;
+  }
+
+  /** Returns the delay before the next attempt. */
+  private Duration executeUntilFailure(List<SchemaChange> remaining) throws InterruptedException {
+    String firstServer = null;
+    for (SchemaChange change : remaining) {
+      try (PrimarySession primary = new PrimarySession(shard, monitor)) {
+        if (firstServer == null) {
+          firstServer = primary.getUuid();
+          waitUntilSaved(primary);
+        } else if (!firstServer.equals(primary.getUuid())) {
+          // The failover may have lost the statements before this one.
+          break;
+        }
+        Optional<ChangeOutcome> outcome = executeChange(primary, change);
+        outcome.ifPresent(known -> outcomes.put(change.changeId(), known));
+        if (outcome.isPresent() && !(outcome.get() instanceof ChangeOutcome.Saved)) {
+          break;
+        }
+        lockRetryDelay = FIRST_LOCK_RETRY_DELAY;
+      } catch (SQLException failure) {
+        return handleFailure(change, failure);
+      }
+    }
+    return Duration.ZERO;
+  }
+
+  /** Returns nothing if MySQL has executed {@code change}. */
+  private Optional<ChangeOutcome> executeChange(PrimarySession primary, SchemaChange change)
+      throws SQLException, InterruptedException {
+    primary.useDatabase();
+    if (Revert.isUndo(change.changeId())) {
+      // The text is derived from the definitions, so no other DDL may precede it.
+      waitReason = describeReplicaWait(primary);
+      primary.lockDefinitions(log.applied());
+    }
+    StatementAttempt attempt = primary.createAttempt(rolloutId, change);
+    Optional<ChangeOutcome> outcome = log.startAttempt(change, request.epoch(), attempt);
+    if (outcome.isPresent()) {
+      return outcome;
+    }
+    waitReason = "%s is executing %s".formatted(primary.getAddress(), abbreviate(change));
+    Duration timeout = null;
+    try {
+      if (request.requiresExactValues()
+          && new ValueCheck(log.getHistory(), change).lockAndCheck(primary.getSession())) {
+        timeout = ValueCheck.TIMEOUT;
+      }
+    } catch (SqlException refusal) {
+      return Optional.of(new ChangeOutcome.Rejected(refusal));
+    }
+    primary.executeAttempt(attempt, change.ddl(), timeout);
+    executingServers.put(change.changeId(), primary.getUuid());
+    return Optional.empty();
+  }
+
+  private Duration handleFailure(SchemaChange change, SQLException failure) {
+    int number = failure.getErrorCode();
+    String message = TopologyMonitor.describeFailure(failure);
+    SqlException error;
+    if (failure instanceof SQLTimeoutException && failure.getCause() instanceof SQLException) {
+      error = ValueCheck.createTimeoutError();
+    } else if (LOCK_ERRORS.contains(number)) {
+      Duration delay = lockRetryDelay;
+      lockRetryDelay = delay.compareTo(MAX_LOCK_RETRY_DELAY) < 0 ? delay.multipliedBy(2) : delay;
+      waitReason =
+          "an open transaction, other DDL or a backup holds a metadata lock that is needed for "
+              + abbreviate(change);
+      return delay;
+    } else if (isConnectionFailure(failure) || FAILOVER_ERRORS.contains(number)) {
+      waitReason = message;
+      return RECONNECT_DELAY;
+    } else {
+      error =
+          new SqlException(
+              SqlError.ROLLOUT_STOPPED,
+              "MySQL error %d: %s%s"
+                  .formatted(
+                      number,
+                      message,
+                      PRIVILEGE_ERRORS.contains(number) ? describeMissingGrants() : ""));
+    }
+    outcomes.put(change.changeId(), new ChangeOutcome.Rejected(error));
+    return Duration.ZERO;
+  }
+
+  private String describeMissingGrants() {
+    try (PrimarySession primary = new PrimarySession(shard, monitor)) {
+      return ServerRequirements.findRolloutGrants(primary.getSession(), shard.getDatabase())
+          .stream()
+          .map(grant -> "; run " + grant)
+          .reduce("", String::concat);
+    } catch (SQLException _) {
+      return "";
+    }
+  }
+
+  /** Returns the UUID of the primary, all of whose transactions the log then has. */
+  private String endAttempts() throws InterruptedException {
+    while (true) {
+      try (PrimarySession primary = new PrimarySession(shard, monitor)) {
+        // A run sends its next statement only when the previous one has returned.
+        StatementAttempt last = log.applied().get().attempts().listOpen(rolloutId).getLast();
+        while (primary.isRunning(last)) {
+          waitReason =
+              "%s is executing a statement of the rollout, in connection %d"
+                  .formatted(primary.getAddress(), last.connectionId());
+          Thread.sleep(RUNNING_POLL_INTERVAL);
+        }
+        waitUntilSaved(primary);
+        log.endAttempts(rolloutId);
+        return primary.getUuid();
+      } catch (SQLException failure) {
+        waitReason = TopologyMonitor.describeFailure(failure);
+        Thread.sleep(RECONNECT_DELAY);
+      }
+    }
+  }
+
+  /** A statement that the log lacks had no effect, unless a failover may have lost it. */
+  private void recordOutcomes(String primaryUuid) throws InterruptedException {
+    for (SchemaChange change : changes) {
+      Optional<ChangeOutcome> saved = log.findSaved(change);
+      String server = executingServers.remove(change.changeId());
+      if (saved.isPresent()) {
+        outcomes.put(change.changeId(), saved.get());
+      } else if (primaryUuid.equals(server)) {
+        outcomes.put(change.changeId(), new ChangeOutcome.NoEffect());
+      } else if (server != null) {
+        // A later statement may have failed only on the lost primary.
+        outcomes.values().removeIf(ChangeOutcome.Rejected.class::isInstance);
+      }
+    }
+  }
+
+  private void waitUntilSaved(PrimarySession primary) throws SQLException, InterruptedException {
+    waitReason = describeReplicaWait(primary);
+    primary.waitUntilSaved(log.applied());
+  }
+
+  private static String describeReplicaWait(PrimarySession primary) {
+    return "no MySQL replica has executed the last transactions of " + primary.getAddress();
+  }
+
+  private static boolean isConnectionFailure(SQLException failure) {
+    String state = failure.getSQLState();
+    return state == null ? failure instanceof SQLTransientException : state.startsWith("08");
+  }
+
+  private static String abbreviate(SchemaChange change) {
+    return change.ddl().replaceAll("\\s+", " ").replaceFirst("^(.{100}).+", "$1...");
+  }
+}

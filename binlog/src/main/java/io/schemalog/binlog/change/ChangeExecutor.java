@@ -1,0 +1,221 @@
+package io.schemalog.binlog.change;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.binlog.follow.AppliedSource;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerRequirements;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest.ApplySchemaChanges;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the requests of rollouts on MySQL during one term. Owned by the event loop. */
+public final class ChangeExecutor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeExecutor.class);
+
+  /** After this long, a request gets {@link ChangeOutcome.Waiting}, and is sent again. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(1500);
+
+  /** How long a finished run's outcomes are kept for the repetition of its request. */
+  private static final Duration OUTCOME_RETENTION = Duration.ofMinutes(1);
+
+  private static final ApplySchemaChanges NO_CHANGES = ApplySchemaChanges.of(0, List.of());
+
+  private record Run(
+      long epoch,
+      List<SchemaChange> changes,
+      BatchRun batch,
+      Thread thread,
+      CompletableFuture<Map<String, ChangeOutcome>> outcomes) {
+    /** An earlier run with the same ids may have expected other table versions. */
+    boolean answers(long otherEpoch, List<SchemaChange> otherChanges) {
+      return epoch == otherEpoch && changes.equals(otherChanges);
+    }
+  }
+
+  private final MysqlShard shard;
+  private final TopologyMonitor monitor;
+  private final AgentContext context;
+  private final AttemptLog log;
+
+  /** The latest run of each rollout. */
+  private final Map<String, Run> runs = new HashMap<>();
+
+  private boolean hasStarted;
+
+  public ChangeExecutor(
+      MysqlShard shard,
+      TopologyMonitor monitor,
+      AgentContext context,
+      PrimaryTerm term,
+      Supplier<AppliedSource> applied) {
+    this.shard = shard;
+    this.monitor = monitor;
+    this.context = context;
+    this.log = new AttemptLog(context, term, applied);
+  }
+
+  /** Ends the attempts of earlier leaders. Called once all entries of earlier terms are applied. */
+  public void start() {
+    hasStarted = true;
+    log.applied().get().attempts().open().stream()
+        .map(StatementAttempt::rolloutId)
+        .distinct()
+        .forEach(rolloutId -> startRun(rolloutId, NO_CHANGES, List.of()));
+  }
+
+  /** A request without changes that only validates gets one outcome, for the shard as a whole. */
+  public void executeChanges(
+      ApplySchemaChanges request, Consumer<@Nullable List<ChangeOutcome>> onFinished) {
+    List<SchemaChange> changes =
+        request.encodedChanges().stream()
+            .map(change -> SchemaChange.decode(new ByteReader(change)))
+            .toList();
+    if (!hasStarted) {
+      onFinished.accept(null);
+    } else if (request.validateOnly()) {
+      SchemaHistory history = context.state().getHistory();
+      Thread.startVirtualThread(() -> {
+        List<ChangeOutcome> outcomes = validateChanges(history, changes);
+        context.loop().execute(() -> onFinished.accept(outcomes));
+      });
+    } else if (changes.isEmpty() || changes.getFirst().rolloutId() == null) {
+      onFinished.accept(
+          List.of(createRejection("only a rollout can change a shard that follows MySQL")));
+    } else {
+      joinRun(requireNonNull(changes.getFirst().rolloutId()), request, changes, onFinished);
+    }
+  }
+
+  /** Returns why MySQL may still save a statement of the rollout, or null if it cannot. */
+  public @Nullable String findPendingReason(String rolloutId) {
+    Run run = runs.get(rolloutId);
+    if (log.applied().get().attempts().listOpen(rolloutId).isEmpty()) {
+      return null;
+    }
+    return run == null ? "the shard has a new leader" : run.batch().getWaitReason();
+  }
+
+  /** Returns at once. A statement that MySQL is executing continues. */
+  @Override
+  public void close() {
+    runs.values().forEach(run -> run.thread().interrupt());
+  }
+
+  private void joinRun(
+      String rolloutId,
+      ApplySchemaChanges request,
+      List<SchemaChange> changes,
+      Consumer<List<ChangeOutcome>> onFinished) {
+    Run latest = runs.get(rolloutId);
+    Run run =
+        latest == null || (latest.outcomes().isDone() && !latest.answers(request.epoch(), changes))
+            ? startRun(rolloutId, request, changes)
+            : latest;
+    var _ =
+        run.outcomes()
+            .copy()
+            .orTimeout(RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .whenCompleteAsync(
+                (outcomes, _) ->
+                    onFinished.accept(
+                        outcomes == null || !run.answers(request.epoch(), changes)
+                            ? List.of(new ChangeOutcome.Waiting(run.batch().getWaitReason()))
+                            : changes.stream()
+                                .map(SchemaChange::changeId)
+                                .map(id -> outcomes.getOrDefault(id, new ChangeOutcome.Absent()))
+                                .toList()),
+                context.loop());
+  }
+
+  private Run startRun(String rolloutId, ApplySchemaChanges request, List<SchemaChange> changes) {
+    BatchRun batch = new BatchRun(shard, monitor, log, rolloutId, request, changes);
+    CompletableFuture<Map<String, ChangeOutcome>> outcomes = new CompletableFuture<>();
+    Thread thread =
+        Thread.ofPlatform()
+            .name("rollout-" + rolloutId)
+            .daemon()
+            .start(() -> executeBatch(batch, outcomes));
+    Run run = new Run(request.epoch(), changes, batch, thread, outcomes);
+    runs.put(rolloutId, run);
+    var _ =
+        outcomes.thenRunAsync(
+            () -> context.loop().schedule(OUTCOME_RETENTION, () -> runs.remove(rolloutId, run)),
+            context.loop());
+    return run;
+  }
+
+  private static void executeBatch(
+      BatchRun batch, CompletableFuture<Map<String, ChangeOutcome>> outcomes) {
+    try {
+      while (!outcomes.isDone()) {
+        try {
+          outcomes.complete(batch.executeChanges());
+        } catch (RuntimeException e) {
+          LOG.error("cannot execute the statements of a rollout", e);
+          Thread.sleep(RESPONSE_TIMEOUT);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The term has ended.
+    }
+  }
+
+  private List<ChangeOutcome> validateChanges(SchemaHistory history, List<SchemaChange> changes) {
+    List<ChangeOutcome> outcomes = new ArrayList<>();
+    try (PrimarySession primary = new PrimarySession(shard, monitor)) {
+      String stopReason = log.applied().get().stopReason();
+      List<String> grants =
+          ServerRequirements.findRolloutGrants(primary.getSession(), shard.getDatabase());
+      if (stopReason != null) {
+        throw new SQLTransientException("the shard is stopped: " + stopReason);
+      } else if (!grants.isEmpty()) {
+        throw new SQLException("rollouts need more privileges: " + String.join("; ", grants));
+      }
+      primary.useDatabase();
+      for (SchemaChange change : changes) {
+        try {
+          // Any other change follows one of the same revert, and is checked when it runs.
+          if (history.check(change) instanceof ChangeCheck.Applicable) {
+            new ValueCheck(history, change).checkRows(primary.getSession());
+          }
+          outcomes.add(new ChangeOutcome.NoEffect());
+        } catch (SqlException refusal) {
+          outcomes.add(new ChangeOutcome.Rejected(refusal));
+        }
+      }
+    } catch (SQLException failure) {
+      do {
+        outcomes.add(createRejection(TopologyMonitor.describeFailure(failure)));
+      } while (outcomes.size() < changes.size());
+    }
+    return outcomes;
+  }
+
+  private static ChangeOutcome createRejection(String message) {
+    return new ChangeOutcome.Rejected(new SqlException(SqlError.NOT_SUPPORTED, message));
+  }
+}

@@ -1,0 +1,202 @@
+package io.schemalog.binlog.change;
+
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.binlog.follow.AppliedSource;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerState;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.sql.ddl.render.SqlText;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.sql.SQLTransientException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to the shard's MySQL primary, which executes at most one statement of a rollout. An
+ * {@link SQLTransientException} means that there is no such primary now. Confined to one thread.
+ */
+final class PrimarySession implements AutoCloseable {
+  private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+
+  /**
+   * MySQL's default {@code sql_mode}, which the check assumes. {@code wait_timeout} releases the
+   * locks of a leader that is paused or cut off.
+   */
+  private static final String SETTINGS =
+      """
+      SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci, SESSION sql_mode =
+        'ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION',
+        explicit_defaults_for_timestamp = ON, foreign_key_checks = ON, old_alter_table = OFF,
+        lock_wait_timeout = 1, wait_timeout = 5\
+      """;
+
+  private final MysqlShard shard;
+  private final TopologyMonitor monitor;
+  private final int server;
+  private final MysqlSession session;
+  private final String uuid;
+  private volatile boolean hasTimedOut;
+
+  PrimarySession(MysqlShard shard, TopologyMonitor monitor) throws SQLException {
+    this.shard = shard;
+    this.monitor = monitor;
+    server = monitor.getSource();
+    // A former primary that restarts writable has no replicas.
+    if (!monitor.getTopology().hasReplicas(server)) {
+      throw new SQLTransientException("no MySQL primary has a connected replica");
+    }
+    session = new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT));
+    try {
+      ServerState state = ServerState.query(session);
+      if (!state.actsAsPrimary()) {
+        throw new SQLTransientException(getAddress() + " is read-only or a replica");
+      }
+      uuid = state.uuid();
+      session.execute(SETTINGS);
+    } catch (SQLException failure) {
+      session.close();
+      throw failure;
+    }
+  }
+
+  MysqlSession getSession() {
+    return session;
+  }
+
+  Address getAddress() {
+    return shard.getAddress(server);
+  }
+
+  String getUuid() {
+    return uuid;
+  }
+
+  void useDatabase() throws SQLException {
+    session.execute("USE " + SqlText.quoteIdentifier(shard.getDatabase()));
+  }
+
+  /** Waits until the shard's log has all that the primary has executed before this call. */
+  void waitUntilSaved(Supplier<AppliedSource> applied) throws SQLException, InterruptedException {
+    waitUntilSaved(applied, null);
+  }
+
+  /**
+   * Blocks the DDL of other sessions, but no query, and waits until the shard's log has all earlier
+   * DDL. The lock is held for about as long as the replicas lag, and then until this session ends.
+   */
+  void lockDefinitions(Supplier<AppliedSource> applied) throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
+    waitUntilSaved(applied);
+    Duration timeout = SERVER_TIMEOUT.plusNanos(2 * (System.nanoTime() - startNanos));
+    session.execute("LOCK INSTANCE FOR BACKUP");
+    waitUntilSaved(applied, Deadline.after(timeout));
+  }
+
+  private void waitUntilSaved(Supplier<AppliedSource> applied, @Nullable Deadline deadline)
+      throws SQLException, InterruptedException {
+    GtidSet executed = session.queryExecutedSet();
+    while (true) {
+      AppliedSource source = applied.get();
+      if (source.stopReason() != null) {
+        throw new SQLTransientException("the shard is stopped: " + source.stopReason());
+      } else if (monitor.getSource() != server) {
+        throw new SQLTransientException(getAddress() + " is no longer the primary");
+      } else if (source.state() != null && source.getSavedSet().containsAll(executed)) {
+        return;
+      } else if (deadline != null && deadline.hasPassed()) {
+        throw new SQLTransientException("the replicas of " + getAddress() + " lag");
+      }
+      Thread.sleep(10);
+      // Keeps the connection within its wait_timeout.
+      session.execute("DO 0");
+    }
+  }
+
+  /** Returns whether the connection of {@code attempt} still exists on this server. */
+  boolean isRunning(StatementAttempt attempt) throws SQLException {
+    return attempt.serverUuid().equals(uuid) && holdsLock(session, attempt);
+  }
+
+  /** Makes this connection's next statement recognizable, in MySQL and in its binary log. */
+  StatementAttempt createAttempt(String rolloutId, SchemaChange change) throws SQLException {
+    List<String> row = session.queryRows("SELECT CONNECTION_ID(), UNIX_TIMESTAMP()").getFirst();
+    StatementAttempt attempt =
+        new StatementAttempt(
+            rolloutId,
+            change.changeId(),
+            uuid,
+            Long.parseLong(row.get(0)),
+            Long.parseLong(row.get(1)));
+    session.execute("SET timestamp = " + attempt.epochSecond());
+    session.execute("DO GET_LOCK('" + getLockName(attempt) + "', 0)");
+    return attempt;
+  }
+
+  /**
+   * Executes {@code sql}, for as long as its connection exists on a primary.
+   *
+   * @throws SQLTimeoutException if it is killed for exceeding {@code timeout}
+   */
+  void executeAttempt(StatementAttempt attempt, String sql, @Nullable Duration timeout)
+      throws SQLException {
+    session.getConnection().setNetworkTimeout(Runnable::run, 0);
+    Thread watchdog = Thread.startVirtualThread(() -> watchAttempt(attempt, timeout));
+    try {
+      session.execute(sql);
+    } catch (SQLException failure) {
+      throw hasTimedOut ? new SQLTimeoutException(failure) : failure;
+    } finally {
+      watchdog.interrupt();
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    session.close();
+  }
+
+  /** A statement may take hours, so a silent connection alone does not show a failure. */
+  private void watchAttempt(StatementAttempt attempt, @Nullable Duration timeout) {
+    try {
+      do {
+        Thread.sleep(timeout == null ? WATCH_INTERVAL : timeout);
+      } while (!hasEnded(attempt, timeout != null));
+      session.abort();
+    } catch (InterruptedException _) {
+      // The statement has returned.
+    }
+  }
+
+  private boolean hasEnded(StatementAttempt attempt, boolean killsStatement) {
+    try (MysqlSession observer = new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT))) {
+      boolean isRunning = holdsLock(observer, attempt);
+      if (isRunning && killsStatement) {
+        hasTimedOut = true;
+        observer.execute("KILL CONNECTION " + attempt.connectionId());
+      }
+      return !isRunning;
+    } catch (SQLException _) {
+      int source = monitor.getSource();
+      return source != server && monitor.getTopology().hasReplicas(source);
+    }
+  }
+
+  private static boolean holdsLock(MysqlSession observer, StatementAttempt attempt)
+      throws SQLException {
+    return !observer.queryValue("SELECT IS_USED_LOCK(?)", getLockName(attempt)).isEmpty();
+  }
+
+  /** MySQL reuses connection ids after a restart, and releases this lock with its connection. */
+  private static String getLockName(StatementAttempt attempt) {
+    return "schemalog." + attempt.connectionId() + "." + attempt.epochSecond();
+  }
+}

@@ -1,0 +1,126 @@
+package io.schemalog.sql.ddl;
+
+import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
+
+import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.TableTimeline.Step;
+import io.schemalog.sql.ddl.render.AlterClauses;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a revert adds for MySQL's tables: their constraints, and undoing in one statement.
+ *
+ * <p>MySQL renames generated constraint names with their table, and makes a foreign key follow the
+ * renames of its tables and columns. So constraints are matched without the table's name, and two
+ * foreign keys that match count as equal.
+ */
+final class MysqlUndo {
+  private MysqlUndo() {}
+
+  /** Returns the constraints of {@code current} without the change from {@code before}. */
+  static List<Constraint> mergeConstraints(
+      String table, TableDefinition before, TableDefinition after, TableDefinition current) {
+    Map<String, Constraint> originals = mapConstraints(before);
+    Map<String, Constraint> changed = mapConstraints(after);
+    Map<String, Constraint> merged = mapConstraints(current);
+    Set<String> keys = new TreeSet<>(originals.keySet());
+    keys.addAll(changed.keySet());
+    for (String key : keys) {
+      Constraint original = originals.get(key);
+      Constraint actual = merged.get(key);
+      if (Objects.equals(changed.get(key), actual) && !isSame(original, actual)) {
+        merged.compute(key, (_, _) -> original);
+      } else if (!isSame(original, changed.get(key)) && !isSame(original, actual)) {
+        throw new RevertConflict("the " + key + " of table " + table + " was changed again");
+      }
+    }
+    return ConstraintListBuilder.sortConstraints(merged.values().stream());
+  }
+
+  /** MySQL cannot drop a foreign key and add another of its name in one statement. */
+  static void requireNoReplacedForeignKey(TableTimeline timeline, TableDefinition current) {
+    for (Step step : timeline.listOwnSteps()) {
+      if (step.before() != null && step.after() != null) {
+        Map<String, Constraint> dropped = mapConstraints(step.before().definition());
+        dropped.keySet().removeAll(mapConstraints(step.after().definition()).keySet());
+        dropped.keySet().retainAll(mapConstraints(current).keySet());
+        dropped.values().removeIf(constraint -> constraint.kind() != Constraint.Kind.FOREIGN_KEY);
+        for (Constraint key : dropped.values()) {
+          throw new RevertConflict(
+              "MySQL cannot restore the replaced foreign key %s of table %s in one statement; roll out that DDL yourself"
+                  .formatted(key.name(), step.before().name()));
+        }
+      }
+    }
+  }
+
+  static boolean addsForeignKey(TableDefinition from, TableDefinition to) {
+    return listMissing(to, from).stream()
+        .anyMatch(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY);
+  }
+
+  /** Returns the statements that turn {@code from} into {@code to}; one, if that is possible. */
+  static List<String> listAlterStatements(
+      String name, String newName, TableDefinition from, TableDefinition to) {
+    List<String> clauses = new ArrayList<>(AlterClauses.listClauses(from, to));
+    for (Constraint constraint : listMissing(from, to)) {
+      String quoted = quoteIdentifier(constraint.name());
+      clauses.addFirst(
+          switch (constraint.kind()) {
+            case FOREIGN_KEY -> "DROP FOREIGN KEY " + quoted;
+            case CHECK -> "DROP CHECK " + quoted;
+            // A later ENGINE option overrides this one.
+            case ENGINE -> "ENGINE=InnoDB";
+          });
+    }
+    for (Constraint constraint : listMissing(to, from)) {
+      clauses.add(
+          constraint.kind() == Constraint.Kind.ENGINE
+              ? constraint.sql()
+              : "ADD CONSTRAINT " + quoteIdentifier(constraint.name()) + " " + constraint.sql());
+    }
+    if (clauses.isEmpty()) {
+      return List.of();
+    } else if (!newName.equals(name)) {
+      clauses.add("RENAME TO " + quoteIdentifier(newName));
+    }
+    List<String> statements =
+        new ArrayList<>(
+            AlterClauses.listDropDefaults(newName, AlterClauses.listRedefinedColumns(from, to)));
+    statements.addFirst("ALTER TABLE " + quoteIdentifier(name) + " " + String.join(", ", clauses));
+    return statements;
+  }
+
+  private static List<Constraint> listMissing(TableDefinition table, TableDefinition other) {
+    Map<String, Constraint> constraints = mapConstraints(table);
+    Map<String, Constraint> others = mapConstraints(other);
+    constraints.entrySet().removeIf(entry -> isSame(entry.getValue(), others.get(entry.getKey())));
+    return List.copyOf(constraints.values());
+  }
+
+  private static boolean isSame(@Nullable Constraint first, @Nullable Constraint second) {
+    return first == null || second == null
+        ? Objects.equals(first, second)
+        : first.kind() == Constraint.Kind.FOREIGN_KEY || first.sql().equals(second.sql());
+  }
+
+  private static Map<String, Constraint> mapConstraints(TableDefinition table) {
+    Map<String, Constraint> constraints = new TreeMap<>();
+    for (Constraint constraint : table.constraints()) {
+      String name = constraint.name().replaceFirst("^.*(_(?:ibfk|chk)_\\d+)$", "$1");
+      String key = (constraint.kind() + " " + name).replace("_KEY ", " KEY ").strip().toLowerCase(Locale.ROOT);
+      // A name that the user chose can have the suffix of a generated one.
+      constraints.put(constraints.containsKey(key) ? constraint.name() : key, constraint);
+    }
+    return constraints;
+  }
+}
