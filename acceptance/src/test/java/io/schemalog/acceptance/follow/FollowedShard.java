@@ -99,7 +99,7 @@ final class FollowedShard implements AutoCloseable {
         .execute("GRANT ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* TO schemalog");
   }
 
-  /** Returns MySQL's own text of each table, without the order of its indexes. */
+  /** Returns MySQL's own text of each table, without its tablespace and the order of its indexes. */
   static Map<String, String> readDefinitions(LocalMysql server) throws SQLException {
     Map<String, String> definitions = new TreeMap<>();
     try (MysqlSession session = new MysqlSession(server)) {
@@ -108,7 +108,7 @@ final class FollowedShard implements AutoCloseable {
         definitions.put(
             row.getFirst(),
             text.lines()
-                .map(line -> line.replaceFirst(",$", ""))
+                .map(line -> line.replaceFirst(",$|/\\*!50100 TABLESPACE \\S+ \\*/ ", ""))
                 .sorted(Comparator.comparing(line -> line.startsWith("  `") ? "" : line))
                 .collect(Collectors.joining("\n")));
       }

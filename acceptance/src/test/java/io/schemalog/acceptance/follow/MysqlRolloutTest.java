@@ -1,5 +1,8 @@
 package io.schemalog.acceptance.follow;
 
+import java.nio.file.Files;
+import io.schemalog.launcher.JavaCommand;
+import io.schemalog.acceptance.ManualShell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -47,6 +50,23 @@ final class MysqlRolloutTest {
   }
 
   @Test
+  void documentedCommandsWork(@TempDir Path directory) throws Exception {
+    String page =
+        Files.readString(Path.of(System.getProperty("schemalog.home"), "docs/mysql-rollouts.md"));
+    String[] blocks = page.split("```(sql|sh)?\n", -1);
+    Files.createSymbolicLink(directory.resolve(".schemalog"), shard.cluster);
+    shard.execute("REVOKE ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* FROM schemalog");
+    assertRefused(blocks[1].replaceFirst("(?s) ON .*", " ON `shop`.* TO `schemalog`@`%`"), "CREATE TABLE t (n INT)");
+    shard.execute(blocks[1].replace("orders", "shop"));
+
+    CommandResult result =
+        ManualShell.create(directory, JavaCommand.createSchemalogCommand("$@")).run(blocks[3]);
+
+    assertThat(result.requireSuccess()).contains("nothing was changed", "saved on 1 of 1 shards");
+    assertThat(readDefinitions().get("item")).doesNotContain("note");
+  }
+
+  @Test
   void refusalsNameTheirCause() throws Exception {
     String rename = "ALTER TABLE item RENAME COLUMN name TO title";
     assertRefused("--keep-old-names is not supported", rename, "--keep-old-names");
@@ -58,12 +78,6 @@ final class MysqlRolloutTest {
     assertThat(runStart(rename, "--dry-run").output())
         .contains("unknown: all queries")
         .doesNotContain("last used");
-    shard.execute("REVOKE INDEX ON shop.* FROM schemalog");
-    try {
-      assertRefused("GRANT INDEX ON `shop`.* TO `schemalog`@`%`", "ALTER TABLE item ADD n INT");
-    } finally {
-      FollowedShard.grantRollouts(shard.mysql);
-    }
   }
 
   @Test
@@ -74,7 +88,7 @@ final class MysqlRolloutTest {
     String comment = "CREATE TABLE shop.later (n INT COMMENT 'é ? {d 1} \\\\ ''x'''  ) /* kept */ ENGINE=InnoDB";
     CommandResult result =
         runStart(
-            partition + "; DROP TABLE IF EXISTS absent; ALTER TABLE tag ADD UNIQUE (n); " + comment);
+            partition + "; DROP TABLE IF EXISTS absent; ALTER TABLE tag ADD UNIQUE (n); " + comment, "--allow-breaking");
     assertThat(result.errors()).contains("failed", "line 1: MySQL error 1062: Duplicate entry '1'");
     assertThat(readDefinitions()).doesNotContainKey("later");
 
@@ -156,7 +170,7 @@ final class MysqlRolloutTest {
             CREATE TABLE vendor (id INT PRIMARY KEY);
             CREATE TABLE address (n INT, FOREIGN KEY (n) REFERENCES vendor (id));
             ALTER TABLE purchase ADD vendor_id INT, ADD FOREIGN KEY (vendor_id) REFERENCES vendor (id);
-            ALTER TABLE purchase ADD tripled INT AS (n * 3) VIRTUAL, ALGORITHM=INSTANT;
+            ALTER TABLE purchase ADD tripled INT AS (n * 3) STORED;
             ALTER TABLE purchase ADD KEY by_code (code), ALGORITHM=INPLACE, LOCK=NONE;
             ALTER TABLE purchase DROP FOREIGN KEY old, DROP CHECK positive, ADD CHECK (n > 0);
             """,

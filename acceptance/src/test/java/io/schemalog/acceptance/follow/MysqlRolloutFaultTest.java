@@ -1,0 +1,265 @@
+package io.schemalog.acceptance.follow;
+
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import static io.schemalog.acceptance.follow.FollowedShard.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A paced rollout over four MySQL shards under load, each of which has another fault while MySQL
+ * executes its statement. The checks read only MySQL.
+ */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlRolloutFaultTest {
+  private static final int SHARD_COUNT = 4;
+
+  /** Takes about 20 ms for each row with a weight. MySQL would accept it any number of times. */
+  private static final String ADD_INDEX = "ALTER TABLE item ADD KEY ((MD5(REPEAT('x', weight))))";
+
+  private static final String ADD_COLUMN = "ALTER TABLE item ADD note TEXT AFTER id";
+  private static final String UNDO = "ALTER TABLE `item` DROP INDEX `functional_index`, DROP COLUMN `note`";
+
+  /** On shard 1, the statement outlasts an election and a takeover. */
+  private static final List<Integer> WEIGHTED_ROW_COUNTS = List.of(100, 500, 100, 100);
+
+  @TempDir Path directory;
+  private final List<ReplicaSet> shards = new ArrayList<>();
+  private final List<LocalMysql> killedServers = new ArrayList<>();
+  private final AtomicLongArray writeCounts = new AtomicLongArray(SHARD_COUNT);
+  private final ExecutorService writers = Executors.newCachedThreadPool();
+
+  @AfterEach
+  void stopProcesses() {
+    writers.shutdownNow();
+    shards.forEach(ReplicaSet::close);
+    if (Files.exists(directory.resolve("cluster"))) {
+      new LocalCluster(ClusterDirectory.open(directory.resolve("cluster"))).killAll();
+    }
+  }
+
+  @Test
+  void everyShardHasTheChangeOnceAndTheRevertRestoresIt() throws Exception {
+    ClusterDirectory cluster = startCluster();
+    LocalCluster nodes = new LocalCluster(cluster);
+    Map<String, String> original = FollowedShard.readDefinitions(shards.getFirst().getPrimary());
+    try (NettyEventLoop loop = NettyEventLoop.start(cluster, Credential.ADMIN, "test")) {
+      RolloutClient client = new RolloutClient(loop, cluster.config());
+      ControlClient control = new ControlClient(loop);
+      String script = ADD_INDEX + ";\n" + ADD_COLUMN;
+
+      // The primary commits, the replicas have only received that, and one of them takes over.
+      String id =
+          client
+              .sendCommand(new RouterRequest.StartRollout(script, Duration.ofSeconds(4), 1, false, false))
+              .rollouts()
+              .getFirst()
+              .id();
+      failOverAfterCommit(0, "STOP REPLICA SQL_THREAD");
+      assertThat(client.waitForRollout(id, _ -> {}).status()).isEqualTo(RolloutStatus.PAUSED);
+      assertThat(listViolations(List.of(ADD_INDEX, ADD_COLUMN)))
+          .isNotEmpty()
+          .allMatch(violation -> violation.matches("shard [123]: 0 times .*"));
+
+      // The statement continues without its driver and its shard's leader.
+      NodeName leader = control.findPrimary(1);
+      NodeName driver =
+          NodeName.parse(
+              client
+                  .sendCommand(new RouterRequest.ResumeRollout(id, null, null))
+                  .rollouts()
+                  .getFirst()
+                  .driver());
+      waitUntil(() -> isExecuting(1));
+      nodes.kill(driver);
+      nodes.kill(leader);
+      assertThat(isExecuting(1)).isTrue();
+
+      // The primary dies in the middle of the statement.
+      waitUntil(() -> isExecuting(2));
+      killedServers.add(shards.get(2).failOver());
+
+      // Only the lost primary has committed the statement.
+      failOverAfterCommit(3, "STOP REPLICA IO_THREAD");
+
+      Rollout rollout = client.waitForRollout(id, _ -> {});
+      assertThat(rollout.status()).isEqualTo(RolloutStatus.DONE);
+      assertThat(rollout.driver()).isNotEqualTo(driver.toString());
+      assertThat(listViolations(List.of(ADD_INDEX, ADD_COLUMN))).isEmpty();
+      Map<String, String> changed = FollowedShard.readDefinitions(shards.getFirst().getPrimary());
+      assertThat(changed.get("item")).containsOnlyOnce("functional_index").contains("`note`");
+      assertDefinitions(changed);
+
+      run("rollout", "revert", id, "--wait").requireSuccess();
+      assertThat(listViolations(List.of(ADD_INDEX, ADD_COLUMN, UNDO))).isEmpty();
+      assertDefinitions(original);
+      run("schema", "diff", "--exit-code").requireSuccess();
+    }
+
+    // The checker finds a repetition, which MySQL accepts.
+    shards.get(3).getPrimary().execute("USE shop", "TRUNCATE item", ADD_INDEX);
+    assertThat(listViolations(List.of(ADD_INDEX)))
+        .containsExactly("shard 3: 2 times " + ADD_INDEX, "shard 3: 2 times " + ADD_INDEX);
+  }
+
+  private ClusterDirectory startCluster() throws Exception {
+    StringBuilder yaml =
+        new StringBuilder("database: shop\nuser: schemalog\npassword_file: secret\nshards:\n");
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      ReplicaSet mysql = new ReplicaSet(directory);
+      shards.add(mysql);
+      mysql.start("shop");
+      mysql
+          .getPrimary()
+          .execute(
+              "USE shop",
+              "CREATE TABLE item (id INT PRIMARY KEY, weight INT, counter INT)",
+              """
+              INSERT INTO item WITH RECURSIVE ids (id) AS (SELECT 1 UNION SELECT id + 1 FROM ids WHERE id < %d)
+              SELECT -id, 10000000, 0 FROM ids
+              """
+                  .formatted(WEIGHTED_ROW_COUNTS.get(shard)));
+      FollowedShard.grantRollouts(mysql);
+      yaml.append("  - ").append(mysql.getAddresses()).append('\n');
+    }
+    Files.writeString(directory.resolve("secret"), ReplicaSet.PASSWORD);
+    Path file = Files.writeString(directory.resolve("mysql.yaml"), yaml);
+    String basePort = "" + FreePorts.reservePorts(30);
+    run("cluster", "up", "--mysql", file.toString(), "--routers", "2", "--base-port", basePort)
+        .requireSuccess();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      int index = shard;
+      writers.execute(() -> writeUntilInterrupted(index));
+    }
+    return ClusterDirectory.open(directory.resolve("cluster"));
+  }
+
+  private void writeUntilInterrupted(int shard) {
+    try {
+      while (true) {
+        try (MysqlSession session = new MysqlSession(shards.get(shard).getPrimary())) {
+          while (true) {
+            session.execute(
+                "INSERT INTO shop.item (id, weight, counter) VALUES (%d, 1, 0) ON DUPLICATE KEY UPDATE counter = counter + 1"
+                    .formatted(writeCounts.get(shard) % 100));
+            writeCounts.incrementAndGet(shard);
+            Thread.sleep(10);
+          }
+        } catch (SQLException _) {
+          Thread.sleep(10);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The test has ended.
+    }
+  }
+
+  /** Runs {@code replicaCommand} during the statement, so that no replica executes it. */
+  private void failOverAfterCommit(int shard, String replicaCommand) throws Exception {
+    ReplicaSet mysql = shards.get(shard);
+    waitUntil(() -> isExecuting(shard));
+    for (LocalMysql replica : mysql.getReplicas()) {
+      replica.execute(replicaCommand);
+    }
+    waitUntil(() -> countEvents(mysql.getPrimary(), ADD_INDEX) == 1);
+    for (LocalMysql replica : mysql.getReplicas()) {
+      assertThat(countEvents(replica, ADD_INDEX)).isZero();
+    }
+    killedServers.add(mysql.failOver());
+  }
+
+  private boolean isExecuting(int shard) throws SQLException {
+    try (MysqlSession session = new MysqlSession(shards.get(shard).getPrimary())) {
+      return session.queryRows("SHOW FULL PROCESSLIST").stream()
+          .anyMatch(row -> row.contains(ADD_INDEX) && row.contains("altering table"));
+    }
+  }
+
+  /** Names each of {@code statements} that a live server's binary log does not have once. */
+  private List<String> listViolations(List<String> statements) throws SQLException {
+    List<String> violations = new ArrayList<>();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      for (LocalMysql server : listCurrentServers(shard)) {
+        for (String statement : statements) {
+          long count = countEvents(server, statement);
+          if (count != 1) {
+            violations.add("shard %d: %d times %s".formatted(shard, count, statement));
+          }
+        }
+      }
+    }
+    return violations;
+  }
+
+  /** Also requires that every shard still takes writes. */
+  private void assertDefinitions(Map<String, String> expected) throws Exception {
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      int index = shard;
+      long writeCount = writeCounts.get(shard);
+      waitUntil(() -> writeCounts.get(index) > writeCount);
+      for (LocalMysql server : listCurrentServers(shard)) {
+        assertThat(FollowedShard.readDefinitions(server)).as("shard %d", shard).isEqualTo(expected);
+      }
+    }
+  }
+
+  /** Returns the live servers, once they have all that the primary has now. */
+  private List<LocalMysql> listCurrentServers(int shard) throws SQLException {
+    LocalMysql primary = shards.get(shard).getPrimary();
+    List<LocalMysql> servers = new ArrayList<>(shards.get(shard).getReplicas());
+    servers.removeAll(killedServers);
+    for (LocalMysql replica : servers) {
+      ReplicaSet.waitUntilExecuted(replica, ReplicaSet.queryExecutedSet(primary));
+    }
+    servers.add(primary);
+    return servers;
+  }
+
+  private static long countEvents(LocalMysql server, String statement) throws SQLException {
+    long count = 0;
+    try (MysqlSession session = new MysqlSession(server)) {
+      for (List<String> file : session.queryRows("SHOW BINARY LOGS")) {
+        count +=
+            session.queryRows("SHOW BINLOG EVENTS IN '" + file.getFirst() + "'").stream()
+                .filter(event -> event.getLast().contains(statement))
+                .count();
+      }
+    }
+    return count;
+  }
+
+  private CommandResult run(String... arguments) {
+    return CommandResult.runSchemalog(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster", directory + "/cluster"))
+            .toArray(String[]::new));
+  }
+}
