@@ -1,6 +1,5 @@
 package io.schemalog.binlog;
 
-import io.schemalog.binlog.change.ChangeExecutor;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
@@ -10,17 +9,15 @@ import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.stream.StreamSource;
+import io.schemalog.binlog.change.ChangeExecutor;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.follow.Tailer;
 import io.schemalog.binlog.snapshot.ReplicaSnapshot;
 import io.schemalog.binlog.snapshot.SnapshotOpener;
 import io.schemalog.binlog.topology.MysqlShard;
-import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.monitoring.MetricRegistry;
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -30,7 +27,6 @@ import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.LogEntry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -76,19 +72,20 @@ final class MysqlBackend implements ShardBackend {
     if (tailer != null) {
       tailer.close();
       tailer = null;
- requireNonNull(executor).close();
- executor = null;
+      requireNonNull(executor).close();
+      executor = null;
     }
     if (term != null) {
       Tailer created =
           new Tailer(shard, context.loop(), term, () -> applied, () -> history, spoolDirectory);
-      ChangeExecutor createdExecutor = new ChangeExecutor(shard, created.getMonitor(), context, term, () -> applied);
+      ChangeExecutor createdExecutor =
+          new ChangeExecutor(shard, created.getMonitor(), context, term, () -> applied);
       tailer = created;
       executor = createdExecutor;
       term.awaitLogged(isActive -> {
         if (isActive) {
           created.start();
- createdExecutor.start();
+          createdExecutor.start();
         }
       });
     }
@@ -103,7 +100,8 @@ final class MysqlBackend implements ShardBackend {
 
   @Override
   public boolean isChangePending(String changeId) {
-    return applied.attempts().open().stream().anyMatch(attempt -> attempt.changeId().equals(changeId));
+    return applied.attempts().open().stream()
+        .anyMatch(attempt -> attempt.changeId().equals(changeId));
   }
 
   @Override

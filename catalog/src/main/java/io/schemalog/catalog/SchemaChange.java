@@ -43,6 +43,12 @@ public record SchemaChange(
     }
   }
 
+  /** Returns the id that a rollout gave the change on all shards, or else {@code changeId}. */
+  public static String getRequestedId(String changeId) {
+    int index = changeId.indexOf(" " + GTID_PREFIX);
+    return index < 0 ? changeId : changeId.substring(0, index);
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeString(changeId);
     writer.writeString(ddl);

@@ -1,17 +1,15 @@
 package io.schemalog.rollout;
 
-import java.io.UncheckedIOException;
-import java.util.TreeMap;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.Durations;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +65,8 @@ record ReplicaLagGate(RolloutContext context, RolloutLease lease, @Nullable Dura
       return null;
     }
     List<String> lags = new ArrayList<>();
-    lagMillis.forEach(
-        (server, lag) -> lags.add(server + String.format(Locale.ROOT, " lags by %.1fs", lag / 1e3)));
+    lagMillis.forEach((server, lag) ->
+        lags.add(server + String.format(Locale.ROOT, " lags by %.1fs", lag / 1e3)));
     return "no replica is within --max-replica-lag "
         + Durations.format(maxLag)
         + " ("

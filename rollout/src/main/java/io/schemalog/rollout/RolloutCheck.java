@@ -1,13 +1,13 @@
 package io.schemalog.rollout;
 
-import io.schemalog.protocol.control.ControlRequest;
-import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.UsageSubject;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.sql.ddl.InMemorySchema;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -133,7 +133,8 @@ record RolloutCheck(
             throw error;
           }
         }
-      } else if (plan.spec().origin() == RolloutSpec.Origin.SESSION && plan.scriptsByShard().size() > 1) {
+      } else if (plan.spec().origin() == RolloutSpec.Origin.SESSION
+          && plan.scriptsByShard().size() > 1) {
         // A client expects a failed statement to change nothing, on any shard.
         new ShardMigration(context, shard, plan.getScript(shard), null, 0).validate(tables);
       }

@@ -1,6 +1,5 @@
 package io.schemalog.rollout;
 
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
@@ -10,6 +9,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.sql.script.MigrationScript;
@@ -254,7 +254,8 @@ final class RolloutCommands {
           .forEachConcurrently(
               stopped.shards(),
               RolloutPlan.MAX_CONCURRENT_SHARDS,
-              progress -> context.withWaiting(_ -> {}).control().callPrimary(progress.shard(), fence));
+              progress ->
+                  context.withWaiting(_ -> {}).control().callPrimary(progress.shard(), fence));
     }
   }
 

@@ -103,7 +103,8 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
         new RolloutSpec(
             RolloutSpec.Origin.COMMAND,
             List.of(
-                new RolloutSpec.Script(IntStream.range(0, context.shardCount()).boxed().toList(), List.of())),
+                new RolloutSpec.Script(
+                    IntStream.range(0, context.shardCount()).boxed().toList(), List.of())),
             removal.renames().stream().map(ColumnRename::table).distinct().toList(),
             new RolloutPace(Duration.ZERO, null),
             0,

@@ -62,7 +62,8 @@ public final class RolloutService implements SchemaChangeService {
             shard -> control.getStatuses(NodeName.serversOf(shard)),
             view::findDefinition,
             new VirtualThreadScheduler(),
-            controlLoop.getDirectory().config().shardCount(), mysql == null ? null : mysql.database());
+            controlLoop.getDirectory().config().shardCount(),
+            mysql == null ? null : mysql.database());
     store = new RolloutStore(context);
     controller = new RolloutController(context, store, router);
     commands = new RolloutCommands(context, store, controller);

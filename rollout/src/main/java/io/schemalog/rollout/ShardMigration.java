@@ -209,7 +209,10 @@ final class ShardMigration implements ShardTask {
         case ChangeOutcome.NoEffect _ -> markCompleted(step, describedPosition);
         case ChangeOutcome.Rejected rejected -> throw step.addLineTo(rejected.error());
         case ChangeOutcome.Fenced _ -> throw new SupersededException(changeIdPrefix);
-        case ChangeOutcome.Stale _, ChangeOutcome.Pending _, ChangeOutcome.Absent _, ChangeOutcome.Waiting _ -> {
+        case ChangeOutcome.Stale _,
+            ChangeOutcome.Pending _,
+            ChangeOutcome.Absent _,
+            ChangeOutcome.Waiting _ -> {
           // Stays remaining, and is resolved again.
         }
       }
@@ -237,7 +240,8 @@ final class ShardMigration implements ShardTask {
         ControlRequest.ApplySchemaChanges.encodeChange(
             new SchemaChange(
                 step.getChangeId(changeIdPrefix), step.statement().sql(), rolloutId, changes)),
-        !context.followsMysql() && changes.stream().anyMatch(change -> canRowsViolate(change, tables)));
+        !context.followsMysql()
+            && changes.stream().anyMatch(change -> canRowsViolate(change, tables)));
   }
 
   private static boolean canRowsViolate(TableChange change, Map<String, TableVersion> tables) {

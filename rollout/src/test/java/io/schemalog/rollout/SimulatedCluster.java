@@ -65,7 +65,8 @@ final class SimulatedCluster {
                 _ -> Map.of(),
                 this::findDefinition,
                 client,
-                SHARD_COUNT, null));
+                SHARD_COUNT,
+                null));
     for (SimulatedShard shard : shards) {
       shard.execute("CREATE TABLE blue (id INT PRIMARY KEY, b INT)");
       shard.execute("CREATE TABLE green (id INT PRIMARY KEY, g INT)");

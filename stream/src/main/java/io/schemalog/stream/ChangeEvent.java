@@ -1,6 +1,7 @@
 package io.schemalog.stream;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.change.Gtid;
 import java.util.List;
@@ -112,6 +113,12 @@ public sealed interface ChangeEvent {
           rolloutId,
           tables,
           TableOperations.derive(tables, Map.of(), _ -> true));
+    }
+
+    /** Omits the GTID that ends the logged id of a rollout's statement on MySQL. */
+    @Override
+    public String changeId() {
+      return SchemaChange.getRequestedId(changeId);
     }
 
     /** Returns the GTID of a statement that MySQL executed, or null. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.stream.LogMark;
@@ -303,7 +304,7 @@ final class ShardCursor {
         record -> {
           boolean skipped = record.timestampMillis() < time.toEpochMilli();
           if (skipped && record instanceof StreamRecord.Ddl ddl && ddl.rolloutId() != null) {
-            changeIds.add(ddl.changeId());
+            changeIds.add(SchemaChange.getRequestedId(ddl.changeId()));
           }
           return !skipped;
         });

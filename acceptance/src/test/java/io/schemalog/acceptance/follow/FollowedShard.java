@@ -1,18 +1,13 @@
 package io.schemalog.acceptance.follow;
 
-import io.schemalog.binlog.source.MysqlSession;
-import io.schemalog.binlog.local.LocalMysql;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.admin.ControlClient;
@@ -32,8 +27,13 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One MySQL shard, and the cluster that follows it, as an operator's commands see them. */
@@ -99,12 +99,15 @@ final class FollowedShard implements AutoCloseable {
         .execute("GRANT ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* TO schemalog");
   }
 
-  /** Returns MySQL's own text of each table, without its tablespace and the order of its indexes. */
+  /**
+   * Returns MySQL's own text of each table, without its tablespace and the order of its indexes.
+   */
   static Map<String, String> readDefinitions(LocalMysql server) throws SQLException {
     Map<String, String> definitions = new TreeMap<>();
     try (MysqlSession session = new MysqlSession(server)) {
       for (List<String> row : session.queryRows("SHOW TABLES FROM shop")) {
-        String text = session.queryRows("SHOW CREATE TABLE shop." + row.getFirst()).getFirst().get(1);
+        String text =
+            session.queryRows("SHOW CREATE TABLE shop." + row.getFirst()).getFirst().get(1);
         definitions.put(
             row.getFirst(),
             text.lines()
@@ -117,7 +120,7 @@ final class FollowedShard implements AutoCloseable {
   }
 
   static void waitUntil(Callable<Boolean> condition) throws Exception {
-    Deadline deadline = Deadline.after(Duration.ofSeconds(120));
+    Deadline deadline = Deadline.after(Duration.ofMinutes(2));
     while (!condition.call()) {
       assertThat(deadline.hasPassed()).as("timed out").isFalse();
       Futures.sleep(Duration.ofMillis(20));

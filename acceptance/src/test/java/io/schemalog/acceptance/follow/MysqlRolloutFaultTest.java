@@ -1,14 +1,5 @@
 package io.schemalog.acceptance.follow;
 
-import io.schemalog.protocol.admin.Rollout;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.admin.RolloutStatus;
-import io.schemalog.protocol.admin.RouterRequest;
-import io.schemalog.protocol.admin.ControlClient;
-import io.schemalog.protocol.admin.RolloutClient;
-import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import static io.schemalog.acceptance.follow.FollowedShard.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +10,15 @@ import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,8 +46,9 @@ final class MysqlRolloutFaultTest {
   /** Takes about 20 ms for each row with a weight. MySQL would accept it any number of times. */
   private static final String ADD_INDEX = "ALTER TABLE item ADD KEY ((MD5(REPEAT('x', weight))))";
 
-  private static final String ADD_COLUMN = "ALTER TABLE item ADD note TEXT AFTER id";
-  private static final String UNDO = "ALTER TABLE `item` DROP INDEX `functional_index`, DROP COLUMN `note`";
+  private static final String ADD_COLUMN = "ALTER TABLE vendor ADD note TEXT FIRST";
+  private static final String DROP_INDEX = "ALTER TABLE `item` DROP INDEX `functional_index`";
+  private static final String DROP_COLUMN = "ALTER TABLE `vendor` DROP COLUMN `note`";
 
   /** On shard 1, the statement outlasts an election and a takeover. */
   private static final List<Integer> WEIGHTED_ROW_COUNTS = List.of(100, 500, 100, 100);
@@ -80,7 +81,8 @@ final class MysqlRolloutFaultTest {
       // The primary commits, the replicas have only received that, and one of them takes over.
       String id =
           client
-              .sendCommand(new RouterRequest.StartRollout(script, Duration.ofSeconds(4), 1, false, false))
+              .sendCommand(
+                  new RouterRequest.StartRollout(script, Duration.ofSeconds(4), 1, false, false))
               .rollouts()
               .getFirst()
               .id();
@@ -116,11 +118,22 @@ final class MysqlRolloutFaultTest {
       assertThat(rollout.driver()).isNotEqualTo(driver.toString());
       assertThat(listViolations(List.of(ADD_INDEX, ADD_COLUMN))).isEmpty();
       Map<String, String> changed = FollowedShard.readDefinitions(shards.getFirst().getPrimary());
-      assertThat(changed.get("item")).containsOnlyOnce("functional_index").contains("`note`");
+      assertThat(changed.get("item")).containsOnlyOnce("functional_index");
+      assertThat(changed.get("vendor")).contains("`note`");
       assertDefinitions(changed);
 
+      CommandResult stream = run("stream", "--from", "earliest", "--until", "now");
+      assertThat(stream.errors()).contains("change " + id + ".0 has passed on");
+      assertThat(
+              stream
+                  .output()
+                  .lines()
+                  .filter(event -> event.contains("\"changeId\":\"" + id + ".0\"")))
+          .hasSize(SHARD_COUNT)
+          .allMatch(event -> event.contains("\"gtid\":\""));
+
       run("rollout", "revert", id, "--wait").requireSuccess();
-      assertThat(listViolations(List.of(ADD_INDEX, ADD_COLUMN, UNDO))).isEmpty();
+      assertThat(listViolations(List.of(ADD_INDEX, ADD_COLUMN, DROP_INDEX, DROP_COLUMN))).isEmpty();
       assertDefinitions(original);
       run("schema", "diff", "--exit-code").requireSuccess();
     }
@@ -143,6 +156,8 @@ final class MysqlRolloutFaultTest {
           .execute(
               "USE shop",
               "CREATE TABLE item (id INT PRIMARY KEY, weight INT, counter INT)",
+              "CREATE TABLE vendor (id INT PRIMARY KEY)",
+              "INSERT INTO vendor VALUES (1)",
               """
               INSERT INTO item WITH RECURSIVE ids (id) AS (SELECT 1 UNION SELECT id + 1 FROM ids WHERE id < %d)
               SELECT -id, 10000000, 0 FROM ids

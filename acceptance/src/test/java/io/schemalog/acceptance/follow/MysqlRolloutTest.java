@@ -1,23 +1,21 @@
 package io.schemalog.acceptance.follow;
 
-import java.nio.file.Files;
-import io.schemalog.launcher.JavaCommand;
-import io.schemalog.acceptance.ManualShell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.ManualShell;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.workload.mysql.ReplicaSet;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,7 +54,9 @@ final class MysqlRolloutTest {
     String[] blocks = page.split("```(sql|sh)?\n", -1);
     Files.createSymbolicLink(directory.resolve(".schemalog"), shard.cluster);
     shard.execute("REVOKE ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* FROM schemalog");
-    assertRefused(blocks[1].replaceFirst("(?s) ON .*", " ON `shop`.* TO `schemalog`@`%`"), "CREATE TABLE t (n INT)");
+    assertRefused(
+        blocks[1].replaceFirst("(?s) ON .*", " ON `shop`.* TO `schemalog`@`%`"),
+        "CREATE TABLE t (n INT)");
     shard.execute(blocks[1].replace("orders", "shop"));
 
     CommandResult result =
@@ -85,10 +85,12 @@ final class MysqlRolloutTest {
     createTable("CREATE TABLE tag (n INT, m INT)", "INSERT INTO tag VALUES (1, 1), (1, 2)");
     createTable("CREATE TABLE part (n INT) PARTITION BY HASH (n) PARTITIONS 2");
     String partition = "ALTER TABLE part ADD PARTITION PARTITIONS 1";
-    String comment = "CREATE TABLE shop.later (n INT COMMENT 'é ? {d 1} \\\\ ''x'''  ) /* kept */ ENGINE=InnoDB";
+    String comment =
+        "CREATE TABLE shop.later (n INT COMMENT 'é ? {d 1} \\\\ ''x'''  ) /* kept */ ENGINE=InnoDB";
     CommandResult result =
         runStart(
-            partition + "; DROP TABLE IF EXISTS absent; ALTER TABLE tag ADD UNIQUE (n); " + comment, "--allow-breaking");
+            partition + "; DROP TABLE IF EXISTS absent; ALTER TABLE tag ADD UNIQUE (n); " + comment,
+            "--allow-breaking");
     assertThat(result.errors()).contains("failed", "line 1: MySQL error 1062: Duplicate entry '1'");
     assertThat(readDefinitions()).doesNotContainKey("later");
 
@@ -231,11 +233,26 @@ final class MysqlRolloutTest {
       String revertId = shard.run("rollout", "revert", id).requireSuccess().strip();
       FollowedShard.waitUntil(() -> showRollout(revertId).contains("holds a metadata lock"));
       writer.execute("COMMIT");
-      FollowedShard.waitUntil(() -> showRollout(revertId).contains("price.note would be discarded"));
+      FollowedShard.waitUntil(
+          () -> showRollout(revertId).contains("price.note would be discarded"));
       shard.run("rollout", "cancel", revertId).requireSuccess();
     }
     shard.run("rollout", "revert", id, "--allow-breaking", "--wait").requireSuccess();
     assertThat(readDefinitions()).containsEntry("price", original).doesNotContainKey("fresh");
+  }
+
+  @Test
+  void revertThatWouldLockATableForLongIsRefused() throws Exception {
+    createTable("CREATE TABLE heavy (weight INT, KEY slow ((MD5(REPEAT('x', weight)))))");
+    String id = runStart("ALTER TABLE heavy DROP KEY slow, ADD n INT").requireSuccess().strip();
+    // Indexing these rows takes minutes.
+    shard.execute(
+        "INSERT INTO heavy (weight) SELECT 1e7 FROM information_schema.collations, information_schema.character_sets");
+    String changed = readDefinitions().get("heavy");
+
+    assertThat(shard.run("rollout", "revert", id, "--wait").errors())
+        .contains("would have to lock the table for more than 2 s");
+    assertThat(readDefinitions()).containsEntry("heavy", changed);
   }
 
   @Test

@@ -154,7 +154,13 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
       case ControlRequest.FenceRollout(String rolloutId, long epoch) ->
           write(
               responder,
-              primary -> primary.fenceRollout(rolloutId, epoch, applied -> responder.accept(applied ? describeFence(rolloutId) : createNotPrimary())));
+              primary ->
+                  primary.fenceRollout(
+                      rolloutId,
+                      epoch,
+                      applied ->
+                          responder.accept(
+                              applied ? describeFence(rolloutId) : createNotPrimary())));
       case ControlRequest.GetRolloutChanges(String rolloutId) ->
           read(
               responder,

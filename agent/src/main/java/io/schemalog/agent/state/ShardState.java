@@ -119,7 +119,10 @@ public final class ShardState {
   public void apply(long term, long index, long timeMillis, LogRecord record) {
     timeline = timeline.boundUnknownTimes(timeMillis);
     switch (record) {
-      case LogRecord.NoOp _, LogRecord.SourceStopped _, LogRecord.StatementAttempt _, LogRecord.AttemptsEnded _ -> {}
+      case LogRecord.NoOp _,
+          LogRecord.SourceStopped _,
+          LogRecord.StatementAttempt _,
+          LogRecord.AttemptsEnded _ -> {}
       case LogRecord.Transaction transaction -> {
         requestResults.add(transaction, term);
         lastEventIndex = index;

@@ -358,7 +358,7 @@ final class Subscription {
             .filter(change -> change.rolloutId() != null)
             .filter(change ->
                 change.tables().stream().anyMatch(table -> filter().matches(table.name())))
-            .map(SavedChange::changeId)
+            .map(SavedChange::requestedId)
             .toList();
     return ids.subList(Math.max(0, ids.size() - MAX_PASSED_CHANGE_IDS), ids.size());
   }

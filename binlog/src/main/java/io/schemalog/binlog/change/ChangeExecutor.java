@@ -129,7 +129,7 @@ public final class ChangeExecutor implements AutoCloseable {
       String rolloutId,
       ApplySchemaChanges request,
       List<SchemaChange> changes,
-      Consumer<List<ChangeOutcome>> onFinished) {
+      Consumer<@Nullable List<ChangeOutcome>> onFinished) {
     Run latest = runs.get(rolloutId);
     Run run =
         latest == null || (latest.outcomes().isDone() && !latest.answers(request.epoch(), changes))

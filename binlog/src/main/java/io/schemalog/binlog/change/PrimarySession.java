@@ -1,6 +1,5 @@
 package io.schemalog.binlog.change;
 
-import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.source.GtidSet;
@@ -10,6 +9,7 @@ import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;

@@ -17,7 +17,6 @@ import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.catalog.value.ValueText;
-import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,8 +44,10 @@ final class ValueCheck {
     }
     for (TableChange table : change.tables()) {
       if (table instanceof TableChange.Alter alter) {
-        if (alter.definition().constraints().stream().anyMatch(other -> other.sql().equals("ENGINE=BLACKHOLE"))) {
-          conditions.add(new Condition(alter.sourceName(), "TRUE", "The rows of table " + alter.sourceName()));
+        if (alter.definition().constraints().stream()
+            .anyMatch(other -> other.sql().equals("ENGINE=BLACKHOLE"))) {
+          conditions.add(
+              new Condition(alter.sourceName(), "TRUE", "The rows of table " + alter.sourceName()));
         }
         for (Column column : requireNonNull(history.catalog().find(alter.sourceName())).columns()) {
           if (column.generation() == null) {
@@ -164,7 +165,8 @@ final class ValueCheck {
                 ? "CHAR_LENGTH(%s) > %d".formatted(name, target.length())
                 : "ORD(CONVERT(RIGHT(%s, 1) USING utf8mb4)) IN (9, 10, 11, 12, 13, 32)"
                     .formatted(name));
-      } else if (source.kind() == target.kind() && source.scale() > target.scale()
+      } else if (source.kind() == target.kind()
+          && source.scale() > target.scale()
           && (family == TypeKind.Family.DATETIME || family == TypeKind.Family.TIME)) {
         conditions.add("MICROSECOND(%s) %% 1e%d <> 0".formatted(name, 6 - target.scale()));
       } else if (!isSameFamily || !isCheckedByStrictMode(target)) {

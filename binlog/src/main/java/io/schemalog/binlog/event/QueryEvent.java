@@ -56,7 +56,7 @@ public record QueryEvent(
       }
     }
     return new QueryEvent(
- connectionId,
+        connectionId,
         Instant.ofEpochSecond(epochSecond, micros * 1000),
         durationSeconds,
         database.isEmpty() ? null : database,

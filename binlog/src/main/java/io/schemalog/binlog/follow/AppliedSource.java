@@ -1,9 +1,9 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.binlog.source.Attempts;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
+import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.codec.ByteReader;
@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param stopReason null unless the shard is stopped
  */
 public record AppliedSource(
-    @Nullable SourceState state, long attachedIndex, @Nullable String stopReason, Attempts attempts) {
+    @Nullable SourceState state,
+    long attachedIndex,
+    @Nullable String stopReason,
+    Attempts attempts) {
   public static final AppliedSource EMPTY = new AppliedSource(null, 0, null, Attempts.EMPTY);
 
   /** Returns the result of applying {@code record}, the entry at {@code index}. */
@@ -29,7 +32,10 @@ public record AppliedSource(
           new AppliedSource(requireNonNull(state).advance(source), attachedIndex, null, attempts);
       case LogRecord.Attached attached ->
           new AppliedSource(
-              SourceState.decode(new ByteReader(attached.sourceState())), index, null, attempts.advance(record));
+              SourceState.decode(new ByteReader(attached.sourceState())),
+              index,
+              null,
+              attempts.advance(record));
       case LogRecord.SourceStopped(String reason) ->
           new AppliedSource(state, attachedIndex, reason, attempts);
       default -> new AppliedSource(state, attachedIndex, stopReason, attempts.advance(record));
@@ -44,13 +50,14 @@ public record AppliedSource(
     writer.writeNullable(state, SourceState::encode);
     writer.writeVarLong(attachedIndex);
     writer.writeNullableString(stopReason);
- attempts.encode(writer);
+    attempts.encode(writer);
   }
 
   public static AppliedSource decode(ByteReader reader) {
     return new AppliedSource(
         reader.readNullable(SourceState::decode),
         reader.readVarLong(),
-        reader.readNullableString(), reader.remaining() == 0 ? Attempts.EMPTY : Attempts.decode(reader));
+        reader.readNullableString(),
+        reader.remaining() == 0 ? Attempts.EMPTY : Attempts.decode(reader));
   }
 }

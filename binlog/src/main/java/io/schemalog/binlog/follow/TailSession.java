@@ -69,7 +69,7 @@ final class TailSession {
                 shard.getDatabase(),
                 shard.getConnector(source, Tailer.QUERY_TIMEOUT),
                 context.history(),
- () -> context.applied().get().attempts(),
+                () -> context.applied().get().attempts(),
                 start,
                 context.spoolDirectory())) {
       ResumeCheck.checkRequirements(session, shard, source);

@@ -1,10 +1,10 @@
 package io.schemalog.binlog.schema;
 
-import io.schemalog.agent.log.LogRecord.StatementAttempt;
-import io.schemalog.binlog.source.Attempts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Collation;
@@ -114,7 +114,8 @@ public final class LoggedStatement {
   }
 
   /** Returns the statement's effect on the current tables of {@code history}, or null for none. */
-  public @Nullable SchemaChange resolveChange(SchemaHistory history, Collation databaseCollation, Attempts attempts)
+  public @Nullable SchemaChange resolveChange(
+      SchemaHistory history, Collation databaseCollation, Attempts attempts)
       throws UnfollowableException {
     List<TableChange> changes = List.of();
     LoggedDdl ddl = createResolver(databaseCollation);

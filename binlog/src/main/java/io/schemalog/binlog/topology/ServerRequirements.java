@@ -81,8 +81,8 @@ public final class ServerRequirements {
     return findMissingGrants(session, database, ROLLOUT_PRIVILEGES);
   }
 
-  private static List<String> findMissingGrants(MysqlSession session, String database, List<String> databasePrivileges)
-      throws SQLException {
+  private static List<String> findMissingGrants(
+      MysqlSession session, String database, List<String> databasePrivileges) throws SQLException {
     List<String> missingGlobal = new ArrayList<>(GLOBAL_PRIVILEGES);
     List<String> missingOnDatabase = new ArrayList<>(databasePrivileges);
     Set<String> revoked = new HashSet<>();

@@ -26,7 +26,7 @@ public record ServerState(
     @Nullable String sourceUuid,
     @Nullable String replicationError,
     boolean isRefusedBySource,
- long lagSeconds) {
+    long lagSeconds) {
   /** {@code ER_SERVER_SOURCE_FATAL_ERROR_READING_BINLOG}. */
   private static final int SOURCE_FATAL_ERROR = 13114;
 
@@ -44,7 +44,8 @@ public record ServerState(
         isRefused |= channel.getInt("Last_IO_Errno") == SOURCE_FATAL_ERROR;
         sourceUuid = "Yes".equals(receiver) ? channel.getString("Source_UUID") : sourceUuid;
         if (channel.getString("Seconds_Behind_Source") != null) {
-          lagSeconds = Math.max(channel.getLong("Seconds_Behind_Source"), channel.getLong("SQL_Delay"));
+          lagSeconds =
+              Math.max(channel.getLong("Seconds_Behind_Source"), channel.getLong("SQL_Delay"));
         }
         for (String column : List.of("Last_IO_Error", "Last_SQL_Error")) {
           error = channel.getString(column).isEmpty() ? error : channel.getString(column);
@@ -60,7 +61,8 @@ public record ServerState(
         isReceiving,
         sourceUuid,
         error,
-        isRefused, lagSeconds);
+        isRefused,
+        lagSeconds);
   }
 
   /** Returns whether applications can write to the server, and it replicates from no other. */
@@ -82,6 +84,7 @@ public record ServerState(
         isReceiving,
         sourceUuid,
         replicationError,
-        isRefusedBySource, lagSeconds);
+        isRefusedBySource,
+        lagSeconds);
   }
 }

@@ -117,7 +117,12 @@ public record Topology(List<Observation> servers) {
         }
       }
       descriptions.add(
-          new SourceStatus.Server(observation.address().toString(), role, missingCount, state == null ? -1 : state.lagSeconds(), problem));
+          new SourceStatus.Server(
+              observation.address().toString(),
+              role,
+              missingCount,
+              state == null ? -1 : state.lagSeconds(),
+              problem));
     }
     return descriptions;
   }

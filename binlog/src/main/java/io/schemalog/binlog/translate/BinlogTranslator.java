@@ -1,6 +1,5 @@
 package io.schemalog.binlog.translate;
 
-import io.schemalog.binlog.source.Attempts;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.binlog.event.CompressedEvents;
@@ -9,6 +8,7 @@ import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.schema.LoggedStatement;
+import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.SourceContext;
@@ -79,7 +79,7 @@ public final class BinlogTranslator implements Closeable {
       String database,
       MysqlConnector connector,
       Supplier<SchemaHistory> history,
- Supplier<Attempts> attempts,
+      Supplier<Attempts> attempts,
       SourceState start,
       Path spoolDirectory) {
     this.database = database;
@@ -212,7 +212,8 @@ public final class BinlogTranslator implements Closeable {
     }
     // A leader may have saved the change of CREATE TABLE ... SELECT, and not all of its rows.
     if (!isPartlyLogged(current.header.gtid())) {
-      current.change = statement.resolveChange(history.get(), context.databaseCollation(), attempts.get());
+      current.change =
+          statement.resolveChange(history.get(), context.databaseCollation(), attempts.get());
       context =
           context.withDatabaseCollation(
               statement.resolveDatabaseCollation(context.databaseCollation()));

@@ -1,6 +1,5 @@
 package io.schemalog.binlog.translate;
 
-import io.schemalog.binlog.source.Attempts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.binlog.event.EventReader;
@@ -9,6 +8,7 @@ import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.schema.FirstDefinitions;
 import io.schemalog.binlog.snapshot.MysqlSnapshot;
+import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SourceState;
@@ -108,7 +108,13 @@ final class FollowedDatabase implements AutoCloseable {
     state.encode(writer);
     state = SourceState.decode(new ByteReader(writer.toByteArray()));
     translator =
-        new BinlogTranslator("orders", mysql, () -> history, () -> Attempts.EMPTY, state, directory.resolve("spool"));
+        new BinlogTranslator(
+            "orders",
+            mysql,
+            () -> history,
+            () -> Attempts.EMPTY,
+            state,
+            directory.resolve("spool"));
     resumeSet = state.getResumeSet();
     fileOffset = MAGIC_LENGTH;
   }

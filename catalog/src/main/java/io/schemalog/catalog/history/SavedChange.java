@@ -1,7 +1,7 @@
 package io.schemalog.catalog.history;
 
-import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +16,9 @@ public record SavedChange(
     tables = List.copyOf(tables);
   }
 
-  /** Returns the id that its sender gave the change, without a GTID that MySQL has added. */
+  /** See {@link SchemaChange#getRequestedId}. */
   public String requestedId() {
-    int index = changeId.indexOf(" " + SchemaChange.GTID_PREFIX);
-    return index < 0 ? changeId : changeId.substring(0, index);
+    return SchemaChange.getRequestedId(changeId);
   }
 
   public long index() {

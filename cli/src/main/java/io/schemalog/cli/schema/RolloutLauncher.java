@@ -1,6 +1,5 @@
 package io.schemalog.cli.schema;
 
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.ProgressReporter;
@@ -10,6 +9,7 @@ import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.PrintStream;
 import java.time.Duration;

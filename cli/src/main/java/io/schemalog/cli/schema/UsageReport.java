@@ -59,7 +59,9 @@ final class UsageReport {
     if (config.findMysql() != null) {
       report.lines.add("unknown: all queries, which go to MySQL directly");
     }
-    for (int start = 0; config.findMysql() == null && start < subjects.size(); start += SUBJECTS_PER_REQUEST) {
+    for (int start = 0;
+        config.findMysql() == null && start < subjects.size();
+        start += SUBJECTS_PER_REQUEST) {
       List<UsageSubject> page =
           subjects.subList(start, Math.min(subjects.size(), start + SUBJECTS_PER_REQUEST));
       Map<NodeName, RouterResponse.Usage> answers = client.getUsage(routers, page);

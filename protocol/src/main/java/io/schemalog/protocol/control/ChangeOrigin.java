@@ -5,7 +5,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** What made a saved change: a rollout, a MySQL transaction, or neither. Never both. */
+/** What made a saved change: a rollout, a MySQL transaction, both or neither. */
 public record ChangeOrigin(@Nullable String rolloutId, @Nullable String gtid) {
   private static final ChangeOrigin NONE = new ChangeOrigin(null, null);
 
@@ -14,7 +14,10 @@ public record ChangeOrigin(@Nullable String rolloutId, @Nullable String gtid) {
     if (gtid == null) {
       writer.writeNullableString(rolloutId);
     } else {
-      writer.writeByte(2);
+      writer.writeByte(rolloutId == null ? 2 : 3);
+      if (rolloutId != null) {
+        writer.writeString(rolloutId);
+      }
       writer.writeString(gtid);
     }
   }
@@ -24,6 +27,7 @@ public record ChangeOrigin(@Nullable String rolloutId, @Nullable String gtid) {
       case 0 -> NONE;
       case 1 -> new ChangeOrigin(reader.readString().intern(), null);
       case 2 -> new ChangeOrigin(null, reader.readString());
+      case 3 -> new ChangeOrigin(reader.readString().intern(), reader.readString());
       default -> throw new MalformedDataException("unknown kind of change origin");
     };
   }

@@ -163,7 +163,8 @@ public sealed interface ControlRequest {
 
   /**
    * Primary. Gets {@link ControlResponse.Done} once no change of the rollout with a lower epoch can
-   * be saved any more, and until then {@link ChangeOutcome.Waiting} from MySQL. A fence never moves back.
+   * be saved any more, and until then {@link ChangeOutcome.Waiting} from MySQL. A fence never moves
+   * back.
    */
   record FenceRollout(String rolloutId, long epoch) implements ControlRequest {
     private void encode(ByteWriter writer) {

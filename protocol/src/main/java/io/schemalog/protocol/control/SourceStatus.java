@@ -45,12 +45,13 @@ public record SourceStatus(
    * @param missingCount the primary's transactions that it has not executed
    * @param lagSeconds the larger of its lag and its delay, or -1 if it does not replicate
    */
-  public record Server(String address, String role, long missingCount, long lagSeconds, @Nullable String problem) {
+  public record Server(
+      String address, String role, long missingCount, long lagSeconds, @Nullable String problem) {
     private void encode(ByteWriter writer) {
       writer.writeString(address);
       writer.writeString(role);
       writer.writeVarLong(missingCount);
- writer.writeLong(lagSeconds);
+      writer.writeLong(lagSeconds);
       writer.writeNullableString(problem);
     }
 

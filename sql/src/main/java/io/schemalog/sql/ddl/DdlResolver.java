@@ -1,6 +1,5 @@
 package io.schemalog.sql.ddl;
 
-import java.util.Optional;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,9 @@ public final class DdlResolver implements ChangeResolver {
       default ->
           statement.listTables().stream()
               .filter(table -> table.database() != null && !table.database().equals(database))
-              .map(table -> "table %s.%s, which is not in database %s".formatted(table.database(), table.name(), database))
+              .map(table ->
+                  "table %s.%s, which is not in database %s"
+                      .formatted(table.database(), table.name(), database))
               .findFirst();
     };
   }

@@ -167,7 +167,8 @@ record DefinitionMerge(
 
   private void checkKeyParts(IndexDefinition index, List<Column> columns) {
     for (IndexDefinition.KeyPart part : index.parts()) {
-      if (part.expression() == null && columns.stream().noneMatch(column -> column.id() == part.columnId())) {
+      if (part.expression() == null
+          && columns.stream().noneMatch(column -> column.id() == part.columnId())) {
         throw new RevertConflict(
             "index " + index.name() + " of table " + table + " would lose one of its columns");
       }

@@ -6,7 +6,10 @@ import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.TableTimeline.Step;
 import io.schemalog.sql.ddl.render.AlterClauses;
+import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,6 +17,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +68,74 @@ final class MysqlUndo {
     }
   }
 
-  static boolean addsForeignKey(TableDefinition from, TableDefinition to) {
-    return listMissing(to, from).stream()
-        .anyMatch(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY);
+  /**
+   * Keeps the order of {@code groups}, except that a foreign key is dropped before its parent is
+   * changed, and added after its parent is restored. A name is still freed before it is taken.
+   */
+  static <G> List<G> orderByForeignKeys(List<G> groups, Function<G, List<TableUndo>> undos) {
+    Map<String, List<Integer>> releasingGroups = new HashMap<>();
+    Map<String, Integer> groupsBySource = new HashMap<>();
+    Map<String, Integer> groupsByTarget = new HashMap<>();
+    for (int index = 0; index < groups.size(); index++) {
+      for (TableUndo undo : undos.apply(groups.get(index))) {
+        groupsBySource.put(findSourceName(undo), index);
+        groupsByTarget.put(Objects.toString(undo.targetName(), ""), index);
+        for (String parent : listParents(findSourceDefinition(undo), undo.targetDefinition())) {
+          releasingGroups.computeIfAbsent(parent, _ -> new ArrayList<>()).add(index);
+        }
+      }
+    }
+    List<List<Integer>> predecessors = new ArrayList<>();
+    for (G group : groups) {
+      List<Integer> indexes = new ArrayList<>();
+      for (TableUndo undo : undos.apply(group)) {
+        indexes.addAll(releasingGroups.getOrDefault(findSourceName(undo), List.of()));
+        Stream.concat(
+                Stream.ofNullable(undo.targetName()).map(groupsBySource::get),
+                listParents(undo.targetDefinition(), findSourceDefinition(undo)).stream()
+                    .map(groupsByTarget::get))
+            .filter(Objects::nonNull)
+            .forEach(indexes::add);
+      }
+      predecessors.add(indexes);
+    }
+    List<Integer> order = new ArrayList<>();
+    BitSet visited = new BitSet();
+    for (int index = 0; index < groups.size(); index++) {
+      addAfterPredecessors(index, predecessors, visited, order);
+    }
+    return order.stream().map(groups::get).toList();
+  }
+
+  private static void addAfterPredecessors(
+      int index, List<List<Integer>> predecessors, BitSet visited, List<Integer> order) {
+    if (!visited.get(index)) {
+      visited.set(index);
+      predecessors
+          .get(index)
+          .forEach(other -> addAfterPredecessors(other, predecessors, visited, order));
+      order.add(index);
+    }
+  }
+
+  /** Returns the parents of those foreign keys of {@code table} that {@code other} lacks. */
+  private static List<String> listParents(
+      @Nullable TableDefinition table, @Nullable TableDefinition other) {
+    List<Constraint> constraints =
+        table == null ? List.of() : other == null ? table.constraints() : listMissing(table, other);
+    return constraints.stream()
+        .filter(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)
+        .map(constraint -> ForeignKeySpec.parse(constraint.sql()).parent().name())
+        .toList();
+  }
+
+  /** Returns the empty string, which is no table's name, for a table that is recreated. */
+  private static String findSourceName(TableUndo undo) {
+    return undo.source() == null ? "" : undo.source().name();
+  }
+
+  private static @Nullable TableDefinition findSourceDefinition(TableUndo undo) {
+    return undo.source() == null ? null : undo.source().definition();
   }
 
   /** Returns the statements that turn {@code from} into {@code to}; one, if that is possible. */
@@ -108,7 +178,7 @@ final class MysqlUndo {
   }
 
   private static boolean isSame(@Nullable Constraint first, @Nullable Constraint second) {
-    return first == null || second == null
+    return (first == null || second == null)
         ? Objects.equals(first, second)
         : first.kind() == Constraint.Kind.FOREIGN_KEY || first.sql().equals(second.sql());
   }
@@ -117,7 +187,11 @@ final class MysqlUndo {
     Map<String, Constraint> constraints = new TreeMap<>();
     for (Constraint constraint : table.constraints()) {
       String name = constraint.name().replaceFirst("^.*(_(?:ibfk|chk)_\\d+)$", "$1");
-      String key = (constraint.kind() + " " + name).replace("_KEY ", " KEY ").strip().toLowerCase(Locale.ROOT);
+      String key =
+          (constraint.kind() + " " + name)
+              .replace("_KEY ", " KEY ")
+              .strip()
+              .toLowerCase(Locale.ROOT);
       // A name that the user chose can have the suffix of a generated one.
       constraints.put(constraints.containsKey(key) ? constraint.name() : key, constraint);
     }

@@ -1,6 +1,5 @@
 package io.schemalog.sql.ddl;
 
-import java.util.Collections;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -29,22 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class RevertPlanner {
   /** The undo of tables that pass names among themselves, which must be one atomic change. */
   private record Group(String changeId, List<TableUndo> undos) {
-    /**
-     * Drops free names for renames, and both free names for the tables that are recreated. A
-     * foreign key is dropped before its parent, and added after it.
-     */
+    /** Drops free names for renames, and both free names for the tables that are recreated. */
     int getPhase() {
       TableUndo undo = undos.getFirst();
-      State source = undo.source();
-      TableDefinition target = undo.targetDefinition();
-      if (source == null || target == null) {
-        return target == null ? 1 : 3;
-      } else if (!source.name().equals(undo.targetName())) {
-        return 2;
-      }
-      return MysqlUndo.addsForeignKey(source.definition(), target)
-          ? 4
-          : MysqlUndo.addsForeignKey(target, source.definition()) ? 0 : 2;
+      return undo.targetName() == null ? 0 : undo.source() != null ? 1 : 2;
     }
   }
 
@@ -61,7 +48,8 @@ final class RevertPlanner {
   }
 
   Revert planRevert(String rolloutId, Instant now) {
-    Set<String> savedIds = history.stream().map(SavedChange::requestedId).collect(Collectors.toSet());
+    Set<String> savedIds =
+        history.stream().map(SavedChange::requestedId).collect(Collectors.toSet());
     List<Group> groups = new ArrayList<>();
     for (List<TableTimeline> timelines : groupByNames(TableTimeline.listAll(rolloutId, history))) {
       String changeId = timelines.getFirst().getUndoChangeId();
@@ -76,19 +64,16 @@ final class RevertPlanner {
     List<Revert.Change> changes = new ArrayList<>();
     if (conflicts.isEmpty()) {
       InMemorySchema schema = new InMemorySchema(tables);
-      if (rules.isOffline()) {
-        // A child table was created after its parent, and dropped before it.
-        Collections.reverse(groups);
-      }
       groups.sort(Comparator.comparingInt(Group::getPhase));
-      for (Group group : groups) {
+      for (Group group : MysqlUndo.orderByForeignKeys(groups, Group::undos)) {
         Revert.Change change = resolveGroup(group, schema.getTables(), now);
         schema.applyChanges(change.tables());
         if (rules.isOffline() && change.statements().size() > 1) {
           conflicts.add(
               "MySQL cannot apply these statements atomically; roll them out yourself: "
                   + String.join("; ", change.statements()));
-        } else if (!change.tables().isEmpty() && !(rules.isOffline() && change.statements().isEmpty())) {
+        } else if (!change.tables().isEmpty()
+            && !(rules.isOffline() && change.statements().isEmpty())) {
           changes.add(change);
         }
       }
@@ -145,7 +130,9 @@ final class RevertPlanner {
             && !step.isTruncation()
             && step.before().name().equals(step.after().name())
             && step.before().definition().equals(step.after().definition())) {
-          notes.add("the partitions and storage options of table %s are not restored".formatted(step.before().name()));
+          notes.add(
+              "the partitions and storage options of table %s are not restored"
+                  .formatted(step.before().name()));
         }
       }
       try {
@@ -190,8 +177,7 @@ final class RevertPlanner {
     return null;
   }
 
-  private Revert.Change resolveGroup(
-      Group group, Map<String, TableVersion> tables, Instant now) {
+  private Revert.Change resolveGroup(Group group, Map<String, TableVersion> tables, Instant now) {
     List<String> names =
         group.undos().stream()
             .flatMap(undo ->
@@ -230,8 +216,8 @@ final class RevertPlanner {
       List<RenameSequence.Step> steps = RenameSequence.listSteps(targetsByName);
       steps.forEach(step -> namespace.renameTable(step.from(), step.to()));
       if (!isMysqlTable || statements.isEmpty()) {
- statements.add(RenameSequence.formatStatement(steps));
-}
+        statements.add(RenameSequence.formatStatement(steps));
+      }
     }
     List<TableChange> changes = namespace.computeChanges(now);
     return new Revert.Change(group.changeId(), statements, changes);

@@ -252,6 +252,7 @@ record TableUndo(
                     part.descending(),
                     part.expression()))
             .toList();
-    return new IndexDefinition(index.name(), index.kind(), parts, index.comment(), index.visible(), index.origin());
+    return new IndexDefinition(
+        index.name(), index.kind(), parts, index.comment(), index.visible(), index.origin());
   }
 }

@@ -1,6 +1,5 @@
 package io.schemalog.sql.ddl.render;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
@@ -9,6 +8,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The {@code ALTER TABLE} clauses that turn one version of a table into another. */
 public final class AlterClauses {
@@ -59,7 +59,8 @@ public final class AlterClauses {
     ColumnMapping mapping = ColumnMapping.matchById(from, to);
     return IntStream.range(0, to.columns().size())
         .filter(ordinal ->
-            mapping.isMoved(ordinal) || !to.columns().get(ordinal).equals(mapping.findSource(ordinal)))
+            mapping.isMoved(ordinal)
+                || !to.columns().get(ordinal).equals(mapping.findSource(ordinal)))
         .mapToObj(to.columns()::get)
         .toList();
   }
@@ -67,7 +68,7 @@ public final class AlterClauses {
   /** No column definition can say that a nullable column has no default. */
   public static List<String> listDropDefaults(String table, List<Column> columns) {
     return columns.stream()
-.filter(column -> column.generation() == null)
+        .filter(column -> column.generation() == null)
         .filter(column -> column.nullable() && column.defaultValue().equals(ColumnDefault.NONE))
         .map(Column::name)
         .map(column ->
