@@ -63,6 +63,8 @@ final class GeneratedLog {
           ColumnType.varchar(64),
           ColumnType.of(TypeKind.DATETIME));
 
+  static final int COLUMN_COUNT = TYPES.size();
+
   /** {@code table} as it is from the entry at {@code index}, after {@code number} changes. */
   record Version(int table, String name, int number, long index, TableDefinition definition) {}
 
@@ -157,6 +159,13 @@ final class GeneratedLog {
   boolean isNull(Version version, Column column, long revision) {
     int number = column.id() - TYPES.size();
     return number > 0 && versionsByTable.get(version.table()).get(number).index() > revision;
+  }
+
+  /** Returns whether {@code column} can differ between two revisions of one row. */
+  boolean differs(Version version, Column column, long revision, long otherRevision) {
+    return column.id() == REVISION_ID
+        || column.id() == BALANCE_ID
+        || isNull(version, column, revision) != isNull(version, column, otherRevision);
   }
 
   /** Returns an integer, an unscaled decimal, epoch microseconds, or the number in a text. */

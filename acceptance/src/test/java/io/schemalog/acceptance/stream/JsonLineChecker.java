@@ -25,16 +25,32 @@ import java.util.concurrent.ConcurrentHashMap;
 final class JsonLineChecker {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final String POSITION = "\"position\":\"";
-  private static final String REVISION = "\"revision\":";
+  private static final byte[] POSITION_MEMBER = toBytes("," + POSITION);
+  private static final byte[] INSERT_PREFIX = toBytes("{\"before\":null");
+  private static final byte[] BEFORE = toBytes("{\"before\":");
+  private static final byte[] AFTER = toBytes(",\"after\":");
+  private static final byte[] NULL = toBytes("null");
+  private static final byte[] INSERT = toBytes(",\"op\":\"c\",\"ts_ms\":");
+  private static final byte[] UPDATE = toBytes(",\"op\":\"u\",\"ts_ms\":");
+  private static final byte[] KEY = toBytes(",\"key\":{\"id\":");
+  private static final byte[] TRANSACTION = toBytes("},\"transaction\":{\"id\":\"");
+  private static final int TIME_LENGTH = 13;
 
-  /** Each line ends with a time of 13 digits and two braces. */
-  private static final int TRAILER_LENGTH = 15;
+  /** Each line ends with a time and two braces. */
+  private static final int TRAILER_LENGTH = TIME_LENGTH + 2;
 
-  /** The text before each value of an image, and that after the position in the source. */
-  private record Fragments(byte[][] members, byte[] table, byte[] fingerprint) {}
+  /** A row's position starts at least this far before the end of its line. */
+  private static final int MIN_POSITION_DISTANCE = 96;
+
+  /** One version's columns, and its fixed text: each member's name, the table, the fingerprint. */
+  private record Template(Column[] columns, byte[] text, int[] offsets) {
+    void append(int part, ByteWriter output) {
+      output.writeRaw(text, offsets[part], offsets[part + 1] - offsets[part]);
+    }
+  }
 
   private final GeneratedLogChecker checker;
-  private final Map<Long, Fragments> fragmentsByIndex = new ConcurrentHashMap<>();
+  private final Map<Long, Template> templatesByIndex = new ConcurrentHashMap<>();
 
   JsonLineChecker(GeneratedLogChecker checker) {
     this.checker = checker;
@@ -42,27 +58,145 @@ final class JsonLineChecker {
 
   /** Checks the content of whole {@code lines}, and returns their positions. */
   List<LogPosition> checkLines(byte[] lines, int length) {
-    // In this charset each byte is one character, and searches are vectorized.
-    String text = new String(lines, 0, length, ISO_8859_1);
     List<LogPosition> positions = new ArrayList<>();
-    ByteWriter expected = new ByteWriter();
+    Chunk chunk = new Chunk(lines, length);
     for (int start = 0, end; start < length; start = end + 1) {
-      end = text.indexOf('\n', start);
-      int offset = text.lastIndexOf(POSITION, end) + POSITION.length();
-      LogPosition position = LogPosition.parse(text.substring(offset, text.indexOf('"', offset)));
-      positions.add(position);
-      if (position.index() > checker.log.entryCount) {
-        continue;
-      }
-      Version version = checker.log.getVersion(position.shard(), position.index());
-      if (version.index() == position.index()
-          ? !isExpectedChange(text.substring(start, end), version)
-          : !isExpectedRow(lines, text, start, end, position, version, expected)) {
-        throw new AssertionError(
-            "expected an event of " + version + ", found " + text.substring(start, end));
-      }
+      end = chunk.text.indexOf('\n', start);
+      positions.add(chunk.checkLine(start, end));
     }
     return positions;
+  }
+
+  /** The lines of one call, and its working memory. */
+  private final class Chunk {
+    private final byte[] lines;
+
+    /** In this charset each byte is one character, and searches are vectorized. */
+    private final String text;
+
+    private final ByteWriter expected = new ByteWriter(2048);
+    private final int[] memberOffsets = new int[GeneratedLog.COLUMN_COUNT + 1];
+    private int numberEnd;
+
+    Chunk(byte[] lines, int length) {
+      this.lines = lines;
+      this.text = new String(lines, 0, length, ISO_8859_1);
+    }
+
+    LogPosition checkLine(int start, int end) {
+      int searchOffset = hasPrefix(BEFORE, start) ? end - MIN_POSITION_DISTANCE : end;
+      int offset = text.lastIndexOf(POSITION, searchOffset) + POSITION.length();
+      LogPosition position =
+          new LogPosition(
+              (int) readNumber(offset), readNumber(numberEnd + 1), readNumber(numberEnd + 1));
+      if (position.index() <= checker.log.entryCount) {
+        Version version = checker.log.getVersion(position.shard(), position.index());
+        if (version.index() == position.index()
+            ? !isExpectedChange(text.substring(start, end), version)
+            : !isExpectedRow(start, end, position, version)) {
+          throw new AssertionError(
+              "expected an event of " + version + ", found " + text.substring(start, end));
+        }
+      }
+      return position;
+    }
+
+    private boolean isExpectedRow(int start, int end, LogPosition position, Version version) {
+      Template template = templatesByIndex.get(version.index());
+      if (template == null) {
+        template = templatesByIndex.computeIfAbsent(version.index(), _ -> createTemplate(version));
+      }
+      long key = checker.getKey(position);
+      expected.clear();
+      if (hasPrefix(INSERT_PREFIX, start)) {
+        expected.writeRaw(INSERT_PREFIX);
+        expected.writeRaw(AFTER);
+        appendImage(version, template, key, position.index());
+        expected.writeRaw(INSERT);
+      } else {
+        // The revision follows the key, in the second member.
+        long revision = readNumber(text.indexOf(':', text.indexOf(',', start)) + 1);
+        expected.writeRaw(BEFORE);
+        appendImage(version, template, key, revision);
+        expected.writeRaw(AFTER);
+        appendUpdatedImage(version, template, key, revision, position.index());
+        expected.writeRaw(UPDATE);
+      }
+      int timeOffset = Math.min(start + expected.size(), end);
+      expected.writeRaw(lines, timeOffset, Math.min(TIME_LENGTH, end - timeOffset));
+      appendSource(template, key, position);
+      return Arrays.equals(
+          expected.array(), 0, expected.size(), lines, start, end - TRAILER_LENGTH);
+    }
+
+    private void appendSource(Template template, long key, LogPosition position) {
+      expected.writeRaw(KEY);
+      TextWriter.writeLong(key, expected);
+      expected.writeRaw(TRANSACTION);
+      int positionOffset = expected.size();
+      TextWriter.writeLong(position.shard(), expected);
+      int shardLength = expected.size() - positionOffset;
+      expected.writeByte(':');
+      TextWriter.writeLong(position.term(), expected);
+      expected.writeByte(':');
+      TextWriter.writeLong(position.index(), expected);
+      int positionLength = expected.size() - positionOffset;
+      template.append(GeneratedLog.COLUMN_COUNT, expected);
+      expected.writeRaw(expected.array(), positionOffset, shardLength);
+      expected.writeRaw(POSITION_MEMBER);
+      expected.writeRaw(expected.array(), positionOffset, positionLength);
+      template.append(GeneratedLog.COLUMN_COUNT + 1, expected);
+    }
+
+    private void appendImage(Version version, Template template, long key, long revision) {
+      for (int ordinal = 0; ordinal < GeneratedLog.COLUMN_COUNT; ordinal++) {
+        memberOffsets[ordinal] = expected.size();
+        appendMember(version, template, ordinal, key, revision);
+      }
+      memberOffsets[GeneratedLog.COLUMN_COUNT] = expected.size();
+      expected.writeByte('}');
+    }
+
+    /** Copies the expected text of the columns that are the same at both revisions. */
+    private void appendUpdatedImage(
+        Version version, Template template, long key, long oldRevision, long revision) {
+      int copiedOffset = memberOffsets[0];
+      for (int ordinal = 0; ordinal < GeneratedLog.COLUMN_COUNT; ordinal++) {
+        if (checker.log.differs(version, template.columns()[ordinal], oldRevision, revision)) {
+          expected.writeRaw(expected.array(), copiedOffset, memberOffsets[ordinal] - copiedOffset);
+          appendMember(version, template, ordinal, key, revision);
+          copiedOffset = memberOffsets[ordinal + 1];
+        }
+      }
+      expected.writeRaw(
+          expected.array(), copiedOffset, memberOffsets[GeneratedLog.COLUMN_COUNT] - copiedOffset);
+      expected.writeByte('}');
+    }
+
+    private void appendMember(
+        Version version, Template template, int ordinal, long key, long revision) {
+      Column column = template.columns()[ordinal];
+      template.append(ordinal, expected);
+      if (checker.log.isNull(version, column, revision)) {
+        expected.writeRaw(NULL);
+      } else {
+        appendValue(column, GeneratedLog.computeValue(version, column, key, revision), expected);
+      }
+    }
+
+    private boolean hasPrefix(byte[] prefix, int start) {
+      int end = Math.min(start + prefix.length, lines.length);
+      return Arrays.equals(prefix, 0, prefix.length, lines, start, end);
+    }
+
+    /** Reads the digits at {@code offset}, and sets {@link #numberEnd}. */
+    private long readNumber(int offset) {
+      long value = 0;
+      for (numberEnd = offset; lines[numberEnd] >= '0' && lines[numberEnd] <= '9'; numberEnd++) {
+        value = value * 10 + lines[numberEnd] - '0';
+      }
+      return value;
+    }
   }
 
   private static boolean isExpectedChange(String line, Version version) {
@@ -76,55 +210,6 @@ final class JsonLineChecker {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private boolean isExpectedRow(
-      byte[] lines,
-      String text,
-      int start,
-      int end,
-      LogPosition position,
-      Version version,
-      ByteWriter expected) {
-    Fragments fragments =
-        fragmentsByIndex.computeIfAbsent(version.index(), _ -> createFragments(version));
-    long key = checker.getKey(position);
-    boolean isInsert = text.startsWith("{\"before\":null", start);
-    expected.clear();
-    append("{\"before\":", expected);
-    if (isInsert) {
-      append("null", expected);
-    } else {
-      int offset = text.indexOf(REVISION, start) + REVISION.length();
-      long revision = Long.parseLong(text, offset, text.indexOf(',', offset), 10);
-      appendImage(version, fragments, key, revision, expected);
-    }
-    append(",\"after\":", expected);
-    appendImage(version, fragments, key, position.index(), expected);
-    append(isInsert ? ",\"op\":\"c\",\"ts_ms\":" : ",\"op\":\"u\",\"ts_ms\":", expected);
-    int timeOffset = Math.min(start + expected.size(), end);
-    expected.writeRaw(lines, timeOffset, Math.min(13, end - timeOffset));
-    String id = position.toString();
-    append(",\"key\":{\"id\":" + key + "},\"transaction\":{\"id\":\"" + id, expected);
-    expected.writeRaw(fragments.table());
-    append(position.shard() + "," + POSITION + id, expected);
-    expected.writeRaw(fragments.fingerprint());
-    return Arrays.equals(expected.array(), 0, expected.size(), lines, start, end - TRAILER_LENGTH);
-  }
-
-  private void appendImage(
-      Version version, Fragments fragments, long key, long revision, ByteWriter output) {
-    List<Column> columns = version.definition().columns();
-    for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
-      Column column = columns.get(ordinal);
-      output.writeRaw(fragments.members()[ordinal]);
-      if (checker.log.isNull(version, column, revision)) {
-        append("null", output);
-      } else {
-        appendValue(column, GeneratedLog.computeValue(version, column, key, revision), output);
-      }
-    }
-    output.writeByte('}');
   }
 
   private static void appendValue(Column column, long value, ByteWriter output) {
@@ -146,23 +231,28 @@ final class JsonLineChecker {
     output.writeByte('"');
   }
 
-  private static Fragments createFragments(Version version) {
-    byte[][] members =
-        version.definition().columns().stream()
-            .map(column -> (",\"" + column.name() + "\":").getBytes(UTF_8))
-            .toArray(byte[][]::new);
-    members[0][0] = '{';
-    return new Fragments(
-        members,
-        ("\",\"last\":true},\"source\":{\"db\":\"orders\",\"table\":\""
-                + version.name()
-                + "\",\"shard\":")
-            .getBytes(UTF_8),
-        ("\",\"row\":0,\"fingerprint\":\"" + version.definition().fingerprint() + "\",\"ts_ms\":")
-            .getBytes(UTF_8));
+  private static Template createTemplate(Version version) {
+    List<String> parts = new ArrayList<>();
+    for (Column column : version.definition().columns()) {
+      parts.add((parts.isEmpty() ? "{\"" : ",\"") + column.name() + "\":");
+    }
+    parts.add(
+        "\",\"last\":true},\"source\":{\"db\":\"orders\",\"table\":\""
+            + version.name()
+            + "\",\"shard\":");
+    parts.add(
+        "\",\"row\":0,\"fingerprint\":\"" + version.definition().fingerprint() + "\",\"ts_ms\":");
+    int[] offsets = new int[parts.size() + 1];
+    for (int index = 0; index < parts.size(); index++) {
+      offsets[index + 1] = offsets[index] + parts.get(index).length();
+    }
+    return new Template(
+        version.definition().columns().toArray(Column[]::new),
+        toBytes(String.join("", parts)),
+        offsets);
   }
 
-  private static void append(String text, ByteWriter output) {
-    output.writeRaw(text.getBytes(ISO_8859_1));
+  private static byte[] toBytes(String text) {
+    return text.getBytes(UTF_8);
   }
 }
