@@ -42,7 +42,7 @@ final class JsonText {
   static String formatValue(@Nullable Object value, ColumnType type) {
     byte[] row = RowCodec.encode(List.of(type), new Object[] {value});
     ByteWriter output = new ByteWriter();
-    writeField(new RowCursor().reset(row).next(), type.family(), type, output);
+    writeField(new RowCursor().reset(row).next(), type.kind(), type.scale(), output);
     return new String(output.array(), 0, output.size(), UTF_8);
   }
 
@@ -51,14 +51,14 @@ final class JsonText {
     writeString(bytes, 0, bytes.length, output);
   }
 
-  /** Writes the cursor's field, in the form that docs/streams.md gives for {@code type}. */
+  /** Writes the cursor's field, in the form that docs/streams.md gives for {@code kind}. */
   static void writeField(
-      RowCursor field, TypeKind.Family family, ColumnType type, ByteWriter output) {
+      RowCursor field, TypeKind kind, int scale, ByteWriter output) {
     if (field.isNull()) {
       output.writeRaw(NULL);
       return;
     }
-    switch (family) {
+    switch (kind.family()) {
       case INTEGER, BIT, YEAR -> writeExactNumber(field, 0, output);
       case FLOAT -> output.writeRaw(toBytes(Float.toString(field.getFloat())));
       case DOUBLE -> output.writeRaw(toBytes(Double.toString(field.getDouble())));
@@ -66,20 +66,20 @@ final class JsonText {
           writeString(field.array(), field.offset(), field.length(), output);
       case DECIMAL, BYTES, DATE, TIME, DATETIME -> {
         output.writeByte('"');
-        writeQuotedContent(field, type, output);
+        writeQuotedContent(field, kind, scale, output);
         output.writeByte('"');
       }
     }
   }
 
-  private static void writeQuotedContent(RowCursor field, ColumnType type, ByteWriter output) {
-    switch (type.kind()) {
-      case DECIMAL -> writeExactNumber(field, type.scale(), output);
+  private static void writeQuotedContent(RowCursor field, TypeKind kind, int scale, ByteWriter output) {
+    switch (kind) {
+      case DECIMAL -> writeExactNumber(field, scale, output);
       case DATE -> TextWriter.writeDate(field.getLong(), output);
-      case TIME -> TextWriter.writeTime(field.getLong(), type.scale(), output);
-      case DATETIME -> TextWriter.writeDateTime(field.getLong(), type.scale(), 'T', output);
+      case TIME -> TextWriter.writeTime(field.getLong(), scale, output);
+      case DATETIME -> TextWriter.writeDateTime(field.getLong(), scale, 'T', output);
       case TIMESTAMP -> {
-        TextWriter.writeDateTime(field.getLong(), type.scale(), 'T', output);
+        TextWriter.writeDateTime(field.getLong(), scale, 'T', output);
         output.writeByte('Z');
       }
       default -> output.writeRaw(Base64.getEncoder().encode(field.getBytes()));

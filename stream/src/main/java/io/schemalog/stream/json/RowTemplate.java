@@ -7,7 +7,6 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteWriter;
-import java.util.Arrays;
 
 /** The parts of a row event that depend only on the table definition, encoded once. */
 final class RowTemplate {
@@ -20,15 +19,17 @@ final class RowTemplate {
   private final byte[] memberNames;
 
   private final int[] memberOffsets;
-  private final TypeKind.Family[] families;
-  private final ColumnType[] types;
+
+  // Copied from the types, each of which would be a cache miss.
+  private final TypeKind[] kinds;
+  private final int[] scales;
 
   RowTemplate(TableDefinition definition) {
-    types = definition.columnTypes().toArray(ColumnType[]::new);
-    families = Arrays.stream(types).map(ColumnType::family).toArray(TypeKind.Family[]::new);
-    memberOffsets = new int[types.length + 1];
+    kinds = definition.columnTypes().stream().map(ColumnType::kind).toArray(TypeKind[]::new);
+    scales = definition.columnTypes().stream().mapToInt(ColumnType::scale).toArray();
+    memberOffsets = new int[kinds.length + 1];
     ByteWriter names = new ByteWriter();
-    for (int ordinal = 0; ordinal < types.length; ordinal++) {
+    for (int ordinal = 0; ordinal < kinds.length; ordinal++) {
       names.writeRaw(
           ("," + JsonText.quote(definition.columns().get(ordinal).name()) + ":").getBytes(UTF_8));
       memberOffsets[ordinal + 1] = names.size();
@@ -40,13 +41,13 @@ final class RowTemplate {
   }
 
   int getColumnCount() {
-    return types.length;
+    return kinds.length;
   }
 
   /** Writes a comma, and the cursor's field as the member for the column at {@code ordinal}. */
   void writeMember(int ordinal, RowCursor field, ByteWriter output) {
     int offset = memberOffsets[ordinal];
     output.writeRaw(memberNames, offset, memberOffsets[ordinal + 1] - offset);
-    JsonText.writeField(field, families[ordinal], types[ordinal], output);
+    JsonText.writeField(field, kinds[ordinal], scales[ordinal], output);
   }
 }
