@@ -126,7 +126,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     }
     if (state.schemaIndex() == entry.index()) {
       recordIfPrimary(timestamps, state.schemaIndex());
-      OptimizerScheduler.recordSchemaChange();
+      OptimizerScheduler.recordSchemaChanges(1);
       log.announceCommit();
       publisher.onSchemaChanged();
     } else if (record instanceof LogRecord.PruneFloor) {

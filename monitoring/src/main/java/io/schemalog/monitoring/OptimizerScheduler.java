@@ -60,10 +60,10 @@ public final class OptimizerScheduler {
     Thread.ofPlatform().name("optimizer").daemon().start(() -> new OptimizerScheduler(gate).run());
   }
 
-  /** Called for each change that a server applies, so that the gate closes within the interval. */
-  public static void recordSchemaChange() {
+  /** Counts changes that a server applies or a router checks; the gate closes at once for many. */
+  public static void recordSchemaChanges(int count) {
     OptimizerGate gate = processGate;
-    if (gate != null && SCHEMA_CHANGE_COUNT.incrementAndGet() == MIGRATION_CHANGE_COUNT) {
+    if (gate != null && SCHEMA_CHANGE_COUNT.addAndGet(count) >= MIGRATION_CHANGE_COUNT) {
       gate.setOpen(false);
     }
   }

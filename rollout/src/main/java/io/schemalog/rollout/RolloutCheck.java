@@ -4,6 +4,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.control.ChangeOutcome;
@@ -102,6 +103,7 @@ record RolloutCheck(
             });
     ScriptAnalysis analysis = new ScriptAnalysis();
     for (Group group : groups) {
+      OptimizerScheduler.recordSchemaChanges(group.script().steps().size());
       try {
         analysis.addScript(
             group.script(), new InMemorySchema(group.tables()), context.scheduler().now());

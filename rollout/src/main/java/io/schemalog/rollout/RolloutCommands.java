@@ -2,6 +2,7 @@ package io.schemalog.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutPace;
@@ -37,6 +38,8 @@ final class RolloutCommands {
   }
 
   RouterResponse.Rollouts start(RouterRequest.StartRollout request) {
+    // An estimate of the statement count, since splitting the script is part of the work.
+    OptimizerScheduler.recordSchemaChanges((int) request.script().chars().filter(unit -> unit == ';').count());
     MigrationScript script = MigrationScript.parse(request.script());
     List<ScriptStatement> ddl = script.requireOnlyTableDdl();
     if (ddl.isEmpty()) {

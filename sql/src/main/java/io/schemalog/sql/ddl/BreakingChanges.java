@@ -95,6 +95,8 @@ public final class BreakingChanges {
         old.alias() == null ? List.of(old.name()) : List.of(old.name(), old.alias().name());
     if (current == null) {
       return names;
+    } else if (current.equals(old)) {
+      return List.of();
     }
     List<BreakingChange> found = new ArrayList<>();
     compareColumns(old.name(), old, current, found);
