@@ -39,7 +39,8 @@ final class RolloutCommands {
 
   RouterResponse.Rollouts start(RouterRequest.StartRollout request) {
     // An estimate of the statement count, since splitting the script is part of the work.
-    OptimizerScheduler.recordSchemaChanges((int) request.script().chars().filter(unit -> unit == ';').count());
+    OptimizerScheduler.recordSchemaChanges(
+        (int) request.script().chars().filter(unit -> unit == ';').count());
     MigrationScript script = MigrationScript.parse(request.script());
     List<ScriptStatement> ddl = script.requireOnlyTableDdl();
     if (ddl.isEmpty()) {

@@ -137,6 +137,7 @@ class LongLogTest {
         List.of(
             lines.replaceFirst("\"added_16\":", "\"added_17\":"),
             lines.replaceFirst("\"note-", "\"note-1"),
+            lines.replaceFirst("(\"before\":\\{.*?\"after\":.*?\"note)-", "$1-1"),
             lines.replaceFirst("\"name\":\"added_16\"", "\"name\":\"other\""),
             lines.replaceFirst("\"last\":true},(.*?)\"ledger", "\"last\":true},$1\"ledger9"))) {
       assertThatThrownBy(() -> checkLines(faulty)).isInstanceOf(AssertionError.class);

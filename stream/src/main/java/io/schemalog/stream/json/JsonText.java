@@ -52,8 +52,7 @@ final class JsonText {
   }
 
   /** Writes the cursor's field, in the form that docs/streams.md gives for {@code kind}. */
-  static void writeField(
-      RowCursor field, TypeKind kind, int scale, ByteWriter output) {
+  static void writeField(RowCursor field, TypeKind kind, int scale, ByteWriter output) {
     if (field.isNull()) {
       output.writeRaw(NULL);
       return;
@@ -72,7 +71,8 @@ final class JsonText {
     }
   }
 
-  private static void writeQuotedContent(RowCursor field, TypeKind kind, int scale, ByteWriter output) {
+  private static void writeQuotedContent(
+      RowCursor field, TypeKind kind, int scale, ByteWriter output) {
     switch (kind) {
       case DECIMAL -> writeExactNumber(field, scale, output);
       case DATE -> TextWriter.writeDate(field.getLong(), output);
