@@ -82,6 +82,8 @@ final class PackedClusterTest {
     addAndCountRows();
 
     assertThat(run("cluster down").requireSuccess()).contains("Stopped 4 processes");
+    assertThat(run("status").output()).contains("Open rollouts: unknown");
+    assertThat(run("status --json").output()).contains("\"open_rollouts\":null");
     run("cluster up --servers-per-process 1").requireSuccess();
     addAndCountRows();
   }

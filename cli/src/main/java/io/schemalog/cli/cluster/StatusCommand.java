@@ -1,4 +1,5 @@
 package io.schemalog.cli.cluster;
+import java.time.Duration;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -45,7 +46,7 @@ import picocli.CommandLine.Mixin;
     footer = "%nExample:%n  schemalog status --json")
 public final class StatusCommand implements Runnable {
   private static final int MAX_TABLES_SHOWN = 20;
-  private static final int ROLLOUT_TIMEOUT_SECONDS = 5;
+  private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(5);
 
   @Mixin private ClusterOption cluster = new ClusterOption();
   @Mixin private JsonOutput json = new JsonOutput();
@@ -66,40 +67,38 @@ public final class StatusCommand implements Runnable {
               () -> ReaderSurvey.collect(control, config), Thread::startVirtualThread);
       ClusterSurvey survey = ClusterSurvey.collect(control, config);
       ReaderSurvey readers = Futures.await(readerSurvey);
-      List<RolloutReport> rollouts = listOpenRollouts(control, survey);
+      List<RolloutReport> rollouts = findOpenRollouts(control, survey);
       ObjectNode status = describeCluster(loop, Futures.await(routers), survey);
       Map<Integer, SourceStatus> sources = SourceOutput.collectStatuses(control, config);
       if (json.isEnabled()) {
         SourceOutput.addJson(status, config, sources);
         status.set("readers", ReaderOutput.toJson(readers));
-        status.set("open_rollouts", RolloutOutput.toJson(rollouts));
+        status.set("open_rollouts", rollouts == null ? null : RolloutOutput.toJson(rollouts));
         System.out.println(status);
       } else {
         printNodes(status);
         SourceOutput.printStatuses(config, sources);
         printReaders(readers);
-        RolloutOutput.printOpenRollouts(rollouts);
+        if (rollouts == null) { System.out.println("\nOpen rollouts: unknown, since no primary of shard 0 answers."); } else { RolloutOutput.printOpenRollouts(rollouts); }
         printDifferences(survey);
       }
     }
   }
 
-  /** Returns none unless shard 0, which stores them, has a primary that answers. */
-  private static List<RolloutReport> listOpenRollouts(ControlClient control, ClusterSurvey survey) {
+  /** Returns null unless shard 0, which stores them, has a primary that answers. */
+  private static @Nullable List<RolloutReport> findOpenRollouts(ControlClient control, ClusterSurvey survey) {
     boolean hasPrimary =
         NodeName.serversOf(0).stream()
             .map(survey.statuses()::get)
             .anyMatch(status -> status != null && status.role() == ServerRole.PRIMARY);
-    return !hasPrimary
-        ? List.of()
-        : Futures.await(
-            CompletableFuture.supplyAsync(
-                    () ->
-                        RolloutReporter.listReports(control).stream()
-                            .filter(RolloutReport::needsAttention)
-                            .toList(),
-                    Thread::startVirtualThread)
-                .completeOnTimeout(List.of(), ROLLOUT_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    if (!hasPrimary) {
+      return null;
+    }
+    CompletableFuture<List<RolloutReport>> reports =
+        CompletableFuture.supplyAsync(() -> RolloutReporter.listReports(control), Thread::startVirtualThread);
+    return Futures.awaitCompletion(reports, ROLLOUT_TIMEOUT)
+        ? Futures.await(reports).stream().filter(RolloutReport::needsAttention).toList()
+        : null;
   }
 
   private static ObjectNode describeCluster(
