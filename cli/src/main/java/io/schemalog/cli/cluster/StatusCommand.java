@@ -1,5 +1,4 @@
 package io.schemalog.cli.cluster;
-import java.time.Duration;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,13 +25,13 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.rollout.RolloutReport;
 import io.schemalog.rollout.RolloutReporter;
 import io.schemalog.sql.drift.TableDrift;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -79,14 +78,19 @@ public final class StatusCommand implements Runnable {
         printNodes(status);
         SourceOutput.printStatuses(config, sources);
         printReaders(readers);
-        if (rollouts == null) { System.out.println("\nOpen rollouts: unknown, since no primary of shard 0 answers."); } else { RolloutOutput.printOpenRollouts(rollouts); }
+        if (rollouts == null) {
+          System.out.println("\nOpen rollouts: unknown, since no primary of shard 0 answers.");
+        } else {
+          RolloutOutput.printOpenRollouts(rollouts);
+        }
         printDifferences(survey);
       }
     }
   }
 
   /** Returns null unless shard 0, which stores them, has a primary that answers. */
-  private static @Nullable List<RolloutReport> findOpenRollouts(ControlClient control, ClusterSurvey survey) {
+  private static @Nullable List<RolloutReport> findOpenRollouts(
+      ControlClient control, ClusterSurvey survey) {
     boolean hasPrimary =
         NodeName.serversOf(0).stream()
             .map(survey.statuses()::get)
@@ -95,7 +99,8 @@ public final class StatusCommand implements Runnable {
       return null;
     }
     CompletableFuture<List<RolloutReport>> reports =
-        CompletableFuture.supplyAsync(() -> RolloutReporter.listReports(control), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> RolloutReporter.listReports(control), Thread::startVirtualThread);
     return Futures.awaitCompletion(reports, ROLLOUT_TIMEOUT)
         ? Futures.await(reports).stream().filter(RolloutReport::needsAttention).toList()
         : null;

@@ -83,7 +83,8 @@ public final class UniqueKeys {
   void addRow(StoredRow stored) {
     Conflict conflict = findConflict(stored);
     if (conflict != null) {
-      throw createDuplicateError(conflict.index(), stored.row());
+      throw createDuplicateError(
+          keys.definition(), conflict.index(), stored.row(), conflict.index().name());
     }
     memory.reserve(ENTRY_OVERHEAD_BYTES);
     changedRows.put(new HashedKey(stored.key()), stored.row());
@@ -133,8 +134,9 @@ public final class UniqueKeys {
     return new Entry(uniqueKey.index().name(), new HashedKey(indexKey));
   }
 
-  private SqlException createDuplicateError(IndexDefinition index, byte[] row) {
-    TableDefinition definition = keys.definition();
+  /** Returns error 1062 for the values that {@code row} has in {@code index}. */
+  public static SqlException createDuplicateError(
+      TableDefinition definition, IndexDefinition index, byte[] row, String keyName) {
     StringJoiner entry = new StringJoiner("-");
     for (IndexDefinition.KeyPart part : index.parts()) {
       int ordinal = definition.findOrdinalById(part.columnId());
@@ -144,6 +146,6 @@ public final class UniqueKeys {
     }
     return new SqlException(
         SqlError.DUPLICATE_ENTRY,
-        "Duplicate entry '%.192s' for key '%s'".formatted(entry, index.name()));
+        "Duplicate entry '%.192s' for key '%s'".formatted(entry, keyName));
   }
 }

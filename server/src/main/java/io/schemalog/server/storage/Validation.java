@@ -2,7 +2,6 @@ package io.schemalog.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -10,7 +9,7 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCursor;
-import io.schemalog.catalog.value.ValueText;
+import io.schemalog.server.execution.UniqueKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -228,7 +227,8 @@ public final class Validation {
         if (newRow != null
             && index.definition().isUnique()
             && index.hasDuplicate(map.getCurrentView(), key, newRow)) {
-          throw createDuplicateError(index.definition(), newRow);
+          String keyName = alter.name() + "." + index.definition().name();
+          throw UniqueKeys.createDuplicateError(plan.target(), index.definition(), newRow, keyName);
         }
       }
     } catch (SqlException e) {
@@ -263,20 +263,5 @@ public final class Validation {
       }
     }
     return byteCount;
-  }
-
-  private SqlException createDuplicateError(IndexDefinition index, byte[] row) {
-    List<String> values = new ArrayList<>();
-    for (IndexDefinition.KeyPart part : index.parts()) {
-      int ordinal = plan.target().findOrdinalById(part.columnId());
-      ColumnType type = plan.target().columnTypes().get(ordinal);
-      values.add(
-          ValueText.format(
-              requireNonNull(new RowCursor().reset(row).seek(ordinal).getValue(type)), type));
-    }
-    return new SqlException(
-        SqlError.DUPLICATE_ENTRY,
-        "Duplicate entry '%s' for key '%s.%s'"
-            .formatted(String.join("-", values), alter.name(), index.name()));
   }
 }
