@@ -28,6 +28,8 @@ final class CheckpointTransfer {
   private final ReplicationSettings settings;
   private final boolean[] serving = new boolean[MEMBER_COUNT];
   private int source = NO_MEMBER;
+  private int leader = NO_MEMBER;
+  private int formerLeader = NO_MEMBER;
   private long checkpointIndex;
   private long offset;
   private int attemptCount;
@@ -44,6 +46,10 @@ final class CheckpointTransfer {
 
   /** Requests the next chunk if a checkpoint is missing, and returns when to retry. */
   long advance(int leaderMember) {
+    if (leaderMember != NO_MEMBER && leaderMember != leader) {
+      formerLeader = leader;
+      leader = leaderMember;
+    }
     long missingIndex = checkpointer.getMissingIndex();
     if (missingIndex == 0) {
       source = NO_MEMBER;
@@ -52,8 +58,10 @@ final class CheckpointTransfer {
       return MemberRuntime.NO_DEADLINE;
     }
     if (source == NO_MEMBER) {
-      // The other follower is tried first, to keep the load off the leader.
-      startDownload(peers.getNextPeer(leaderMember));
+      // The other follower is tried first, to keep the load off the leader. If it led before, it
+      // may have failed, and nothing commits until this download ends.
+      int follower = peers.getNextPeer(leaderMember);
+      startDownload(follower == formerLeader ? peers.getNextPeer(follower) : follower);
     }
     if (runtime.nowMillis() >= deadlineMillis) {
       if (attemptCount == MAX_ATTEMPT_COUNT) {
