@@ -158,9 +158,12 @@ final class Election {
       deadlineMillis = context.nowMillis();
     }
     boolean granted = eligible && request.term() > context.term;
-    if (granted && phase == Phase.PRE_VOTE && (comparison > 0 || candidate < context.self)) {
+    if (granted && phase != Phase.VOTE && (comparison > 0 || candidate < context.self)) {
       // Both followers see the leader's connection close at once; yielding avoids a split vote.
+      // An early retry would count the candidate's reply to the abandoned request.
       phase = Phase.IDLE;
+      deadlineMillis =
+          Math.max(deadlineMillis, context.nowMillis() + context.settings.heartbeatMillis());
     }
     return granted;
   }

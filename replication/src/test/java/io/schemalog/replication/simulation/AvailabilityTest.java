@@ -68,6 +68,25 @@ final class AvailabilityTest {
     });
   }
 
+  /** On a busy machine, a step can take longer than the interval between two pre-votes. */
+  @Test
+  void slowReplicasDoNotSplitTheVote() {
+    runScenario(() -> {
+      long term = primary.member().term();
+      simulation.removeProcess(primary);
+      runFor(3L * Conditions.RELIABLE.maxDelayMillis());
+      int intervalMillis = simulation.settings().pingIntervalMillis();
+      for (SimulatedProcess replica : replicas) {
+        replica.member().onPeerDisconnected(primary.memberIndex());
+        replica.schedule(
+            simulation.random().nextInt(3),
+            () -> replica.pause(simulation.random().nextInt(3 * intervalMillis), false));
+      }
+      measureMillisUntilCommit();
+      assertThat(replicas).allMatch(replica -> replica.member().term() == term + 1);
+    });
+  }
+
   @Test
   void replicasAnswerQuorumReadsThroughoutAnElection() {
     runScenario(() -> {
