@@ -55,6 +55,12 @@ final class NodeCommand {
           "-XX:FreqInlineSize=100",
           "-XX:MaxInlineLevel=9",
           "-XX:LoopUnrollLimit=0",
+          // A failover takes branches that a replica never has. Compiling them too costs 5% more
+          // CPU, and avoids 100 deoptimizations at that moment; see journal/failover-stalls.md.
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          // Without traps, compiled code would throw its exceptions without a stack trace.
+          "-XX:-OmitStackTraceInFastThrow",
           // Each segment would round up to a huge page.
           "-XX:-SegmentedCodeCache",
           // Replay keeps C2 from every method that the short training run did not compile with it.
