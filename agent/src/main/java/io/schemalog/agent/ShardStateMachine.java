@@ -140,6 +140,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
 
   @Override
   public void onRoleChanged(Role role, long term, int leader) {
+    OptimizerScheduler.pauseForFailover();
     LOG.info(
         "shard {}: {} in term {}, leader {}, applied {}",
         state.shard(),

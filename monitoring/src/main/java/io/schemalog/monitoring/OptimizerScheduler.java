@@ -38,6 +38,9 @@ public final class OptimizerScheduler {
    */
   private static final int MIGRATION_CHANGE_COUNT = 16;
 
+  private static final Duration FAILOVER_PAUSE = Duration.ofSeconds(5);
+
+  private static volatile long pauseEndNanos = System.nanoTime();
   private static final AtomicInteger SCHEMA_CHANGE_COUNT = new AtomicInteger();
   private static volatile @Nullable OptimizerGate processGate;
 
@@ -64,6 +67,18 @@ public final class OptimizerScheduler {
   public static void recordSchemaChanges(int count) {
     OptimizerGate gate = processGate;
     if (gate != null && SCHEMA_CHANGE_COUNT.addAndGet(count) >= MIGRATION_CHANGE_COUNT) {
+      gate.setOpen(false);
+    }
+  }
+
+  /**
+   * Closes the gate for a few seconds. Every server that takes over a lost machine's work runs new
+   * code at the same moment; see journal/failover-stalls.md.
+   */
+  public static void pauseForFailover() {
+    OptimizerGate gate = processGate;
+    if (gate != null) {
+      pauseEndNanos = System.nanoTime() + FAILOVER_PAUSE.toNanos();
       gate.setOpen(false);
     }
   }
@@ -101,6 +116,7 @@ public final class OptimizerScheduler {
       previous = current;
       isOpen =
           SCHEMA_CHANGE_COUNT.getAndSet(0) < MIGRATION_CHANGE_COUNT
+              && System.nanoTime() - pauseEndNanos >= 0
               && shouldOpen(
                   isOpen,
                   (double) elapsed.idle() / Math.max(1, elapsed.total()),

@@ -1,6 +1,7 @@
 package io.schemalog.agent.replica;
 
 import io.schemalog.agent.fault.FaultHooks;
+import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.protocol.transport.Connection;
@@ -104,6 +105,7 @@ final class PeerConnections {
       } else if (loop.nanoTime() - requestNanos
           > TimeUnit.MILLISECONDS.toNanos(2L * config.settings().electionTimeoutMillis())) {
         // After a partition, a new connection works sooner than TCP's next retransmission.
+        OptimizerScheduler.pauseForFailover();
         closeConnections();
       }
     }
@@ -132,6 +134,7 @@ final class PeerConnections {
 
     void onClosed(Connection<Envelope> connection) {
       if (!connections.isEmpty() && connections.getLast().equals(connection)) {
+        OptimizerScheduler.pauseForFailover();
         member.onPeerDisconnected(name.member());
       }
       connections.remove(connection);
