@@ -31,6 +31,7 @@ public final class OptimizerScheduler {
   private static final double IDLE_CORE_COUNT = 0.02;
 
   private static final double MIN_IDLE_SHARE = 0.2;
+  private static final int RAMP_INTERVAL_COUNT = 180;
 
   /**
    * This many schema changes in an interval close the gate. A migration's step would otherwise cost
@@ -85,13 +86,16 @@ public final class OptimizerScheduler {
 
   /**
    * Returns whether to optimize in the next interval. A machine that stays busy needs optimized
-   * code most, so a process then optimizes in proportion to its share of the cores.
+   * code most, so a process then optimizes in proportion to its share of the cores. One of many
+   * small processes does so only gradually, since the machine may be busy only while all are cold.
    *
    * @param random uniform in [0, 1)
    */
-  static boolean shouldOpen(boolean isOpen, double idleShare, double ownShare, double random) {
+  static boolean shouldOpen(
+      boolean isOpen, double idleShare, double ownShare, int loadedIntervalCount, double random) {
+    double weight = Math.min(1, 2 * ownShare + (double) loadedIntervalCount / RAMP_INTERVAL_COUNT);
     return (isOpen && idleShare >= MIN_IDLE_SHARE)
-        || random < Math.max(ownShare, idleShare * idleShare / 2);
+        || random < Math.max(weight * ownShare, idleShare * idleShare / 2);
   }
 
   private void run() {
@@ -110,6 +114,7 @@ public final class OptimizerScheduler {
   private void scheduleWhileLoaded(IntPredicate allowedCores) {
     CpuTicks previous = CpuTicks.read(PROC_DIRECTORY, allowedCores);
     boolean isOpen = false;
+    int intervalCount = 0;
     for (double usedCores; (usedCores = measureUsedCores(INTERVAL)) > IDLE_CORE_COUNT; ) {
       CpuTicks current = CpuTicks.read(PROC_DIRECTORY, allowedCores);
       CpuTicks elapsed = current.minus(previous);
@@ -121,8 +126,10 @@ public final class OptimizerScheduler {
                   isOpen,
                   (double) elapsed.idle() / Math.max(1, elapsed.total()),
                   usedCores / system.getAvailableProcessors(),
+                  intervalCount,
                   ThreadLocalRandom.current().nextDouble());
       gate.setOpen(isOpen);
+      intervalCount++;
     }
   }
 

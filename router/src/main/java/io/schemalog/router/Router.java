@@ -1,7 +1,5 @@
 package io.schemalog.router;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
@@ -32,7 +30,6 @@ import io.schemalog.router.web.DriftMonitor;
 import io.schemalog.router.web.ShardMonitor;
 import io.schemalog.router.web.StatusPage;
 import io.schemalog.sql.query.PlanCache;
-import io.schemalog.sql.query.QueryParser;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.SchemaSubscriber;
 import io.schemalog.tracker.SchemaTimestamps;
@@ -133,7 +130,7 @@ final class Router {
       routers.forEach(QueryRouter::start);
       new WarmUp(tracker.view(), queryLoops, () -> mysql.getConnectionCount() > 0, warmUp).start();
     }
-    loadParser(plans);
+    PlannerWarmUp.run();
     ViewHealth health = new ViewHealth(tracker.view());
     health.waitUntilServing(VIEW_TIMEOUT);
     if (health.findProblem().isEmpty()) {
@@ -222,11 +219,5 @@ final class Router {
         ssl == null ? null : () -> new TlsHandler(ssl),
         ServerLimits.DEFAULT,
         resultWorker);
-  }
-
-  /** Loads the parser's classes while the views arrive, so that the first query does not. */
-  private static void loadParser(PlanCache plans) {
-    byte[] sql = "SELECT c FROM t WHERE id = 1".getBytes(UTF_8);
-    var _ = new QueryParser(plans, InstantSource.system()).parse(sql, 0, sql.length);
   }
 }
