@@ -156,6 +156,7 @@ final class MysqlRolloutFaultTest {
           .execute(
               "USE shop",
               "CREATE TABLE item (id INT PRIMARY KEY, weight INT, counter INT)",
+              "CREATE TABLE other LIKE item",
               "CREATE TABLE vendor (id INT PRIMARY KEY)",
               "INSERT INTO vendor VALUES (1)",
               """
@@ -173,19 +174,21 @@ final class MysqlRolloutFaultTest {
         .requireSuccess();
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       int index = shard;
-      writers.execute(() -> writeUntilInterrupted(index));
+      // MySQL blocks the writes to item while it builds the index.
+      writers.execute(() -> writeUntilInterrupted(index, "item"));
+      writers.execute(() -> writeUntilInterrupted(index, "other"));
     }
     return ClusterDirectory.open(directory.resolve("cluster"));
   }
 
-  private void writeUntilInterrupted(int shard) {
+  private void writeUntilInterrupted(int shard, String table) {
     try {
       while (true) {
         try (MysqlSession session = new MysqlSession(shards.get(shard).getPrimary())) {
           while (true) {
             session.execute(
-                "INSERT INTO shop.item (id, weight, counter) VALUES (%d, 1, 0) ON DUPLICATE KEY UPDATE counter = counter + 1"
-                    .formatted(writeCounts.get(shard) % 100));
+                "INSERT INTO shop.%s (id, weight, counter) VALUES (%d, 1, 0) ON DUPLICATE KEY UPDATE counter = counter + 1"
+                    .formatted(table, writeCounts.get(shard) % 100));
             writeCounts.incrementAndGet(shard);
             Thread.sleep(10);
           }

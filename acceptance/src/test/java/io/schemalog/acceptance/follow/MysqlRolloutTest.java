@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -242,7 +243,7 @@ final class MysqlRolloutTest {
   }
 
   @Test
-  void revertThatWouldLockATableForLongIsRefused() throws Exception {
+  void slowRevertIsRefusedUnderALockAndOtherwiseOutlastsAPauseUntilItIsKilled() throws Exception {
     createTable("CREATE TABLE heavy (weight INT, KEY slow ((MD5(REPEAT('x', weight)))))");
     String id = runStart("ALTER TABLE heavy DROP KEY slow, ADD n INT").requireSuccess().strip();
     // Indexing these rows takes minutes.
@@ -250,8 +251,24 @@ final class MysqlRolloutTest {
         "INSERT INTO heavy (weight) SELECT 1e7 FROM information_schema.collations, information_schema.character_sets");
     String changed = readDefinitions().get("heavy");
 
-    assertThat(shard.run("rollout", "revert", id, "--wait").errors())
-        .contains("would have to lock the table for more than 2 s");
+    CommandResult refused = shard.run("rollout", "revert", id, "--wait");
+    assertThat(refused.errors()).contains("would have to lock the table for more than 2 s");
+    shard.run("rollout", "cancel", refused.output().strip()).requireSuccess();
+
+    String revertId =
+        shard.run("rollout", "revert", id, "--allow-breaking").requireSuccess().strip();
+    FollowedShard.waitUntil(() -> showRollout(revertId).contains("is executing ALTER TABLE"));
+    CompletableFuture<CommandResult> pause =
+        CompletableFuture.supplyAsync(() -> shard.run("rollout", "pause", revertId));
+    FollowedShard.waitUntil(
+        () -> showRollout(revertId).matches("(?s).* pausing: .*is executing.*"));
+    try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
+      session.execute(
+          "KILL QUERY "
+              + session.queryValue(
+                  "SELECT id FROM information_schema.processlist WHERE info LIKE 'ALTER%'"));
+    }
+    assertThat(pause.get().requireSuccess()).contains("paused: saved on 0 of 1");
     assertThat(readDefinitions()).containsEntry("heavy", changed);
   }
 

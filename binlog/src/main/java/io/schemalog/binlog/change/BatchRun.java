@@ -11,7 +11,6 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.sql.ddl.Revert;
 import java.sql.SQLException;
-import java.sql.SQLTimeoutException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,14 +32,19 @@ import java.util.Set;
 final class BatchRun {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
   private static final Duration RUNNING_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration FIRST_LOCK_RETRY_DELAY = Duration.ofSeconds(2);
-  private static final Duration MAX_LOCK_RETRY_DELAY = Duration.ofSeconds(16);
+  private static final int MAX_BACKOFF_EXPONENT = 3;
 
-  /** A lock wait timeout and a deadlock. */
-  private static final Set<Integer> LOCK_ERRORS = Set.of(1205, 1213);
+  /**
+   * One attempt in this many waits a whole second for a metadata lock, which a table needs if its
+   * transactions always overlap.
+   */
+  private static final int FULL_LOCK_WAIT_PERIOD = 4;
 
-  /** A shutdown, and a read-only server. */
-  private static final Set<Integer> FAILOVER_ERRORS = Set.of(1053, 1290, 1836);
+  private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
+  private static final int DEADLOCK_ERROR = 1213;
+
+  /** A shutdown, a read-only server (two), a killed session and an idle one. */
+  private static final Set<Integer> CONNECTION_ERRORS = Set.of(1053, 1290, 1836, 3169, 4031);
 
   private static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1044, 1142, 1227);
 
@@ -57,7 +61,7 @@ final class BatchRun {
   /** The UUID of the server that has executed each change since the last {@link #endAttempts}. */
   private final Map<String, String> executingServers = new HashMap<>();
 
-  private Duration lockRetryDelay = FIRST_LOCK_RETRY_DELAY;
+  private int lockFailureCount;
   private volatile String waitReason = "MySQL has not answered yet";
 
   BatchRun(
@@ -128,7 +132,7 @@ final class BatchRun {
         if (outcome.isPresent() && !(outcome.get() instanceof ChangeOutcome.Saved)) {
           break;
         }
-        lockRetryDelay = FIRST_LOCK_RETRY_DELAY;
+        lockFailureCount = 0;
       } catch (SQLException failure) {
         return handleFailure(change, failure);
       }
@@ -151,47 +155,58 @@ final class BatchRun {
       return outcome;
     }
     waitReason = "%s is executing %s".formatted(primary.getAddress(), abbreviate(change));
-    Duration timeout = null;
     try {
-      if (request.requiresExactValues()
-          && new ValueCheck(log.getHistory(), change).lockAndCheck(primary.getSession())) {
-        timeout = ValueCheck.TIMEOUT;
-      }
+      executeAttempt(primary, attempt, change);
     } catch (SqlException refusal) {
       return Optional.of(new ChangeOutcome.Rejected(refusal));
     }
-    primary.executeAttempt(attempt, change.ddl(), timeout);
     executingServers.put(change.changeId(), primary.getUuid());
     return Optional.empty();
+  }
+
+  private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
+      throws SQLException, InterruptedException {
+    ValueCheck check =
+        request.requiresExactValues() ? new ValueCheck(log.getHistory(), change) : null;
+    boolean locksTable = check != null && check.needsLock();
+    AttemptWatchdog watchdog =
+        primary.watchAttempt(
+            attempt,
+            new AttemptWatchdog.Limits(
+                (lockFailureCount + 1) % FULL_LOCK_WAIT_PERIOD != 0,
+                locksTable ? ValueCheck.LOCK_TIMEOUT : null));
+    try (watchdog) {
+      if (check != null && locksTable) {
+        check.lockAndCheck(primary.getSession());
+      }
+      primary.getSession().execute(change.ddl());
+    } catch (SQLException failure) {
+      switch (watchdog.getKillReason()) {
+        case TIMEOUT -> throw ValueCheck.createTimeoutError();
+        case METADATA_LOCK -> throw new SQLException("", "HY000", LOCK_WAIT_TIMEOUT_ERROR, failure);
+        case null -> throw failure;
+      }
+    }
   }
 
   private Duration handleFailure(SchemaChange change, SQLException failure) {
     int number = failure.getErrorCode();
     String message = TopologyMonitor.describeFailure(failure);
-    SqlException error;
-    if (failure instanceof SQLTimeoutException && failure.getCause() instanceof SQLException) {
-      error = ValueCheck.createTimeoutError();
-    } else if (LOCK_ERRORS.contains(number)) {
-      Duration delay = lockRetryDelay;
-      lockRetryDelay = delay.compareTo(MAX_LOCK_RETRY_DELAY) < 0 ? delay.multipliedBy(2) : delay;
+    if (number == LOCK_WAIT_TIMEOUT_ERROR || number == DEADLOCK_ERROR) {
       waitReason =
           "an open transaction, other DDL or a backup holds a metadata lock that is needed for "
               + abbreviate(change);
-      return delay;
-    } else if (isConnectionFailure(failure) || FAILOVER_ERRORS.contains(number)) {
+      return Duration.ofSeconds(1L << Math.min(lockFailureCount++, MAX_BACKOFF_EXPONENT));
+    } else if (isConnectionFailure(failure) || CONNECTION_ERRORS.contains(number)) {
       waitReason = message;
       return RECONNECT_DELAY;
-    } else {
-      error =
-          new SqlException(
-              SqlError.ROLLOUT_STOPPED,
-              "MySQL error %d: %s%s"
-                  .formatted(
-                      number,
-                      message,
-                      PRIVILEGE_ERRORS.contains(number) ? describeMissingGrants() : ""));
     }
-    outcomes.put(change.changeId(), new ChangeOutcome.Rejected(error));
+    String grants = PRIVILEGE_ERRORS.contains(number) ? describeMissingGrants() : "";
+    outcomes.put(
+        change.changeId(),
+        new ChangeOutcome.Rejected(
+            new SqlException(
+                SqlError.ROLLOUT_STOPPED, "MySQL error " + number + ": " + message + grants)));
     return Duration.ZERO;
   }
 

@@ -7,20 +7,15 @@ import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.topology.MysqlShard;
-import io.schemalog.binlog.topology.ServerRequirements;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest.ApplySchemaChanges;
-import java.sql.SQLException;
-import java.sql.SQLTransientException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,12 +94,17 @@ public final class ChangeExecutor implements AutoCloseable {
     } else if (request.validateOnly()) {
       SchemaHistory history = context.state().getHistory();
       Thread.startVirtualThread(() -> {
-        List<ChangeOutcome> outcomes = validateChanges(history, changes);
+        List<ChangeOutcome> outcomes =
+            new ChangeValidator(shard, monitor, log.applied()).validateChanges(history, changes);
         context.loop().execute(() -> onFinished.accept(outcomes));
       });
     } else if (changes.isEmpty() || changes.getFirst().rolloutId() == null) {
       onFinished.accept(
-          List.of(createRejection("only a rollout can change a shard that follows MySQL")));
+          List.of(
+              new ChangeOutcome.Rejected(
+                  new SqlException(
+                      SqlError.NOT_SUPPORTED,
+                      "only a rollout can change a shard that follows MySQL"))));
     } else {
       joinRun(requireNonNull(changes.getFirst().rolloutId()), request, changes, onFinished);
     }
@@ -182,40 +182,5 @@ public final class ChangeExecutor implements AutoCloseable {
     } catch (InterruptedException _) {
       // The term has ended.
     }
-  }
-
-  private List<ChangeOutcome> validateChanges(SchemaHistory history, List<SchemaChange> changes) {
-    List<ChangeOutcome> outcomes = new ArrayList<>();
-    try (PrimarySession primary = new PrimarySession(shard, monitor)) {
-      String stopReason = log.applied().get().stopReason();
-      List<String> grants =
-          ServerRequirements.findRolloutGrants(primary.getSession(), shard.getDatabase());
-      if (stopReason != null) {
-        throw new SQLTransientException("the shard is stopped: " + stopReason);
-      } else if (!grants.isEmpty()) {
-        throw new SQLException("rollouts need more privileges: " + String.join("; ", grants));
-      }
-      primary.useDatabase();
-      for (SchemaChange change : changes) {
-        try {
-          // Any other change follows one of the same revert, and is checked when it runs.
-          if (history.check(change) instanceof ChangeCheck.Applicable) {
-            new ValueCheck(history, change).checkRows(primary.getSession());
-          }
-          outcomes.add(new ChangeOutcome.NoEffect());
-        } catch (SqlException refusal) {
-          outcomes.add(new ChangeOutcome.Rejected(refusal));
-        }
-      }
-    } catch (SQLException failure) {
-      do {
-        outcomes.add(createRejection(TopologyMonitor.describeFailure(failure)));
-      } while (outcomes.size() < changes.size());
-    }
-    return outcomes;
-  }
-
-  private static ChangeOutcome createRejection(String message) {
-    return new ChangeOutcome.Rejected(new SqlException(SqlError.NOT_SUPPORTED, message));
   }
 }

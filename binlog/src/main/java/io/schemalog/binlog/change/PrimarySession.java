@@ -12,7 +12,6 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
-import java.sql.SQLTimeoutException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrimarySession implements AutoCloseable {
   private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
 
   /**
    * MySQL's default {@code sql_mode}, which the check assumes. {@code wait_timeout} releases the
@@ -44,7 +42,6 @@ final class PrimarySession implements AutoCloseable {
   private final int server;
   private final MysqlSession session;
   private final String uuid;
-  private volatile boolean hasTimedOut;
 
   PrimarySession(MysqlShard shard, TopologyMonitor monitor) throws SQLException {
     this.shard = shard;
@@ -123,7 +120,7 @@ final class PrimarySession implements AutoCloseable {
 
   /** Returns whether the connection of {@code attempt} still exists on this server. */
   boolean isRunning(StatementAttempt attempt) throws SQLException {
-    return attempt.serverUuid().equals(uuid) && holdsLock(session, attempt);
+    return attempt.serverUuid().equals(uuid) && AttemptWatchdog.findState(session, attempt) != null;
   }
 
   /** Makes this connection's next statement recognizable, in MySQL and in its binary log. */
@@ -137,66 +134,26 @@ final class PrimarySession implements AutoCloseable {
             Long.parseLong(row.get(0)),
             Long.parseLong(row.get(1)));
     session.execute("SET timestamp = " + attempt.epochSecond());
-    session.execute("DO GET_LOCK('" + getLockName(attempt) + "', 0)");
+    session.execute("DO GET_LOCK('" + AttemptWatchdog.getLockName(attempt) + "', 0)");
     return attempt;
   }
 
-  /**
-   * Executes {@code sql}, for as long as its connection exists on a primary.
-   *
-   * @throws SQLTimeoutException if it is killed for exceeding {@code timeout}
-   */
-  void executeAttempt(StatementAttempt attempt, String sql, @Nullable Duration timeout)
+  /** Replaces this connection's timeout with a watchdog, which the caller closes. */
+  AttemptWatchdog watchAttempt(StatementAttempt attempt, AttemptWatchdog.Limits limits)
       throws SQLException {
     session.getConnection().setNetworkTimeout(Runnable::run, 0);
-    Thread watchdog = Thread.startVirtualThread(() -> watchAttempt(attempt, timeout));
-    try {
-      session.execute(sql);
-    } catch (SQLException failure) {
-      throw hasTimedOut ? new SQLTimeoutException(failure) : failure;
-    } finally {
-      watchdog.interrupt();
-    }
+    return new AttemptWatchdog(
+        shard.getConnector(server, SERVER_TIMEOUT),
+        session,
+        attempt,
+        limits,
+        () ->
+            monitor.getSource() != server
+                && monitor.getTopology().hasReplicas(monitor.getSource()));
   }
 
   @Override
   public void close() throws SQLException {
     session.close();
-  }
-
-  /** A statement may take hours, so a silent connection alone does not show a failure. */
-  private void watchAttempt(StatementAttempt attempt, @Nullable Duration timeout) {
-    try {
-      do {
-        Thread.sleep(timeout == null ? WATCH_INTERVAL : timeout);
-      } while (!hasEnded(attempt, timeout != null));
-      session.abort();
-    } catch (InterruptedException _) {
-      // The statement has returned.
-    }
-  }
-
-  private boolean hasEnded(StatementAttempt attempt, boolean killsStatement) {
-    try (MysqlSession observer = new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT))) {
-      boolean isRunning = holdsLock(observer, attempt);
-      if (isRunning && killsStatement) {
-        hasTimedOut = true;
-        observer.execute("KILL CONNECTION " + attempt.connectionId());
-      }
-      return !isRunning;
-    } catch (SQLException _) {
-      int source = monitor.getSource();
-      return source != server && monitor.getTopology().hasReplicas(source);
-    }
-  }
-
-  private static boolean holdsLock(MysqlSession observer, StatementAttempt attempt)
-      throws SQLException {
-    return !observer.queryValue("SELECT IS_USED_LOCK(?)", getLockName(attempt)).isEmpty();
-  }
-
-  /** MySQL reuses connection ids after a restart, and releases this lock with its connection. */
-  private static String getLockName(StatementAttempt attempt) {
-    return "schemalog." + attempt.connectionId() + "." + attempt.epochSecond();
   }
 }

@@ -26,10 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the stored values that a revert would discard or round. MySQL can make that atomic with the
- * statement only under a table lock, so the check and the statement each have a time limit.
+ * statement only under a table lock, which therefore has a time limit.
  */
 final class ValueCheck {
-  static final Duration TIMEOUT = Duration.ofSeconds(2);
+  static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_EXECUTION_TIME_ERROR = 3024;
 
   /** A row of {@code table} that satisfies {@code sql} would lose {@code subject}. */
@@ -58,18 +59,18 @@ final class ValueCheck {
     }
   }
 
-  /** Returns whether it had to lock a table, which stays locked until {@code session} ends. */
-  boolean lockAndCheck(MysqlSession session) throws SQLException {
-    if (conditions.isEmpty()) {
-      return false;
-    }
+  boolean needsLock() {
+    return !conditions.isEmpty();
+  }
+
+  /** The tables stay locked until {@code session} ends. */
+  void lockAndCheck(MysqlSession session) throws SQLException {
     session.execute(
         conditions.stream()
             .map(condition -> quoteIdentifier(condition.table()) + " WRITE")
             .distinct()
             .collect(joining(", ", "LOCK TABLES ", "")));
     checkRows(session);
-    return true;
   }
 
   /** Throws an {@link SqlException} unless the rows show in time that they lose no value. */
@@ -83,7 +84,7 @@ final class ValueCheck {
         for (List<String> row :
             session.queryRows(
                 "SELECT /*+ MAX_EXECUTION_TIME(%d) */ %s FROM %s WHERE %s LIMIT 1"
-                    .formatted(TIMEOUT.toMillis(), matches, quoteIdentifier(table), filter))) {
+                    .formatted(SCAN_TIMEOUT.toMillis(), matches, quoteIdentifier(table), filter))) {
           throw DataLoss.createError(own.get(row.indexOf("1")).subject());
         }
       } catch (SQLException failure) {
@@ -99,7 +100,7 @@ final class ValueCheck {
     return new SqlException(
         SqlError.ROLLOUT_STOPPED,
         "MySQL would have to lock the table for more than %d s to show that no value is discarded; that needs --allow-breaking"
-            .formatted(TIMEOUT.toSeconds()));
+            .formatted(SCAN_TIMEOUT.toSeconds()));
   }
 
   private void addColumn(SchemaHistory history, TableChange.Alter alter, Column column) {

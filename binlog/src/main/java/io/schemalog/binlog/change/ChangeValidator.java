@@ -1,0 +1,70 @@
+package io.schemalog.binlog.change;
+
+import io.schemalog.binlog.follow.AppliedSource;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerRequirements;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Checks, without locks, that a shard can take changes, and that a revert discards no value. */
+record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<AppliedSource> applied) {
+  /** Outlasts a usual failover, and ends before the request times out. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** Blocks. Returns at least one outcome if the shard as a whole is refused. */
+  List<ChangeOutcome> validateChanges(SchemaHistory history, List<SchemaChange> changes) {
+    Deadline deadline = Deadline.after(TIMEOUT);
+    String problem = applied.get().stopReason();
+    problem = problem == null ? null : "the shard is stopped: " + problem;
+    while (problem == null) {
+      try (PrimarySession primary = new PrimarySession(shard, monitor)) {
+        List<String> grants =
+            ServerRequirements.findRolloutGrants(primary.getSession(), shard.getDatabase());
+        if (grants.isEmpty()) {
+          return checkRows(primary, history, changes, deadline);
+        }
+        problem = "rollouts need more privileges: " + String.join("; ", grants);
+      } catch (SQLException failure) {
+        problem = deadline.hasPassed() ? TopologyMonitor.describeFailure(failure) : null;
+        Futures.sleep(RETRY_DELAY);
+      }
+    }
+    return Collections.nCopies(
+        Math.max(1, changes.size()),
+        new ChangeOutcome.Rejected(new SqlException(SqlError.ROLLOUT_STOPPED, problem)));
+  }
+
+  /** A change that is skipped here is still checked when it runs, as all are. */
+  private static List<ChangeOutcome> checkRows(
+      PrimarySession primary, SchemaHistory history, List<SchemaChange> changes, Deadline deadline)
+      throws SQLException {
+    primary.useDatabase();
+    List<ChangeOutcome> outcomes = new ArrayList<>();
+    for (SchemaChange change : changes) {
+      try {
+        if (!deadline.hasPassed() && history.check(change) instanceof ChangeCheck.Applicable) {
+          new ValueCheck(history, change).checkRows(primary.getSession());
+        }
+        outcomes.add(new ChangeOutcome.NoEffect());
+      } catch (SqlException refusal) {
+        outcomes.add(new ChangeOutcome.Rejected(refusal));
+      }
+    }
+    return outcomes;
+  }
+}
