@@ -3,7 +3,8 @@
 
 Prints the seconds a shard and each router's notification bytes a shard. Exits with 1 unless every
 shard has each statement exactly once. Without --cluster it starts a temporary cluster on this
-machine, and also prints the latency before and during the migration.
+machine, and also prints the latency before and during the migration. With --cluster, run it
+on a machine without nodes: its check of the histories takes up to eight cores.
 """
 import argparse
 import base64

@@ -9,11 +9,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -47,7 +47,7 @@ public final class ChangeStreamReader implements AutoCloseable {
       Executors.newCachedThreadPool(
           Thread.ofPlatform().daemon().name("stream-worker-", 0).factory());
 
-  private final BlockingQueue<DeliveryQueue> readyQueues = new LinkedBlockingQueue<>();
+  private final BlockingDeque<DeliveryQueue> readyQueues = new LinkedBlockingDeque<>();
 
   /** Guarded by itself during {@link #pollInParallel}. */
   final ConsumedState consumed;

@@ -1,5 +1,6 @@
 package io.schemalog.stream;
 
+import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,30 +11,44 @@ import java.util.concurrent.atomic.AtomicInteger;
  * in turn, in parallel, and each in order. Thread-safe.
  */
 final class DeliveryQueue {
-  private final Queue<DeliveryQueue> readyQueues;
+  private final Deque<DeliveryQueue> readyQueues;
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   private final AtomicInteger size = new AtomicInteger();
+  private volatile boolean hasDeliveredBatch;
 
-  DeliveryQueue(Queue<DeliveryQueue> readyQueues) {
+  DeliveryQueue(Deque<DeliveryQueue> readyQueues) {
     this.readyQueues = readyQueues;
   }
 
   void add(Delivery delivery) {
     deliveries.add(delivery);
     if (size.getAndIncrement() == 0) {
-      readyQueues.add(this);
+      markReady();
     }
   }
 
   /** Returns the next delivery. Called once by the thread that has claimed this queue. */
   Delivery remove() {
-    return deliveries.remove();
+    Delivery delivery = deliveries.remove();
+    if (delivery instanceof Delivery.Events events && events.cost() > 0) {
+      hasDeliveredBatch = true;
+    }
+    return delivery;
   }
 
   /** Ends the claim. */
   void release() {
     if (size.decrementAndGet() > 0) {
-      readyQueues.add(this);
+      markReady();
+    }
+  }
+
+  /** A shard that connects late would otherwise wait for a batch of every other shard. */
+  private void markReady() {
+    if (hasDeliveredBatch) {
+      readyQueues.addLast(this);
+    } else {
+      readyQueues.addFirst(this);
     }
   }
 }
