@@ -12,60 +12,10 @@ import pathlib
 import shutil
 import tempfile
 
-from run import build_debezium, create_backlog, create_history, execute_on_all, start_mysql, wait_until
+from run import build_debezium, create_backlog, create_history
 
+import servers  # isort: skip
 from harness import Cluster, read_cpu_seconds, time_consumer  # isort: skip
-
-MYSQL_OPTIONS = [
-    "--gtid-mode=ON",
-    "--enforce-gtid-consistency=ON",
-    "--binlog-row-metadata=FULL",
-    "--character-set-server=utf8mb4",
-    "--innodb-flush-method=nosync",
-    "--innodb-doublewrite=OFF",
-    "--performance-schema=OFF",
-]
-
-
-def query_value(connection, sql):
-    with connection.cursor() as cursor:
-        cursor.execute(sql)
-        return cursor.fetchone()[0]
-
-
-def set_durability(connections, value):
-    statement = f"SET GLOBAL sync_binlog = {value}, GLOBAL innodb_flush_log_at_trx_commit = {value}"
-    execute_on_all(connections, [statement])
-
-
-def wait_for_replicas(primary, *replicas):
-    executed = query_value(primary, "SELECT @@gtid_executed")
-    for replica in replicas:
-        query_value(replica, f"SELECT WAIT_FOR_EXECUTED_GTID_SET('{executed}')")
-
-
-def start_shard(stack, directory, first_port):
-    """Returns the process ids and connections of a primary and two replicas, and the YAML file."""
-    ports = range(first_port, first_port + 3)
-    servers = []
-    for port in ports:
-        (directory / str(port)).mkdir()
-        options = [*MYSQL_OPTIONS, f"--server-id={port}"]
-        servers.append(stack.enter_context(start_mysql(directory / str(port), port, options)))
-    pids, connections = zip(*servers)
-    execute_on_all(connections, ["RESET BINARY LOGS AND GTIDS"])
-    source = f"SOURCE_HOST='127.0.0.1', SOURCE_PORT={first_port}, SOURCE_USER='root', SOURCE_AUTO_POSITION=1"
-    execute_on_all(connections[1:], [f"CHANGE REPLICATION SOURCE TO {source}", "START REPLICA"])
-    execute_on_all(connections[1:], ["SET GLOBAL super_read_only = ON"])
-    account = ["CREATE USER schemalog IDENTIFIED BY 'benchmark'", "GRANT ALL ON *.* TO schemalog"]
-    execute_on_all(connections[:1], account)
-    wait_for_replicas(*connections)
-    set_durability(connections, 1)
-    (directory / "mysql.secret").write_text("benchmark")
-    addresses = ", ".join(f"127.0.0.1:{port}" for port in ports)
-    file = directory / "mysql.yaml"
-    file.write_text(f"database: orders\nuser: schemalog\npassword_file: mysql.secret\nshards:\n  - [{addresses}]\n")
-    return pids, connections, file
 
 
 def get_node_pids(cluster):
@@ -116,7 +66,9 @@ def measure_schemalog(cluster, position, options, mysql_pids):
 
 def compare(stack, directory, options):
     debezium = [*build_debezium(directory / "lib"), str(options.base_port)]
-    mysql_pids, connections, file = start_shard(stack, directory, options.base_port)
+    servers.create_template(directory / "template", options.base_port)
+    mysql_pids, connections = servers.start_shard(stack, directory / "template", options.base_port)
+    file = servers.write_mysql_file(directory, [options.base_port])
     primary = connections[0]
     cluster = Cluster(directory / "cluster")
     state = directory / "state"
@@ -124,18 +76,18 @@ def compare(stack, directory, options):
 
     def has_saved_all():
         saved = json.loads(cluster.run_command("status", "--json"))["mysql"][0]["saved_gtids"]
-        return query_value(primary, f"SELECT GTID_SUBSET(@@gtid_executed, '{saved}')")
+        return servers.query_value(primary, f"SELECT GTID_SUBSET(@@gtid_executed, '{saved}')")
 
     with cluster.start("--mysql", file, "--routers", 1, "--base-port", options.base_port + 3):
-        wait_until("the shard follows MySQL", has_saved_all)
+        servers.wait_until("the shard follows MySQL", has_saved_all)
         create_history([primary], debezium, state, options.tables)
-        wait_until("the shard has saved the history", has_saved_all)
+        servers.wait_until("the shard has saved the history", has_saved_all)
         last_event = cluster.run_command("stream", "--from", "earliest", "--until", "now").splitlines()[-1]
     shutil.copytree(cluster.directory, directory / "saved-cluster")
-    set_durability(connections, 0)
-    execute_on_all([primary], create_backlog(options.rows, options.rows_per_transaction))
-    wait_for_replicas(*connections)
-    set_durability(connections, 1)
+    servers.set_durability(connections, 0)
+    servers.execute_on_all([primary], create_backlog(options.rows, options.rows_per_transaction))
+    servers.wait_for_replicas(*connections)
+    servers.set_durability(connections, 1)
 
     for _ in range(options.repeats):
         shutil.copytree(state, directory / "copy", dirs_exist_ok=True)

@@ -6,7 +6,6 @@ JSON lines to the same kind of pipe, on the same JDK and collector. Needs mysqld
 
 import argparse
 import configparser
-import contextlib
 import json
 import pathlib
 import random
@@ -14,13 +13,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
-
-import pymysql
 
 HERE = pathlib.Path(__file__).resolve().parent
-sys.path.append(str(HERE.parent / "streams"))
+sys.path += [str(HERE.parent / "streams"), str(HERE.parent / "mysql")]
 from harness import JAVA, JAVA_HOME, ROOT, Cluster, format_throughput, time_consumer  # noqa: E402
+from servers import execute_on_all, start_mysql, try_connect, wait_until  # noqa: E402
 
 COLUMNS = (
     "id BIGINT PRIMARY KEY, buyer_id BIGINT, seller_id BIGINT, quantity INT, status INT, region INT,"
@@ -28,40 +25,6 @@ COLUMNS = (
     " created_at DATETIME"
 )
 ROWS_PER_TRUNCATE = 100_000
-TIMEOUT_SECONDS = 300
-
-
-def wait_until(description, condition):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (result := condition()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"timed out waiting until {description}")
-        time.sleep(0.2)
-    return result
-
-
-def try_connect(**parameters):
-    with contextlib.suppress(pymysql.OperationalError):
-        return pymysql.connect(host="127.0.0.1", autocommit=True, **parameters)
-    return None
-
-
-@contextlib.contextmanager
-def start_mysql(directory, port, options=()):
-    command = ["mysqld", "--no-defaults", "--user=root", f"--datadir={directory}/data"]
-    command += [f"--log-error={directory}/mysqld.log"]
-    subprocess.run([*command, "--initialize-insecure"], check=True)
-    command += ["--bind-address=127.0.0.1", f"--port={port}", f"--socket={directory}/mysqld.sock"]
-    command += ["--mysqlx=0", "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0"]
-    command += ["--innodb-file-per-table=0", *options]
-    with subprocess.Popen(command) as server:
-        try:
-            connection = wait_until("MySQL listens", lambda: try_connect(port=port, user="root"))
-            connection.query("CREATE DATABASE orders")
-            connection.select_db("orders")
-            yield server.pid, connection
-        finally:
-            server.kill()
 
 
 def connect_to_cluster(cluster):
@@ -104,12 +67,6 @@ def create_backlog(row_count, rows_per_insert=100):
         yield "INSERT INTO sale VALUES " + ",".join(rows)
 
 
-def execute_on_all(connections, statements):
-    for statement in statements:
-        for connection in connections:
-            connection.query(statement)
-
-
 def create_history(connections, debezium, state, table_count):
     """Leaves Debezium's state just after `table_count` tables and as many changes."""
 
@@ -148,7 +105,7 @@ def compare(directory, options):
     state = directory / "state"
     state.mkdir()
     with (
-        start_mysql(directory, options.base_port) as (mysql_pid, mysql),
+        start_mysql(directory, options.base_port) as (mysql_server, mysql),
         cluster.start("--shards", 1, "--routers", 1, "--base-port", options.base_port + 1),
     ):
         connections = [mysql, connect_to_cluster(cluster)]
@@ -158,7 +115,7 @@ def compare(directory, options):
         copy = directory / "copy"
         stream = cluster.create_command("stream", "--ack-on-write", "--checkpoint", copy / "checkpoint")
         consumers = {
-            "Debezium": ([*debezium, copy], [mysql_pid]),
+            "Debezium": ([*debezium, copy], [mysql_server.pid]),
             "Schemalog": (stream, cluster.get_server_pids()),
         }
         for _ in range(options.repeats):
