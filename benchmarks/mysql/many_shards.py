@@ -55,8 +55,10 @@ def write_rows(connection, table_count, stop):
 class Mirror:
     """The columns and amounts of every table, and the count of its changes, from a growing JSON file."""
 
-    def __init__(self, file):
+    def __init__(self, file, consumer, log):
         self.file = file
+        self.consumer = consumer
+        self.log = log
         self.columns = collections.defaultdict(dict)
         self.amounts = collections.defaultdict(dict)
         self.change_counts = collections.Counter()
@@ -65,6 +67,8 @@ class Mirror:
         self.partial_line = ""
 
     def read_events(self):
+        if self.consumer.poll() is not None:
+            raise RuntimeError(f"the consumer has ended: {self.log.read_text()[-2000:]}")
         *lines, self.partial_line = (self.partial_line + self.file.read()).split("\n")
         for event in map(json.loads, lines):
             shard = event["source"]["shard"]
@@ -138,11 +142,12 @@ def run(stack, directory, options):
     with measure("schema diff", *all_pids):
         cluster.run_command("schema", "diff", "--exit-code")
     with measure("snapshot", *all_pids):
-        events = directory / "events.json"
+        events, log = directory / "events.json", directory / "consumer.log"
         command = cluster.create_command("stream", "--from", "snapshot")
-        consumer = stack.enter_context(subprocess.Popen(command, stdout=stack.enter_context(events.open("w"))))
+        with events.open("w") as output, log.open("w") as errors:
+            consumer = stack.enter_context(subprocess.Popen(command, stdout=output, stderr=errors))
         stack.callback(consumer.kill)
-        mirror = Mirror(stack.enter_context(events.open()))
+        mirror = Mirror(stack.enter_context(events.open()), consumer, log)
         servers.wait_until("all snapshots complete", lambda: mirror.read_events().snapshot_count == options.shards)
     with measure("idle", *all_pids):
         time.sleep(5)

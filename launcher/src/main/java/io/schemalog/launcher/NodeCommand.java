@@ -72,6 +72,21 @@ final class NodeCommand {
           "-XX:-ShrinkHeapInSteps");
 
   /**
+   * Override {@link #SERVER_OPTIONS} in a server that follows MySQL. It answers no queries, so only
+   * the code that runs for each row repays optimization; see journal/mysql-throughput.md.
+   */
+  private static final List<String> MYSQL_SERVER_OPTIONS =
+      List.of(
+          "-Xms40m",
+          "-Xmn32m",
+          "-XX:Tier3InvocationThreshold=200",
+          "-XX:Tier3InvokeNotifyFreqLog=10",
+          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4MinInvocationThreshold=50000",
+          "-XX:Tier4CompileThreshold=300000",
+          "-XX:Tier4BackEdgeThreshold=500000");
+
+  /**
    * A pause would stall every server of the process. So would the page faults of a growing heap,
    * which is therefore touched at start; see journal/packed-servers.md.
    */
@@ -104,6 +119,8 @@ final class NodeCommand {
   /** The young generation and what an idle process keeps, which no server's budget covers. */
   private static final long SERVER_PROCESS_HEAP_BYTES = 16 << 20;
 
+  private static final long MYSQL_SERVER_PROCESS_HEAP_BYTES = 40 << 20;
+
   private NodeCommand() {}
 
   /** Returns the command for {@code nodes}: one router, or the servers that share a process. */
@@ -116,7 +133,9 @@ final class NodeCommand {
     command.addAll(COMMON_OPTIONS);
     command.addAll(aotOptions);
     command.addAll(
-        isServer ? getServerOptions(settings, nodes.size()) : getRouterOptions(directory.config()));
+        isServer
+            ? getServerOptions(directory.config(), nodes.size())
+            : getRouterOptions(directory.config()));
     String extraOptions =
         System.getenv(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS");
     if (extraOptions != null && !extraOptions.isBlank()) {
@@ -135,7 +154,8 @@ final class NodeCommand {
     return builder;
   }
 
-  private static List<String> getServerOptions(Settings settings, int serverCount) {
+  private static List<String> getServerOptions(ClusterConfig config, int serverCount) {
+    Settings settings = config.settings();
     long heapBytes = serverCount * settings.get(Settings.SERVER_HEAP);
     List<String> options = new ArrayList<>();
     if (settings.isPacked()) {
@@ -151,7 +171,12 @@ final class NodeCommand {
       options.add("-Xmx" + Math.max(initialBytes, Math.min(limitBytes, machineBytes)));
     } else {
       options.addAll(SERVER_OPTIONS);
-      options.add("-Xmx" + (heapBytes + SERVER_PROCESS_HEAP_BYTES));
+      if (config.findMysql() == null) {
+        options.add("-Xmx" + (heapBytes + SERVER_PROCESS_HEAP_BYTES));
+      } else {
+        options.addAll(MYSQL_SERVER_OPTIONS);
+        options.add("-Xmx" + (heapBytes + MYSQL_SERVER_PROCESS_HEAP_BYTES));
+      }
       if ("Linux".equals(System.getProperty("os.name"))) {
         options.add("-XX:+UseTransparentHugePages");
       }

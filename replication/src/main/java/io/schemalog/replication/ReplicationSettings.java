@@ -51,6 +51,18 @@ public record ReplicationSettings(
         3_600_000);
   }
 
+  public ReplicationSettings withCheckpointInterval(int byteCount) {
+    return new ReplicationSettings(
+        electionTimeoutMillis,
+        hedgeDelayMillis,
+        segmentBytes,
+        indexIntervalBytes,
+        cacheBytes,
+        batchBytes,
+        byteCount,
+        scrubPeriodMillis);
+  }
+
   /** Returns the interval of heartbeats, and of retries of unanswered requests. */
   public int heartbeatMillis() {
     return electionTimeoutMillis / 4;

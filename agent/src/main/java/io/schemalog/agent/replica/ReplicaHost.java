@@ -38,6 +38,9 @@ public final class ReplicaHost {
   public static final Protocol<Envelope> PROTOCOL =
       new Protocol<>(Service.REPLICATION, Envelope.CODEC);
 
+  /** These servers store no rows, so replaying 16 MiB costs less than encoding a long history. */
+  private static final int MYSQL_CHECKPOINT_INTERVAL_BYTES = 128 << 20;
+
   private final EventLoop loop;
   private final Executor syncExecutor;
   private final Executor backgroundExecutor;
@@ -119,14 +122,17 @@ public final class ReplicaHost {
     int[] generations = new int[MEMBER_COUNT];
     Arrays.setAll(
         generations, peer -> cluster.getNode(NodeName.server(name.shard(), peer)).generation());
-
+    ReplicationSettings settings =
+        ReplicationSettings.withTimeouts(
+            cluster.settings().get(Settings.ELECTION_TIMEOUT),
+            cluster.settings().get(Settings.REPLICATION_HEDGE_DELAY));
     return new MemberConfig(
         computeLogId(cluster, name.shard()),
         name.member(),
         new Generations(generations[0], generations[1], generations[2]),
-        ReplicationSettings.withTimeouts(
-            cluster.settings().get(Settings.ELECTION_TIMEOUT),
-            cluster.settings().get(Settings.REPLICATION_HEDGE_DELAY)));
+        cluster.findMysql() == null
+            ? settings
+            : settings.withCheckpointInterval(MYSQL_CHECKPOINT_INTERVAL_BYTES));
   }
 
   private final class Environment implements MemberEnvironment {
