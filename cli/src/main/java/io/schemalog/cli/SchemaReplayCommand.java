@@ -3,7 +3,7 @@ package io.schemalog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.SqlException;
-import io.schemalog.sql.ddl.SchemaReplay;
+import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.ddl.render.ColumnsTable;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;

@@ -12,7 +12,7 @@ import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.sql.ddl.Revert;
+import io.schemalog.sql.revert.Revert;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.ReferenceMySql;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.sql.ddl.SchemaReplay;
+import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.ddl.render.ColumnDescription;
 import io.schemalog.sql.script.MigrationScript;
 import java.io.IOException;

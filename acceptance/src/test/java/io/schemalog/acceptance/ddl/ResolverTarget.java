@@ -12,7 +12,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
-import io.schemalog.sql.ddl.Revert;
+import io.schemalog.sql.revert.Revert;
 import io.schemalog.sql.ddl.render.ColumnDescription;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import java.sql.SQLException;

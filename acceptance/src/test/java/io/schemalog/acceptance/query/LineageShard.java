@@ -18,7 +18,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.Revert;
+import io.schemalog.sql.revert.Revert;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

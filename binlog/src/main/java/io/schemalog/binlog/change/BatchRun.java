@@ -9,7 +9,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
-import io.schemalog.sql.ddl.Revert;
+import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;

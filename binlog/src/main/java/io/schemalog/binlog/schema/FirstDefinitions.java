@@ -15,7 +15,6 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
-import io.schemalog.sql.ddl.LoggedDdl;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import io.schemalog.sql.ddl.render.SqlText;

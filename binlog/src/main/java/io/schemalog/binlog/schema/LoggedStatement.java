@@ -14,7 +14,6 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.Gtid;
-import io.schemalog.sql.ddl.LoggedDdl;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;

@@ -5,7 +5,7 @@ import io.schemalog.cli.SchemaReplayCommand;
 import io.schemalog.rollout.ScriptAnalysis;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
-import io.schemalog.sql.ddl.SchemaReplay;
+import io.schemalog.sql.replay.SchemaReplay;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;

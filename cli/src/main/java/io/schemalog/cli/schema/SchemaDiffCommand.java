@@ -14,7 +14,7 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.rollout.UnfinishedRollouts;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.SchemaReplay;
+import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.drift.IntendedSchema;
 import io.schemalog.sql.drift.RepairPlanner;
 import io.schemalog.sql.drift.RepairScript;

@@ -13,11 +13,11 @@ import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.value.TypeConversion;
 
 /** Refuses the definitions and changes that MySQL accepts but a cluster cannot enforce. */
-final class ClusterConstraints {
+public final class ClusterConstraints {
   private ClusterConstraints() {}
 
   /** {@code old} has no columns if the table is being created. */
-  static void checkDefinition(
+  public static void checkDefinition(
       String table, TableDefinition old, TableDefinition definition, DdlRules rules) {
     if (rules.isOffline()) {
       return;

@@ -5,13 +5,13 @@ import io.schemalog.sql.parser.KnownCollations;
 import org.jspecify.annotations.Nullable;
 
 /** How the clauses of a table or a column select its collation. */
-final class Collations {
+public final class Collations {
   static final Collation BINARY = Collation.BINARY;
 
   private Collations() {}
 
   /** The collation for the clauses that were written, or {@code inherited} if there were none. */
-  static Collation resolveCollation(
+  public static Collation resolveCollation(
       @Nullable String characterSet,
       @Nullable String collationName,
       Collation inherited,

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableCollation the table's default after this statement
  * @param convertsColumns whether {@code CONVERT TO} gives every column that collation
  */
-record ColumnResolver(DdlRules rules, Collation tableCollation, boolean convertsColumns) {
+public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean convertsColumns) {
 
   /** The types for which a hexadecimal or bit literal is a number. */
   private static final Set<TypeKind.Family> NUMERIC_FAMILIES =
@@ -161,7 +161,7 @@ record ColumnResolver(DdlRules rules, Collation tableCollation, boolean converts
   }
 
   /** Whether {@code SHOW CREATE TABLE} distinguishes {@code DEFAULT NULL} from no default. */
-  static boolean showsNullDefault(Column column) {
+  public static boolean showsNullDefault(Column column) {
     return !column.type().kind().isLargeObject() && column.generation() == null;
   }
 

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * Applies the foreign key, check and engine clauses of one statement, given its new columns.
  * Confined to one thread.
  */
-final class ConstraintListBuilder {
+public final class ConstraintListBuilder {
   private static final String NOT_ENFORCED = " NOT ENFORCED";
 
   private final String table;
@@ -115,7 +115,7 @@ final class ConstraintListBuilder {
   }
 
   /** Applies {@code mapper} if {@code constraint} is a foreign key. */
-  static Constraint mapForeignKey(Constraint constraint, UnaryOperator<ForeignKeySpec> mapper) {
+  public static Constraint mapForeignKey(Constraint constraint, UnaryOperator<ForeignKeySpec> mapper) {
     return constraint.kind() != Kind.FOREIGN_KEY
         ? constraint
         : new Constraint(
@@ -204,7 +204,7 @@ final class ConstraintListBuilder {
     return table + (kind == Kind.FOREIGN_KEY ? "_ibfk_" : "_chk_");
   }
 
-  static List<Constraint> sortConstraints(Stream<Constraint> constraints) {
+  public static List<Constraint> sortConstraints(Stream<Constraint> constraints) {
     return constraints
         .sorted(
             Comparator.comparing(Constraint::kind)

@@ -5,11 +5,11 @@ import io.schemalog.catalog.SqlException;
 import java.util.Locale;
 
 /** Builds the errors that several rules share, with MySQL's wording. */
-final class DdlErrors {
+public final class DdlErrors {
   private DdlErrors() {}
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
-  static SqlException create(SqlError error, String format, Object... arguments) {
+  public static SqlException create(SqlError error, String format, Object... arguments) {
     return new SqlException(error, String.format(Locale.ROOT, format, arguments));
   }
 

@@ -43,7 +43,7 @@ public final class DdlResolver implements ChangeResolver {
   private final List<String> tableNames;
   private volatile @Nullable BuiltDefinition lastBuilt;
 
-  DdlResolver(DdlStatement statement, DdlRules rules) {
+  public DdlResolver(DdlStatement statement, DdlRules rules) {
     this.statement = statement;
     this.rules = rules;
     this.tableNames = statement.listTableNames();

@@ -24,12 +24,12 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Computes the definition that a statement's clauses give a table. Confined to one thread. */
-final class DefinitionBuilder {
+public final class DefinitionBuilder {
   private final String table;
   private final DdlRules rules;
   private final PendingClauses clauses;
 
-  DefinitionBuilder(String table, List<TableClause> clauses, DdlRules rules) {
+  public DefinitionBuilder(String table, List<TableClause> clauses, DdlRules rules) {
     if (clauses.size() > DdlLimits.MAX_CLAUSE_COUNT) {
       throw DdlErrors.create(
           SqlError.LIMIT_EXCEEDED,
@@ -43,11 +43,11 @@ final class DefinitionBuilder {
   }
 
   /** What {@code CREATE TABLE} starts from. */
-  static TableDefinition createEmptyDefinition(DdlRules rules) {
+  public static TableDefinition createEmptyDefinition(DdlRules rules) {
     return TableDefinition.of(List.of(), List.of(), List.of(), rules.databaseCollation(), "");
   }
 
-  TableDefinition buildDefinition(TableDefinition old, int nextColumnId) {
+  public TableDefinition buildDefinition(TableDefinition old, int nextColumnId) {
     refuseUnenforceableClauses();
     ColumnResolver columnResolver = createColumnResolver(old);
     ColumnListBuilder columnBuilder =

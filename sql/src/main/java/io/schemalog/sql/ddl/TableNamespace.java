@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * change, so intermediate names are never visible and a failing step leaves nothing behind.
  * Confined to one thread.
  */
-final class TableNamespace {
+public final class TableNamespace {
 
   /** {@code sourceName} is the name that held the rows before the statement, or null if new. */
   private record Table(
@@ -34,7 +34,7 @@ final class TableNamespace {
   private final Map<String, TableVersion> before;
   private final Map<String, Table> current = new HashMap<>();
 
-  TableNamespace(List<String> names, Map<String, TableVersion> before) {
+  public TableNamespace(List<String> names, Map<String, TableVersion> before) {
     this.names = names;
     this.before = before;
     for (String name : names) {
@@ -66,19 +66,19 @@ final class TableNamespace {
   }
 
   /** Gives {@code name} a new, empty table. */
-  void replaceTable(String name, TableDefinition definition, long autoIncrementStart) {
+  public void replaceTable(String name, TableDefinition definition, long autoIncrementStart) {
     current.put(name, new Table(null, definition, autoIncrementStart));
   }
 
-  void alterTable(String name, TableDefinition definition, long autoIncrementStart) {
+  public void alterTable(String name, TableDefinition definition, long autoIncrementStart) {
     current.put(name, new Table(name, definition, autoIncrementStart));
   }
 
-  void dropTable(String name) {
+  public void dropTable(String name) {
     current.remove(name);
   }
 
-  void renameTable(String from, String to) {
+  public void renameTable(String from, String to) {
     checkNameIsFree(to);
     Table table = current.remove(from);
     if (table == null) {
@@ -92,7 +92,7 @@ final class TableNamespace {
             table.autoIncrementStart()));
   }
 
-  List<TableChange> computeChanges(Instant now) {
+  public List<TableChange> computeChanges(Instant now) {
     List<TableChange> changes = new ArrayList<>();
     for (String name : names) {
       TableVersion old = before.get(name);

@@ -1,4 +1,4 @@
-/** Resolves table DDL against table definitions by MySQL 8.4's rules, and analyses the changes. */
+/** Resolves table DDL against table definitions by MySQL 8.4's rules. */
 @NullMarked
 package io.schemalog.sql.ddl;
 

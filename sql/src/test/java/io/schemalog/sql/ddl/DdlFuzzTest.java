@@ -1,4 +1,6 @@
 package io.schemalog.sql.ddl;
+import io.schemalog.sql.replay.SchemaReplay;
+import io.schemalog.sql.breaking.BreakingChanges;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,5 @@
 package io.schemalog.sql.ddl;
+import io.schemalog.sql.revert.Revert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,7 @@
 package io.schemalog.sql.drift;
 
 import io.schemalog.catalog.identity.ColumnAlignment;
-import io.schemalog.sql.ddl.SchemaReplay;
+import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.util.ArrayList;

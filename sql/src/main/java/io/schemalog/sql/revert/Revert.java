@@ -1,4 +1,5 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.revert;
+import io.schemalog.sql.ddl.DdlRules;
 
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;

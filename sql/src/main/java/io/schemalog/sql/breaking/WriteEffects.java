@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.breaking;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
@@ -8,7 +8,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.catalog.value.ValueText;
-import io.schemalog.sql.ddl.BreakingChange.Kind;
+import io.schemalog.sql.breaking.BreakingChange.Kind;
 import java.util.List;
 import java.util.Objects;
 

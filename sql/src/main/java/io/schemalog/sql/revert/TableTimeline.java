@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.revert;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.breaking;
 
 /** A change that can break running applications or consumers, described for an operator. */
 public record BreakingChange(Kind kind, String description) {

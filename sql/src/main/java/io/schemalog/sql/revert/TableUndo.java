@@ -1,4 +1,7 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.revert;
+import io.schemalog.sql.ddl.DefinitionBuilder;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.ClusterConstraints;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,8 +12,8 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
-import io.schemalog.sql.ddl.TableTimeline.State;
-import io.schemalog.sql.ddl.TableTimeline.Step;
+import io.schemalog.sql.revert.TableTimeline.State;
+import io.schemalog.sql.revert.TableTimeline.Step;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.revert;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnAlias;

@@ -1,4 +1,7 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.replay;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.DdlErrors;
+import io.schemalog.sql.ddl.Collations;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;

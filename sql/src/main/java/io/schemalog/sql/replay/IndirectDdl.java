@@ -1,4 +1,5 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.replay;
+import io.schemalog.sql.ddl.DdlErrors;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.sql.parser.SqlLexer;

@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.revert;
 
 /** Something that a revert would have to restore is no longer as the rollout left it. */
 final class RevertConflict extends RuntimeException {

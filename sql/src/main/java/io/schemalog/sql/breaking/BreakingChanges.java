@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.sql.breaking;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,7 +9,7 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.value.TypeConversion;
-import io.schemalog.sql.ddl.BreakingChange.Kind;
+import io.schemalog.sql.breaking.BreakingChange.Kind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,4 +1,5 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.binlog.schema;
+import io.schemalog.sql.ddl.ConstraintListBuilder;
 
 import static java.util.Objects.requireNonNull;
 

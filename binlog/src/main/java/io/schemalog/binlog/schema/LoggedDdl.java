@@ -1,4 +1,11 @@
-package io.schemalog.sql.ddl;
+package io.schemalog.binlog.schema;
+import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.ddl.DefinitionBuilder;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlErrors;
+import io.schemalog.sql.ddl.ColumnResolver;
+import io.schemalog.sql.ddl.Collations;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
