@@ -106,7 +106,7 @@ final class RevertDataLossTest extends RolloutFixture {
   }
 
   private static String rollOut(String sql) {
-    return waitFor(rollouts.startRollout(sql, Duration.ZERO, true).id()).id();
+    return waitFor(cluster.startRollout(sql, Duration.ZERO, true).id()).id();
   }
 
   private static RolloutStatus revert(String id, boolean allowBreaking) {

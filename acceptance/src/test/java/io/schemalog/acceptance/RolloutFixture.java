@@ -40,7 +40,7 @@ abstract class RolloutFixture {
   static String startCanary(String sql) {
     String id =
         rollouts
-            .sendCommand(new RouterRequest.StartRollout(sql, Duration.ZERO, 1, true, false))
+            .sendCommand(new RouterRequest.StartRollout(sql, Duration.ZERO, 1, true, false, false))
             .rollouts()
             .getFirst()
             .id();

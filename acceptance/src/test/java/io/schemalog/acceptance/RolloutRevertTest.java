@@ -24,11 +24,11 @@ final class RolloutRevertTest extends RolloutFixture {
     cluster.execute("orders", "CREATE TABLE retried (id INT PRIMARY KEY)");
     for (boolean resumed : List.of(true, false)) {
       String sql = "ALTER TABLE retried ADD note_" + resumed + " TEXT";
-      RouterRequest revert = new RouterRequest.RevertRollout(startCanary(sql), Duration.ZERO);
+      RouterRequest revert = new RouterRequest.RevertRollout(startCanary(sql), Duration.ZERO, false);
       waitFor(rollouts.sendCommand(revert).rollouts().getFirst().id());
       if (resumed) {
         String id = startCanary(sql);
-        rollouts.sendCommand(new RouterRequest.ResumeRollout(id));
+        rollouts.sendCommand(new RouterRequest.ResumeRollout(id, null, null));
         waitFor(id);
       } else {
         cluster.execute("orders", sql);
@@ -54,14 +54,14 @@ final class RolloutRevertTest extends RolloutFixture {
     String id = startCanary("ALTER TABLE undone DROP old, ADD fresh INT");
 
     RouterResponse.Rollouts revert =
-        rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO));
+        rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO, false));
     assertThat(revert.notes()).anyMatch(note -> note.contains("old"));
     assertThat(waitFor(revert.rollouts().getFirst().id()).status()).isEqualTo(RolloutStatus.DONE);
     assertThat(rollouts.getRollout(id).status()).isEqualTo(RolloutStatus.CANCELLED);
     assertThat(listColumns("undone")).containsOnly("id,old,last");
     assertThat(countVersions("undone")).containsExactly(3, 1, 1);
     assertThatThrownBy(
-            () -> rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO)))
+            () -> rollouts.sendCommand(new RouterRequest.RevertRollout(id, Duration.ZERO, false)))
         .hasMessageContaining("already reverted");
   }
 
@@ -72,11 +72,11 @@ final class RolloutRevertTest extends RolloutFixture {
         "CREATE TABLE left_side (id INT PRIMARY KEY, l INT)",
         "CREATE TABLE right_side (id INT PRIMARY KEY, r INT)");
     String swap = "RENAME TABLE left_side TO spare, right_side TO left_side, spare TO right_side";
-    String id = waitFor(rollouts.startRollout(swap, Duration.ZERO, true).id()).id();
+    String id = waitFor(cluster.startRollout(swap, Duration.ZERO, true).id()).id();
 
     List<Rollout> reverts =
         Futures.mapConcurrently(
-                Collections.nCopies(8, new RouterRequest.RevertRollout(id, Duration.ZERO)),
+                Collections.nCopies(8, new RouterRequest.RevertRollout(id, Duration.ZERO, false)),
                 8,
                 request -> {
                   try {

@@ -90,8 +90,7 @@ final class RolloutTest extends RolloutFixture {
     cluster.execute("orders", "CREATE TABLE resumed (id INT PRIMARY KEY, code INT)");
     insertOnShard(1, "INSERT INTO resumed VALUES (%d, NULL)");
     String id =
-        rollouts
-            .startRollout(
+        cluster.startRollout(
                 "ALTER TABLE resumed ADD extra INT; ALTER TABLE resumed MODIFY code INT NOT NULL",
                 Duration.ofMillis(30),
                 true)
@@ -107,7 +106,7 @@ final class RolloutTest extends RolloutFixture {
         .hasMessageContaining(id);
 
     cluster.execute("orders:1", "UPDATE resumed SET code = 0");
-    rollouts.sendCommand(new RouterRequest.ResumeRollout(id));
+    rollouts.sendCommand(new RouterRequest.ResumeRollout(id, null, null));
     assertThat(waitFor(id).status()).isEqualTo(RolloutStatus.DONE);
     assertThat(countVersions("resumed")).containsOnly(3);
   }
@@ -120,19 +119,18 @@ final class RolloutTest extends RolloutFixture {
         "CREATE TABLE unrelated (id INT PRIMARY KEY)");
     String drop = startCanary("ALTER TABLE queued DROP promo");
     String add =
-        rollouts.startRollout("ALTER TABLE queued ADD promo TEXT", Duration.ZERO, false).id();
+        cluster.startRollout("ALTER TABLE queued ADD promo TEXT", Duration.ZERO, false).id();
 
     assertThat(
             waitFor(
-                    rollouts
-                        .startRollout("ALTER TABLE unrelated ADD a INT", Duration.ZERO, false)
+                    cluster.startRollout("ALTER TABLE unrelated ADD a INT", Duration.ZERO, false)
                         .id())
                 .status())
         .isEqualTo(RolloutStatus.DONE);
     assertThat(rollouts.getRollout(add).status()).isEqualTo(RolloutStatus.QUEUED);
     assertThat(listColumns("queued")).containsExactly("id", "id,promo", "id,promo");
 
-    rollouts.sendCommand(new RouterRequest.ResumeRollout(drop));
+    rollouts.sendCommand(new RouterRequest.ResumeRollout(drop, null, null));
     assertThat(waitFor(add).status()).isEqualTo(RolloutStatus.DONE);
     assertThat(countVersions("queued")).containsOnly(3);
   }
@@ -143,11 +141,11 @@ final class RolloutTest extends RolloutFixture {
     cluster.execute("orders:2", "ALTER TABLE checked ADD b INT");
 
     assertThatThrownBy(
-            () -> rollouts.startRollout("ALTER TABLE checked DROP a", Duration.ZERO, false))
+            () -> cluster.startRollout("ALTER TABLE checked DROP a", Duration.ZERO, false))
         .hasMessageContaining("--allow-breaking")
         .hasMessageContaining("checked");
     assertThatThrownBy(
-            () -> rollouts.startRollout("ALTER TABLE checked ADD b INT", Duration.ZERO, false))
+            () -> cluster.startRollout("ALTER TABLE checked ADD b INT", Duration.ZERO, false))
         .hasMessageContaining("shard 2")
         .hasMessageContaining("Duplicate column");
     assertThat(
@@ -180,8 +178,7 @@ final class RolloutTest extends RolloutFixture {
         "CREATE TABLE survives (id INT PRIMARY KEY)");
     insertOnShard(0, "INSERT INTO stops VALUES (%d, NULL)");
     String id =
-        rollouts
-            .startRollout(
+        cluster.startRollout(
                 "ALTER TABLE stops MODIFY a INT NOT NULL;\nDROP TABLE survives",
                 Duration.ofMillis(30),
                 true)
@@ -224,12 +221,12 @@ final class RolloutTest extends RolloutFixture {
   void cleanupKeepsAnOldRolloutThatFinishedRecently() throws Exception {
     cluster.execute("orders", "CREATE TABLE retained (id INT PRIMARY KEY)");
     String oldest =
-        waitFor(rollouts.startRollout("ALTER TABLE retained ADD a INT", Duration.ZERO, false).id())
+        waitFor(cluster.startRollout("ALTER TABLE retained ADD a INT", Duration.ZERO, false).id())
             .id();
     String canary = startCanary("ALTER TABLE retained ADD b INT");
     String noOp = "DROP TABLE IF EXISTS absent";
     cluster.execute("orders", Collections.nCopies(200, noOp).toArray(String[]::new));
-    rollouts.sendCommand(new RouterRequest.ResumeRollout(canary));
+    rollouts.sendCommand(new RouterRequest.ResumeRollout(canary, null, null));
     waitFor(canary);
     cluster.execute("orders", Collections.nCopies(40, noOp).toArray(String[]::new));
 
@@ -242,7 +239,7 @@ final class RolloutTest extends RolloutFixture {
   @Test
   void cancelFencesTheShardsAgainstAnEarlierDriver() throws Exception {
     cluster.execute("orders", "CREATE TABLE fenced (id INT PRIMARY KEY)");
-    Rollout started = rollouts.startRollout("ALTER TABLE fenced ADD a INT", NEVER_FINISHES, false);
+    Rollout started = cluster.startRollout("ALTER TABLE fenced ADD a INT", NEVER_FINISHES, false);
     waitUntilFirstShardSaved(started.id());
 
     assertThat(
@@ -290,7 +287,7 @@ final class RolloutTest extends RolloutFixture {
         "CREATE TABLE blue (id INT PRIMARY KEY, b INT)",
         "CREATE TABLE green (id INT PRIMARY KEY, g INT)");
     Rollout started =
-        rollouts.startRollout(
+        cluster.startRollout(
             "RENAME TABLE blue TO hold, green TO blue, hold TO green", Duration.ofSeconds(9), true);
     waitUntilFirstShardSaved(started.id());
     NodeName driver = NodeName.parse(started.driver());

@@ -1,4 +1,6 @@
 package io.schemalog.acceptance;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.Rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -232,5 +234,10 @@ public final class TestCluster implements AutoCloseable {
     }
     FileTrees.delete(directory.path());
     assertThat(failedAssertions).as("failed assertions of nodes").isEmpty();
+  }
+
+  /** Starts {@code script} with no canary. */
+  public Rollout startRollout(String script, Duration duration, boolean allowBreaking) {
+    return getRollouts().sendCommand(new RouterRequest.StartRollout(script, duration, 0, allowBreaking, false, false)).rollouts().getFirst();
   }
 }

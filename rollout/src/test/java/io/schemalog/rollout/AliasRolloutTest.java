@@ -33,7 +33,7 @@ class AliasRolloutTest {
       assertThatThrownBy(() -> router.commands().complete(id, false))
           .hasMessageContaining("it is paused");
 
-      router.commands().resume(new RouterRequest.ResumeRollout(id));
+      router.commands().resume(new RouterRequest.ResumeRollout(id, null, null));
       cluster.waitUntilStopped(id);
       assertThat(router.commands().complete(id, true).notes())
           .contains("breaking: removes the alias b of column blue.c");

@@ -38,7 +38,7 @@ class RolloutCheckTest {
       for (boolean dryRun : List.of(true, false)) {
         RouterRequest.StartRollout request =
             new RouterRequest.StartRollout(
-                "ALTER TABLE event " + clauses, Duration.ZERO, 0, false, dryRun);
+                "ALTER TABLE event " + clauses, Duration.ZERO, 0, false, dryRun, false);
         assertThat(commands.start(request).notes())
             .filteredOn(note -> !note.endsWith("nothing was changed"))
             .isEqualTo(expected);

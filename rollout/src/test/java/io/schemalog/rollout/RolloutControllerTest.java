@@ -74,7 +74,7 @@ class RolloutControllerTest {
         router.process().kill();
       }
 
-      operator.commands().resume(new RouterRequest.ResumeRollout(blocker));
+      operator.commands().resume(new RouterRequest.ResumeRollout(blocker, null, null));
       cluster.client.sleep(TAKEOVER_TIME);
 
       assertThat(cluster.listRollouts()).allMatch(rollout -> rollout.status().isFinal());
@@ -134,14 +134,14 @@ class RolloutControllerTest {
       canary.execute(undo);
       canary.prune();
 
-      router.commands().resume(new RouterRequest.ResumeRollout("r1"));
+      router.commands().resume(new RouterRequest.ResumeRollout("r1", null, null));
       assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.FAILED);
       assertThat(cluster.getRollout("r1").error())
           .hasMessageStartingWith("shard 0: other DDL has changed " + part);
 
       canary.execute(sql);
       canary.execute("ALTER TABLE blue ADD unrelated INT");
-      router.commands().resume(new RouterRequest.ResumeRollout("r1"));
+      router.commands().resume(new RouterRequest.ResumeRollout("r1", null, null));
       assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
     });
   }
@@ -180,7 +180,7 @@ class RolloutControllerTest {
               checkedShardCount.incrementAndGet();
             } else if (checkedShardCount.get() >= SimulatedCluster.SHARD_COUNT) {
               cluster.requestHook = _ -> {};
-              operator.commands().resume(new RouterRequest.ResumeRollout("r1"));
+              operator.commands().resume(new RouterRequest.ResumeRollout("r1", null, null));
               cluster.waitUntilStopped("r1");
             }
           };

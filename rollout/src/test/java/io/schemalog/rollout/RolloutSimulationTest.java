@@ -121,7 +121,7 @@ class RolloutSimulationTest {
 
     private void finishRollout() {
       while (cluster.waitUntilStopped(ID) != RolloutStatus.DONE) {
-        tryCommand(commands -> commands.resume(new RouterRequest.ResumeRollout(ID)));
+        tryCommand(commands -> commands.resume(new RouterRequest.ResumeRollout(ID, null, null)));
       }
       assertThat(listSavedIds()).as("saved changes").containsOnly(List.of("r1.0", "r1.2", "r1.3"));
     }

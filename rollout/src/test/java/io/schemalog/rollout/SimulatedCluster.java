@@ -27,7 +27,7 @@ final class SimulatedCluster {
       SeededScheduler.SimulatedProcess process, RolloutStore store, RolloutCommands commands) {
     String startRollout(String script, Duration duration, int pauseAfter) {
       return commands
-          .start(new RouterRequest.StartRollout(script, duration, pauseAfter, true, false))
+          .start(new RouterRequest.StartRollout(script, duration, pauseAfter, true, false, false))
           .rollouts()
           .getFirst()
           .id();

@@ -61,7 +61,7 @@ final class BenchTest {
                   "--round",
                   "" + round)
               .requireSuccess();
-      String id = cluster.getRollouts().startRollout(script, Duration.ofSeconds(1), true).id();
+      String id = cluster.startRollout(script, Duration.ofSeconds(1), true).id();
       assertThat(cluster.getRollouts().waitForRollout(id, _ -> {}).status())
           .isEqualTo(RolloutStatus.DONE);
     }

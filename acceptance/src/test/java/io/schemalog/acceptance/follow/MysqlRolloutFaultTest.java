@@ -82,7 +82,7 @@ final class MysqlRolloutFaultTest {
       String id =
           client
               .sendCommand(
-                  new RouterRequest.StartRollout(script, Duration.ofSeconds(4), 1, false, false))
+                  new RouterRequest.StartRollout(script, Duration.ofSeconds(4), 1, false, false, false))
               .rollouts()
               .getFirst()
               .id();

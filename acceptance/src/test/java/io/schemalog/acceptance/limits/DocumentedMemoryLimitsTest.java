@@ -225,7 +225,7 @@ class DocumentedMemoryLimitsTest {
         cluster
             .getRollouts()
             .sendCommand(
-                new RouterRequest.StartRollout(script, Duration.ZERO, 0, true, /* dryRun= */ true));
+                new RouterRequest.StartRollout(script, Duration.ZERO, 0, true, /* dryRun= */ true, false));
   }
 
   private void pruneLog() {

@@ -98,7 +98,7 @@ class FrameworkRenameTest {
   }
 
   private void rollOut(TestCluster cluster, String sql, boolean allowBreaking) {
-    String id = cluster.getRollouts().startRollout(sql, ROLLOUT_DURATION, allowBreaking).id();
+    String id = cluster.startRollout(sql, ROLLOUT_DURATION, allowBreaking).id();
     assertThat(cluster.getRollouts().waitForRollout(id, _ -> {}).status())
         .isEqualTo(RolloutStatus.DONE);
     running.forEach(InvoiceApplication::awaitProgress);

@@ -81,7 +81,7 @@ class IsolatedRouterTest {
     }
 
     Rollout started =
-        rollouts.startRollout("CREATE TABLE parcel (id INT PRIMARY KEY)", Duration.ZERO, false);
+        cluster.startRollout("CREATE TABLE parcel (id INT PRIMARY KEY)", Duration.ZERO, false);
 
     assertThat(started.driver()).isEqualTo("router1");
     assertThat(rollouts.waitForRollout(started.id(), _ -> {}).status())
@@ -99,7 +99,7 @@ class IsolatedRouterTest {
             Duration.ZERO,
             0,
             false,
-            false);
+            false, false);
     try (NettyEventLoop loop =
         NettyEventLoop.start(cluster.getDirectory(), Credential.ADMIN, "test")) {
       RpcClient<RouterRequest, RouterResponse> rpc = new RpcClient<>(loop, RouterRequest.PROTOCOL);

@@ -63,7 +63,6 @@ class StreamExamplesTest {
       TestCluster.waitUntil("the snapshot has rows", () -> writeCount.get() > 200);
       Rollout rollout =
           cluster
-              .getRollouts()
               .startRollout(
                   "ALTER TABLE invoice ADD fee DECIMAL(10,2) NOT NULL DEFAULT 9.99 AFTER id, MODIFY amount DECIMAL(14,4) NOT NULL AFTER fee",
                   Duration.ofSeconds(9),

@@ -86,12 +86,6 @@ public final class RolloutClient {
     }
   }
 
-  /** Starts {@code script} with no canary. */
-  public Rollout startRollout(String script, Duration duration, boolean allowBreaking) {
-    return sendCommand(new RouterRequest.StartRollout(script, duration, 0, allowBreaking, false))
-        .rollouts()
-        .getFirst();
-  }
 
   public List<Rollout> listRollouts() {
     return callWithFailover(getRouter(), new RouterRequest.ListRollouts(), COMMAND_TIMEOUT)

@@ -81,11 +81,6 @@ public sealed interface RouterRequest {
     private static final SecureRandom REQUEST_IDS = new SecureRandom();
 
     public StartRollout(
-        String script, Duration duration, int pauseAfter, boolean allowBreaking, boolean dryRun) {
-      this(script, duration, pauseAfter, allowBreaking, dryRun, false);
-    }
-
-    public StartRollout(
         String script,
         Duration duration,
         int pauseAfter,
@@ -153,10 +148,6 @@ public sealed interface RouterRequest {
   /** Also replaces those parts of the {@link RolloutPace} that are not null. */
   record ResumeRollout(String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag)
       implements RouterRequest {
-    public ResumeRollout(String id) {
-      this(id, null, null);
-    }
-
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       RolloutPace.encodeOptional(duration, writer);
@@ -205,10 +196,6 @@ public sealed interface RouterRequest {
    */
   record RevertRollout(String id, Duration duration, boolean allowBreaking)
       implements RouterRequest {
-    public RevertRollout(String id, Duration duration) {
-      this(id, duration, false);
-    }
-
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       writer.writeVarLong(duration.toMillis());
