@@ -24,7 +24,8 @@ final class RolloutRevertTest extends RolloutFixture {
     cluster.execute("orders", "CREATE TABLE retried (id INT PRIMARY KEY)");
     for (boolean resumed : List.of(true, false)) {
       String sql = "ALTER TABLE retried ADD note_" + resumed + " TEXT";
-      RouterRequest revert = new RouterRequest.RevertRollout(startCanary(sql), Duration.ZERO, false);
+      RouterRequest revert =
+          new RouterRequest.RevertRollout(startCanary(sql), Duration.ZERO, false);
       waitFor(rollouts.sendCommand(revert).rollouts().getFirst().id());
       if (resumed) {
         String id = startCanary(sql);

@@ -90,7 +90,8 @@ final class RolloutTest extends RolloutFixture {
     cluster.execute("orders", "CREATE TABLE resumed (id INT PRIMARY KEY, code INT)");
     insertOnShard(1, "INSERT INTO resumed VALUES (%d, NULL)");
     String id =
-        cluster.startRollout(
+        cluster
+            .startRollout(
                 "ALTER TABLE resumed ADD extra INT; ALTER TABLE resumed MODIFY code INT NOT NULL",
                 Duration.ofMillis(30),
                 true)
@@ -123,7 +124,8 @@ final class RolloutTest extends RolloutFixture {
 
     assertThat(
             waitFor(
-                    cluster.startRollout("ALTER TABLE unrelated ADD a INT", Duration.ZERO, false)
+                    cluster
+                        .startRollout("ALTER TABLE unrelated ADD a INT", Duration.ZERO, false)
                         .id())
                 .status())
         .isEqualTo(RolloutStatus.DONE);
@@ -178,7 +180,8 @@ final class RolloutTest extends RolloutFixture {
         "CREATE TABLE survives (id INT PRIMARY KEY)");
     insertOnShard(0, "INSERT INTO stops VALUES (%d, NULL)");
     String id =
-        cluster.startRollout(
+        cluster
+            .startRollout(
                 "ALTER TABLE stops MODIFY a INT NOT NULL;\nDROP TABLE survives",
                 Duration.ofMillis(30),
                 true)

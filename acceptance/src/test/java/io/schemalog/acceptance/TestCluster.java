@@ -1,6 +1,4 @@
 package io.schemalog.acceptance;
-import io.schemalog.protocol.admin.RouterRequest;
-import io.schemalog.protocol.admin.Rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +9,9 @@ import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.ReadinessProbe;
 import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -238,6 +238,10 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts {@code script} with no canary. */
   public Rollout startRollout(String script, Duration duration, boolean allowBreaking) {
-    return getRollouts().sendCommand(new RouterRequest.StartRollout(script, duration, 0, allowBreaking, false, false)).rollouts().getFirst();
+    return getRollouts()
+        .sendCommand(
+            new RouterRequest.StartRollout(script, duration, 0, allowBreaking, false, false))
+        .rollouts()
+        .getFirst();
   }
 }

@@ -3,8 +3,8 @@ package io.schemalog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.SqlException;
-import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.ddl.render.ColumnsTable;
+import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.io.IOException;

@@ -32,7 +32,7 @@ final class ReceiveWindow {
     this.creditSender = creditSender;
   }
 
-  int shard() {
+  int getShard() {
     return shard;
   }
 

@@ -116,7 +116,7 @@ final class ShardCursor {
     Origin origin = isInSnapshot() ? Origin.SNAPSHOT : Origin.EARLIEST;
     LogMark mark =
         new LogMark(
-            end != null ? end.position() : LogPosition.startOf(window.shard()),
+            end != null ? end.position() : LogPosition.startOf(window.getShard()),
             LogMark.NO_CHECKSUM);
     if (next instanceof StartPoint.After after) {
       origin = Origin.POSITION;
@@ -335,7 +335,7 @@ final class ShardCursor {
     sink.accept(
         new Delivery.Events(
             window,
-            () -> new EventBatch(window.shard(), events.get(), newNext, passedChangeIds),
+            () -> new EventBatch(window.getShard(), events.get(), newNext, passedChangeIds),
             cost));
   }
 

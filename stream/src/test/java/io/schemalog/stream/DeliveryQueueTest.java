@@ -38,7 +38,7 @@ final class DeliveryQueueTest {
     List<Integer> shards = new ArrayList<>();
     while (shards.size() < count) {
       DeliveryQueue queue = readyQueues.remove();
-      shards.add(((Delivery.Events) queue.remove()).window().shard());
+      shards.add(((Delivery.Events) queue.remove()).window().getShard());
       queue.release();
     }
     return shards;

@@ -82,7 +82,8 @@ final class MysqlRolloutFaultTest {
       String id =
           client
               .sendCommand(
-                  new RouterRequest.StartRollout(script, Duration.ofSeconds(4), 1, false, false, false))
+                  new RouterRequest.StartRollout(
+                      script, Duration.ofSeconds(4), 1, false, false, false))
               .rollouts()
               .getFirst()
               .id();

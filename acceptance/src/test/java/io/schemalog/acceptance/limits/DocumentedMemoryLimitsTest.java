@@ -225,7 +225,8 @@ class DocumentedMemoryLimitsTest {
         cluster
             .getRollouts()
             .sendCommand(
-                new RouterRequest.StartRollout(script, Duration.ZERO, 0, true, /* dryRun= */ true, false));
+                new RouterRequest.StartRollout(
+                    script, Duration.ZERO, 0, true, /* dryRun= */ true, false));
   }
 
   private void pruneLog() {

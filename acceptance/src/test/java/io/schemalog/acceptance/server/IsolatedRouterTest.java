@@ -99,7 +99,8 @@ class IsolatedRouterTest {
             Duration.ZERO,
             0,
             false,
-            false, false);
+            false,
+            false);
     try (NettyEventLoop loop =
         NettyEventLoop.start(cluster.getDirectory(), Credential.ADMIN, "test")) {
       RpcClient<RouterRequest, RouterResponse> rpc = new RpcClient<>(loop, RouterRequest.PROTOCOL);

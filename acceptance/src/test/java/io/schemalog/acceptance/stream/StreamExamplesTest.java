@@ -62,11 +62,10 @@ class StreamExamplesTest {
     try {
       TestCluster.waitUntil("the snapshot has rows", () -> writeCount.get() > 200);
       Rollout rollout =
-          cluster
-              .startRollout(
-                  "ALTER TABLE invoice ADD fee DECIMAL(10,2) NOT NULL DEFAULT 9.99 AFTER id, MODIFY amount DECIMAL(14,4) NOT NULL AFTER fee",
-                  Duration.ofSeconds(9),
-                  true);
+          cluster.startRollout(
+              "ALTER TABLE invoice ADD fee DECIMAL(10,2) NOT NULL DEFAULT 9.99 AFTER id, MODIFY amount DECIMAL(14,4) NOT NULL AFTER fee",
+              Duration.ofSeconds(9),
+              true);
       for (int round = 0; round < 6; round++) {
         String previous = readIfExists(ledgerFile);
         Process ledger =

@@ -86,7 +86,6 @@ public final class RolloutClient {
     }
   }
 
-
   public List<Rollout> listRollouts() {
     return callWithFailover(getRouter(), new RouterRequest.ListRollouts(), COMMAND_TIMEOUT)
         .rollouts();

@@ -100,7 +100,7 @@ final class LiveTail {
 
   /** Adds {@code reader} if every entry that it lacks is still pending. */
   boolean tryJoin(Subscription reader) {
-    if (reader.index() < getFlushedIndex()) {
+    if (reader.getIndex() < getFlushedIndex()) {
       return false;
     }
     readers.removeIf(Subscription::isClosed);
@@ -179,11 +179,11 @@ final class LiveTail {
 
   /** Returns whether {@code reader} is now at {@link #lastPosition}. */
   private boolean sendPending(Subscription reader, Map<SliceKey, Slice> slices) {
-    if (reader.index() >= lastPosition.index()) {
+    if (reader.getIndex() >= lastPosition.index()) {
       return true;
     }
     return reader.trySendSlice(
-        slices.computeIfAbsent(new SliceKey(reader.index(), reader.filter()), this::encode));
+        slices.computeIfAbsent(new SliceKey(reader.getIndex(), reader.getFilter()), this::encode));
   }
 
   private Slice encode(SliceKey key) {
@@ -204,7 +204,7 @@ final class LiveTail {
   private void removeSentEntries() {
     long sentIndex = lastPosition.index();
     for (Subscription reader : readers) {
-      sentIndex = Math.min(sentIndex, reader.index());
+      sentIndex = Math.min(sentIndex, reader.getIndex());
     }
     while (getFlushedIndex() < sentIndex) {
       pendingBytes -= pending.remove().getSizeBytes();

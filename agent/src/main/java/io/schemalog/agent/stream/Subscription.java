@@ -147,7 +147,7 @@ final class Subscription {
   private List<String> listCascadingTables(SchemaHistory history, LogPosition start) {
     return history.advanceTo(start.index()).getVersionsAt(start.index()).entrySet().stream()
         .filter(table ->
-            table.getValue().definition().hasCascadingKey() && filter().matches(table.getKey()))
+            table.getValue().definition().hasCascadingKey() && getFilter().matches(table.getKey()))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -166,11 +166,11 @@ final class Subscription {
     return snapshot != null;
   }
 
-  TableFilter filter() {
+  TableFilter getFilter() {
     return request.filter();
   }
 
-  long index() {
+  long getIndex() {
     return position.index();
   }
 
@@ -357,7 +357,7 @@ final class Subscription {
             .takeWhile(change -> change.index() <= start.index())
             .filter(change -> change.rolloutId() != null)
             .filter(change ->
-                change.tables().stream().anyMatch(table -> filter().matches(table.name())))
+                change.tables().stream().anyMatch(table -> getFilter().matches(table.name())))
             .map(SavedChange::requestedId)
             .toList();
     return ids.subList(Math.max(0, ids.size() - MAX_PASSED_CHANGE_IDS), ids.size());

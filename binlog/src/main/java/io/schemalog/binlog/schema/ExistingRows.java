@@ -1,5 +1,4 @@
 package io.schemalog.binlog.schema;
-import io.schemalog.sql.ddl.LoggedSession;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.catalog.value.ZeroDates;
+import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import java.time.LocalDateTime;

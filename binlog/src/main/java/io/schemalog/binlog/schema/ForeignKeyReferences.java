@@ -1,5 +1,4 @@
 package io.schemalog.binlog.schema;
-import io.schemalog.sql.ddl.ConstraintListBuilder;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.sql.ddl.ConstraintListBuilder;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.parser.TableName;
 import java.util.HashMap;

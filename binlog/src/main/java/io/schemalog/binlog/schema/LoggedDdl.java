@@ -1,11 +1,4 @@
 package io.schemalog.binlog.schema;
-import io.schemalog.sql.ddl.LoggedSession;
-import io.schemalog.sql.ddl.DefinitionBuilder;
-import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.DdlResolver;
-import io.schemalog.sql.ddl.DdlErrors;
-import io.schemalog.sql.ddl.ColumnResolver;
-import io.schemalog.sql.ddl.Collations;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
@@ -16,6 +9,13 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.sql.ddl.Collations;
+import io.schemalog.sql.ddl.ColumnResolver;
+import io.schemalog.sql.ddl.DdlErrors;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.DefinitionBuilder;
+import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;

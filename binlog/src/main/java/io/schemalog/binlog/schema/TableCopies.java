@@ -1,5 +1,4 @@
 package io.schemalog.binlog.schema;
-import io.schemalog.sql.ddl.LoggedSession;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
@@ -7,6 +6,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
 import java.util.ArrayList;

@@ -115,7 +115,8 @@ public final class ConstraintListBuilder {
   }
 
   /** Applies {@code mapper} if {@code constraint} is a foreign key. */
-  public static Constraint mapForeignKey(Constraint constraint, UnaryOperator<ForeignKeySpec> mapper) {
+  public static Constraint mapForeignKey(
+      Constraint constraint, UnaryOperator<ForeignKeySpec> mapper) {
     return constraint.kind() != Kind.FOREIGN_KEY
         ? constraint
         : new Constraint(

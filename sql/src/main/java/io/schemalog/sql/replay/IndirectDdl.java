@@ -1,7 +1,7 @@
 package io.schemalog.sql.replay;
-import io.schemalog.sql.ddl.DdlErrors;
 
 import io.schemalog.catalog.SqlError;
+import io.schemalog.sql.ddl.DdlErrors;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.script.ScriptStatement;

@@ -1,10 +1,10 @@
 package io.schemalog.sql.replay;
-import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.DdlErrors;
-import io.schemalog.sql.ddl.Collations;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
+import io.schemalog.sql.ddl.Collations;
+import io.schemalog.sql.ddl.DdlErrors;
+import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;

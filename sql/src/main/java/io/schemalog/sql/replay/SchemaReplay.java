@@ -1,13 +1,13 @@
 package io.schemalog.sql.replay;
-import io.schemalog.sql.ddl.InMemorySchema;
-import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.DdlResolver;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.script.MigrationScript;

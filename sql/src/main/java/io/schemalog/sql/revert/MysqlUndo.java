@@ -1,13 +1,13 @@
 package io.schemalog.sql.revert;
-import io.schemalog.sql.ddl.ConstraintListBuilder;
 
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.sql.revert.TableTimeline.Step;
+import io.schemalog.sql.ddl.ConstraintListBuilder;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
+import io.schemalog.sql.revert.TableTimeline.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.schemalog.sql.revert;
-import io.schemalog.sql.ddl.DdlRules;
 
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.sql.ddl.DdlRules;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

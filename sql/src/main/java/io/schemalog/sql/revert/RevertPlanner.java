@@ -1,8 +1,4 @@
 package io.schemalog.sql.revert;
-import io.schemalog.sql.ddl.TableNamespace;
-import io.schemalog.sql.ddl.RenameSequence;
-import io.schemalog.sql.ddl.InMemorySchema;
-import io.schemalog.sql.ddl.DdlRules;
 
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
@@ -12,9 +8,13 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.TableTransition;
-import io.schemalog.sql.revert.TableTimeline.State;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.RenameSequence;
+import io.schemalog.sql.ddl.TableNamespace;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.CreateTableText;
+import io.schemalog.sql.revert.TableTimeline.State;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;

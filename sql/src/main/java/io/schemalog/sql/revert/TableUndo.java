@@ -1,7 +1,4 @@
 package io.schemalog.sql.revert;
-import io.schemalog.sql.ddl.DefinitionBuilder;
-import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.ClusterConstraints;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +9,9 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.sql.ddl.ClusterConstraints;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.DefinitionBuilder;
 import io.schemalog.sql.revert.TableTimeline.State;
 import io.schemalog.sql.revert.TableTimeline.Step;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package io.schemalog.sql.ddl;
-import io.schemalog.sql.breaking.BreakingChanges;
-import io.schemalog.sql.breaking.BreakingChange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.breaking.BreakingChange;
+import io.schemalog.sql.breaking.BreakingChanges;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,12 +1,12 @@
 package io.schemalog.sql.ddl;
-import io.schemalog.sql.replay.SchemaReplay;
-import io.schemalog.sql.breaking.BreakingChanges;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.sql.breaking.BreakingChanges;
+import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.script.MigrationScript;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.schemalog.sql.ddl;
-import io.schemalog.sql.replay.SchemaReplay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.schemalog.sql.ddl.render.ColumnsTable;
+import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.script.MigrationScript;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,5 +1,4 @@
 package io.schemalog.sql.ddl;
-import io.schemalog.sql.revert.Revert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.revert.Revert;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

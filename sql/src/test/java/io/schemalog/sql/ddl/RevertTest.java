@@ -1,9 +1,9 @@
 package io.schemalog.sql.ddl;
-import io.schemalog.sql.revert.Revert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.sql.revert.Revert;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,5 +1,4 @@
 package io.schemalog.sql.ddl;
-import io.schemalog.sql.revert.Revert;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.render.CreateTableText;
+import io.schemalog.sql.revert.Revert;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,8 @@ package io.schemalog.sql.script;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.ddl.render.ColumnsTable;
+import io.schemalog.sql.replay.SchemaReplay;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
