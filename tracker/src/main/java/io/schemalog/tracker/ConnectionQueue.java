@@ -15,7 +15,10 @@ import java.util.Set;
 final class ConnectionQueue {
   static final int MAX_ATTEMPT_COUNT = 96;
 
-  /** An attempt counts for no longer than this, so that silent servers delay the others little. */
+  /**
+   * An attempt counts until it succeeds, or for this long. That bounds the rate of refused attempts
+   * while a large cluster is down, and how much silent servers delay the others.
+   */
   private static final Duration SLOT_TIMEOUT = Duration.ofMillis(250);
 
   private record Entry(HeartbeatLink link, boolean requeued) {}
@@ -35,7 +38,7 @@ final class ConnectionQueue {
     startAttempts();
   }
 
-  void onAttemptFinished(HeartbeatLink link) {
+  void releaseSlot(HeartbeatLink link) {
     if (connectingLinks.remove(link)) {
       startAttempts();
     }
@@ -51,7 +54,7 @@ final class ConnectionQueue {
       } else {
         connectingLinks.add(link);
         link.connect();
-        loop.schedule(SLOT_TIMEOUT, () -> onAttemptFinished(link));
+        loop.schedule(SLOT_TIMEOUT, () -> releaseSlot(link));
       }
     }
   }

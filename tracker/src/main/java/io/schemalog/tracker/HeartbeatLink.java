@@ -140,7 +140,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     backoff.reset();
     refusalLogged = false;
     listener.onHeartbeat(this, roleChanged);
-    connectionQueue.onAttemptFinished(this);
+    connectionQueue.releaseSlot(this);
   }
 
   @Override
@@ -155,7 +155,6 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     }
     loop.schedule(backoff.nextDelay(), () -> connectionQueue.addLink(this));
     markUnreachable();
-    connectionQueue.onAttemptFinished(this);
   }
 
   private int getSkippedHeartbeatCount(Connection<TrackerMessage> opened) {
