@@ -57,7 +57,9 @@ final class PackedClusterTest {
     ProcessHandle process = getNodes().findProcess(SERVER).orElseThrow();
 
     run("cluster stop " + SERVER).requireSuccess();
-    assertThat(run("status").output()).containsPattern(SERVER + " +\\S+ +down");
+    assertThat(run("status").output())
+        .containsPattern(SERVER + " +\\S+ +down")
+        .contains("1 node(s) are down: " + SERVER);
     assertThat(getNodes().findNodesOfProcess(NEIGHBOR)).containsExactly(NEIGHBOR);
     addAndCountRows();
 

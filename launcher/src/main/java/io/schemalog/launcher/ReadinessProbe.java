@@ -26,6 +26,10 @@ import java.util.stream.IntStream;
 /** Polls all nodes, on whichever machine, until the cluster serves. */
 public final class ReadinessProbe {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** Each poll connects again to every server that is down. */
+  private static final int SHARDS_PER_POLL_INTERVAL = 16;
+
   private static final Duration ROUTER_START_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_PROBLEMS_SHOWN = 5;
 
@@ -77,7 +81,8 @@ public final class ReadinessProbe {
             "the cluster does not serve after " + Durations.format(timeout) + ": " + description);
       }
       progressListener.accept(description);
-      Futures.sleep(POLL_INTERVAL);
+      Futures.sleep(
+          POLL_INTERVAL.multipliedBy(1 + waitingShards.size() / SHARDS_PER_POLL_INTERVAL));
     }
   }
 

@@ -104,6 +104,23 @@ class NotificationCostTest {
   }
 
   @Test
+  void boundsItsConnectionAttemptsWhileEveryServerIsDown() {
+    int shardCount = 512;
+    TrackerFixture cluster = new TrackerFixture(shardCount, 1);
+    List<TrackerFixture.Server> servers =
+        IntStream.range(0, 3 * shardCount)
+            .mapToObj(index -> cluster.getServer(index / 3, index % 3))
+            .toList();
+    servers.forEach(TrackerFixture.Server::crash);
+    SchemaSubscriber router = cluster.startRouter();
+    cluster.runFor(10_000);
+    assertThat(cluster.getConnectionAttemptCount()).isBetween(3 * shardCount, 4000);
+
+    servers.forEach(TrackerFixture.Server::start);
+    cluster.runUntilCurrent(router);
+  }
+
+  @Test
   void fetchesNothingAfterReconnecting() {
     TrackerFixture cluster = new TrackerFixture(1, 200);
     SchemaSubscriber router = cluster.startLoadedRouter();

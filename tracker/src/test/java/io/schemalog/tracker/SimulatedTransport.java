@@ -35,6 +35,8 @@ final class SimulatedTransport {
 
   private record Listener(Loop loop, Supplier<ConnectionHandler<TrackerMessage>> handlers) {}
 
+  int connectionAttemptCount;
+
   private final Timeline timeline;
   private final LongSupplier latencyMillis;
   private final Map<NodeName, Listener> listeners = new HashMap<>();
@@ -109,6 +111,7 @@ final class SimulatedTransport {
     @SuppressWarnings("unchecked") // The tracker uses one protocol.
     public <M> Connection<M> connect(
         NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
+      connectionAttemptCount++;
       Endpoint client =
           new Endpoint(this, (ConnectionHandler<TrackerMessage>) handler, node.toString());
       Listener listener = listeners.get(node);

@@ -144,6 +144,10 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
         .toList();
   }
 
+  int getConnectionAttemptCount() {
+    return transport.connectionAttemptCount;
+  }
+
   int countBytesExceptHeartbeats() {
     return sentMessages.stream()
         .map(Sent::message)

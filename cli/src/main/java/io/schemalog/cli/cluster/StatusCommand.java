@@ -44,8 +44,8 @@ import picocli.CommandLine.Mixin;
     description = "Shows nodes, roles, lag, readers, and which tables differ between shards.",
     footer = "%nExample:%n  schemalog status --json")
 public final class StatusCommand implements Runnable {
-  private static final int MAX_TABLES_SHOWN = 20;
   private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_NAMES_SHOWN = 20;
 
   @Mixin private ClusterOption cluster = new ClusterOption();
   @Mixin private JsonOutput json = new JsonOutput();
@@ -190,6 +190,15 @@ public final class StatusCommand implements Runnable {
                 server.hasNonNull("lag_seconds") ? server.get("lag_seconds").asText() + "s" : "",
                 server.path("table_count").asText("")));
     table.print();
+    List<String> downNodes =
+        status.findParents("address").stream()
+            .filter(node ->
+                node.path("role").asText().equals("down") || !node.path("up").asBoolean(true))
+            .map(node -> node.get("name").asText())
+            .toList();
+    if (!downNodes.isEmpty()) {
+      System.out.println("\n" + downNodes.size() + " node(s) are down: " + formatNames(downNodes));
+    }
     status.findParents("connection_error").stream()
         .filter(node -> node.hasNonNull("connection_error"))
         .collect(
@@ -201,6 +210,11 @@ public final class StatusCommand implements Runnable {
                 nodes.getFirst().get("name").asText(),
                 nodes.size() == 1 ? "" : " (and " + (nodes.size() - 1) + " more)",
                 error));
+  }
+
+  private static String formatNames(List<String> names) {
+    return String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMES_SHOWN)))
+        + (names.size() > MAX_NAMES_SHOWN ? ", ..." : "");
   }
 
   private static void printReaders(ReaderSurvey survey) {
@@ -217,8 +231,7 @@ public final class StatusCommand implements Runnable {
           "\n"
               + tables.size()
               + " table(s) differ between shards; see 'schema diff': "
-              + String.join(", ", tables.subList(0, Math.min(tables.size(), MAX_TABLES_SHOWN)))
-              + (tables.size() > MAX_TABLES_SHOWN ? ", ..." : ""));
+              + formatNames(tables));
     } else if (!survey.tablesByShard().isEmpty()) {
       System.out.println(
           "\nAll " + survey.tablesByShard().size() + " shards that answer have the same tables.");
