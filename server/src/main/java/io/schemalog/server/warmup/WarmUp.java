@@ -74,6 +74,8 @@ public final class WarmUp implements ConnectionHandler<QueryMessage> {
     connections.forEach(connection -> connection.send(new QueryRequest.Identify(SESSION_ID)));
     changeSchema(new TableChange.Create(ScratchTable.NAME, schemaIndex, definition));
     readStream();
+    // Until the server has recorded its readers.
+    shard.runFor(Duration.ofMillis(1100));
     for (int key = 1; key < ROUND_COUNT; key++) {
       runStatements(key);
     }
