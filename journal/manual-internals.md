@@ -6,7 +6,7 @@ Each change of a mechanism then needed a change of a page, and a newcomer could 
 | Option | Outcome |
 |---|---|
 | Shorten the sentences | Rejected: the pages were already hard to read. |
-| Delete what `--help`, a script's header or a class comment already says | Done, but it removes only about 1,000 words. |
+| Delete what `--help`, a script's header or a class comment already says | Done, but it is a small part of the growth. |
 | Keep what a user can observe or set, and move the rest | Done. The byte formats, 2,500 words that only a change of their module needs, are each module's `FORMAT.md`. |
 
 The passages below were removed from the manual. They describe commit 5a9f9acf, and are not kept current.
