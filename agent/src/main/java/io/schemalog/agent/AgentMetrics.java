@@ -28,11 +28,11 @@ final class AgentMetrics {
         "The last entry known to be committed.",
         () -> (double) log.commitIndex());
     registry.addGauge(
-        "server_applied_index", "The last applied entry.", () -> (double) state.appliedIndex());
+        "server_applied_index", "The last applied entry.", () -> (double) state.getAppliedIndex());
     registry.addGauge(
         "server_schema_index",
         "The last applied schema change.",
-        () -> (double) state.schemaIndex());
+        () -> (double) state.getSchemaIndex());
     registry.addGauge(
         "server_lag_seconds",
         "How stale the applied state may be.",

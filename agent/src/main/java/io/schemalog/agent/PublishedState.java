@@ -39,8 +39,8 @@ record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplie
     return new Heartbeat(
         log.term(),
         toServerRole(log.role()),
-        context.state().appliedIndex(),
-        context.state().schemaIndex(),
+        context.state().getAppliedIndex(),
+        context.state().getSchemaIndex(),
         log.lagMillis());
   }
 
@@ -51,12 +51,12 @@ record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplie
 
   @Override
   public LogPosition getAppliedPosition() {
-    return context.state().appliedPosition();
+    return context.state().getAppliedPosition();
   }
 
   @Override
   public LogPosition getPruneFloor() {
-    return context.state().pruneFloor();
+    return context.state().getPruneFloor();
   }
 
   @Override

@@ -124,8 +124,8 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     } else {
       streams.onApplied(entry);
     }
-    if (state.schemaIndex() == entry.index()) {
-      recordIfPrimary(timestamps, state.schemaIndex());
+    if (state.getSchemaIndex() == entry.index()) {
+      recordIfPrimary(timestamps, state.getSchemaIndex());
       OptimizerScheduler.recordSchemaChanges(1);
       log.announceCommit();
       publisher.onSchemaChanged();
@@ -143,11 +143,11 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     OptimizerScheduler.pauseForFailover();
     LOG.info(
         "shard {}: {} in term {}, leader {}, applied {}",
-        state.shard(),
+        state.getShard(),
         role,
         term,
         leader,
-        state.appliedPosition());
+        state.getAppliedPosition());
     if (primaryTerm != null && (role != Role.PRIMARY || term != primaryTerm.number())) {
       primaryTerm.end();
       setPrimaryTerm(null);
@@ -191,10 +191,10 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
         log.term(),
         log.leader(),
         ProcessHandle.current().pid(),
-        state.appliedPosition(),
+        state.getAppliedPosition(),
         history.schemaPosition(),
         history.catalog().hash(),
-        state.pruneFloor(),
+        state.getPruneFloor(),
         log.lagMillis(),
         applyDelay.toMillis(),
         history.catalog().size(),
@@ -233,12 +233,12 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
 
   /** Keeps the floor's own entry, by which a reader that resumes there is verified. */
   private void pruneLog() {
-    log.pruneThrough(Math.max(0, state.pruneFloor().index() - 1));
+    log.pruneThrough(Math.max(0, state.getPruneFloor().index() - 1));
   }
 
   private void recordIfPrimary(SchemaTimestamps target, long schemaIndex) {
     if (log.role() == Role.PRIMARY) {
-      target.addIndex(state.shard(), schemaIndex);
+      target.addIndex(state.getShard(), schemaIndex);
     }
   }
 

@@ -178,6 +178,6 @@ final class MysqlBackend implements ShardBackend {
   }
 
   private SnapshotOpener.AppliedEntry captureEntry() {
-    return new SnapshotOpener.AppliedEntry(context.state().appliedPosition(), applied, history);
+    return new SnapshotOpener.AppliedEntry(context.state().getAppliedPosition(), applied, history);
   }
 }

@@ -69,7 +69,7 @@ class ControlServiceTest {
 
   @Test
   void definitionLookupDistinguishesFoundPrunedAndForeign() {
-    LogPosition created = server.state.appliedPosition();
+    LogPosition created = server.state.getAppliedPosition();
     LogPosition altered =
         ((ChangeOutcome.Saved) server.applyDdl("ALTER TABLE item ADD a INT")).position();
     server.applyDdl("ALTER TABLE item ADD b INT");
@@ -97,12 +97,12 @@ class ControlServiceTest {
     RouterFixture router = new RouterFixture(server);
     router.write("INSERT INTO item VALUES (1)");
     server.applyDdl("ALTER TABLE item ADD a INT DEFAULT 4");
-    LogPosition last = server.state.appliedPosition();
+    LogPosition last = server.state.getAppliedPosition();
     for (int check = 0; check < 3; check++) {
       server.loop.advanceClock(Duration.ofSeconds(10));
       server.runUntilIdle();
     }
-    assertThat(server.state.pruneFloor()).isEqualTo(last);
+    assertThat(server.state.getPruneFloor()).isEqualTo(last);
     assertThat(server.state.getHistory().getVersions("item")).hasSize(1);
     assertThat(router.queryRows("SELECT * FROM item")).containsExactly("1|4");
   }
@@ -110,7 +110,7 @@ class ControlServiceTest {
   @Test
   void historyOfMultiTableChangeSendsItsTextOnce() {
     server.applyDdl("CREATE TABLE other (id INT PRIMARY KEY)");
-    long afterIndex = server.state.appliedIndex();
+    long afterIndex = server.state.getAppliedIndex();
     String ddl = "DROP TABLE item, other /* " + "x".repeat(1_000) + " */";
     server.applyDdl(ddl);
     History history = (History) server.call(new GetHistory(null, afterIndex));

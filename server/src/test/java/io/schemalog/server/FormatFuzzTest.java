@@ -27,12 +27,12 @@ class FormatFuzzTest {
   @Test
   void checkpointRestoresEveryPartOfState() throws IOException {
     ServerFixture restored =
-        ServerFixture.restoreReplica(SERVER.writeCheckpoint(), SERVER.state.appliedPosition());
+        ServerFixture.restoreReplica(SERVER.writeCheckpoint(), SERVER.state.getAppliedPosition());
     assertThat(restored.writeCheckpoint()).isEqualTo(SERVER.writeCheckpoint());
     assertThat(new RouterFixture(restored).queryRows("SELECT * FROM item WHERE name = 'n2'"))
         .containsExactly("5|2|n2");
-    assertThat(restored.state.fences().getEpoch("r1")).isEqualTo(3);
-    assertThat(restored.state.systemRecords().find("key").value()).containsExactly(1);
+    assertThat(restored.state.getFences().getEpoch("r1")).isEqualTo(3);
+    assertThat(restored.state.getSystemRecords().find("key").value()).containsExactly(1);
     assertThat(restored.log.prunedThroughIndex).isEqualTo(1);
   }
 
@@ -58,7 +58,7 @@ class FormatFuzzTest {
         random);
     decodeDamaged(
         ControlRequest.CODEC,
-        new ControlRequest.GetDefinition("item", SERVER.state.pruneFloor()),
+        new ControlRequest.GetDefinition("item", SERVER.state.getPruneFloor()),
         random);
     decodeDamaged(
         ControlResponse.CODEC,

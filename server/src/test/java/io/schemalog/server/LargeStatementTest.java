@@ -93,7 +93,7 @@ class LargeStatementTest {
   void aLargeWriteIsWholeWhileItsRowsAreStored() throws IOException {
     applyWithoutStoring(router.submit(NEGATE));
     ServerFixture restored =
-        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
+        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.getAppliedPosition());
     var otherWrite = probe.submit("UPDATE other SET n = 1");
     var sameTableWrite = probe.submit("UPDATE item SET code = 1 WHERE code = -" + ROW_COUNT);
     var lastRow = probe.submit("SELECT code FROM item WHERE id = " + ROW_COUNT);

@@ -99,7 +99,7 @@ final class MirrorSimulation {
   }
 
   private void applyDdl(String ddl) {
-    long index = server.state.appliedIndex();
+    long index = server.state.getAppliedIndex();
     List<TableChange> changes =
         DdlResolver.parse(ddl, DdlRules.forCluster(1))
             .resolve(
@@ -168,7 +168,7 @@ final class MirrorSimulation {
 
   private void catchUp() throws Exception {
     for (int pollCount = 0;
-        !server.state.appliedPosition().equals(reader.getCheckpoint().findPosition(0));
+        !server.state.getAppliedPosition().equals(reader.getCheckpoint().findPosition(0));
         pollCount++) {
       assertThat(pollCount).as("polls until the reader is current").isLessThan(2000);
       poll(Duration.ofMillis(20));
@@ -220,7 +220,7 @@ final class MirrorSimulation {
     server
         .state
         .getHistory()
-        .getVersionsAt(server.state.appliedIndex())
+        .getVersionsAt(server.state.getAppliedIndex())
         .forEach((table, version) -> definitions.put(table, version.definition()));
     return definitions;
   }

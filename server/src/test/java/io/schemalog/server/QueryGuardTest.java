@@ -27,7 +27,7 @@ class QueryGuardTest {
     Execute stale = router.plan("SELECT * FROM parcel");
     primary.applyDdl("ALTER TABLE parcel MODIFY receiver INT AFTER id");
     assertThat(primary.await(router.submit(stale)))
-        .isEqualTo(new RouterBehind(stale.correlationId(), primary.state.schemaIndex()));
+        .isEqualTo(new RouterBehind(stale.correlationId(), primary.state.getSchemaIndex()));
   }
 
   @Test

@@ -70,7 +70,7 @@ class RandomHistoryTest {
         replica.replicateFrom(primary);
         assertMatchesModel(
             ServerFixture.restoreReplica(
-                replica.writeCheckpoint(), replica.state.appliedPosition()),
+                replica.writeCheckpoint(), replica.state.getAppliedPosition()),
             codesById);
       }
     }

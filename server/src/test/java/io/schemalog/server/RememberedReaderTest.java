@@ -35,7 +35,7 @@ final class RememberedReaderTest {
         .containsExactly(ReaderProgress.Retention.AT_RISK, ReaderProgress.Retention.RETAINED);
     assertThat(listStored())
         .extracting(ReaderProgress::unpassedChange)
-        .containsExactly(server.state.appliedPosition().toString(), null);
+        .containsExactly(server.state.getAppliedPosition().toString(), null);
     assertThat(server.machine.readers().getExitedLagSeconds().get("late"))
         .isGreaterThanOrEqualTo(19 * 3600);
   }
@@ -44,12 +44,12 @@ final class RememberedReaderTest {
   void logsManyExitsInOneEntryAndEvictsLeastRecentlySeen() {
     recordExit("oldest", "item", Duration.ofHours(2));
     writeRecords();
-    long firstIndex = server.state.appliedIndex();
+    long firstIndex = server.state.getAppliedIndex();
     IntStream.range(0, 1024)
         .forEach(number -> recordExit("reader" + number, "item", Duration.ofHours(1)));
     writeRecords();
     writeRecords();
-    assertThat(server.state.appliedIndex()).isEqualTo(firstIndex + 1);
+    assertThat(server.state.getAppliedIndex()).isEqualTo(firstIndex + 1);
     assertThat(listStored())
         .extracting(progress -> progress.record().name())
         .hasSize(1024)
@@ -64,7 +64,7 @@ final class RememberedReaderTest {
             new ReaderRecord(
                 name,
                 new TableFilter(List.of(table)),
-                server.state.appliedIndex(),
+                server.state.getAppliedIndex(),
                 System.currentTimeMillis() - age.toMillis(),
                 0,
                 false));

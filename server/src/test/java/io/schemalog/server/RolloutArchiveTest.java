@@ -21,7 +21,7 @@ class RolloutArchiveTest {
     server.await(server.submitChange(first, 1));
     server.applyDdl("ALTER TABLE item ADD b INT");
     server.await(server.submitChange(server.resolveDdl("ALTER TABLE item DROP b", "r2"), 1));
-    server.call(new ControlRequest.Prune(server.state.appliedPosition()));
+    server.call(new ControlRequest.Prune(server.state.getAppliedPosition()));
     server.applyDdl("ALTER TABLE item ADD c INT");
 
     List<SavedChange> changes =
@@ -32,7 +32,7 @@ class RolloutArchiveTest {
         .containsExactly(first.ddl(), "ALTER TABLE item DROP b", "ALTER TABLE item ADD c INT");
 
     ServerFixture restored =
-        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
+        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.getAppliedPosition());
     assertThat(
             restored.state.getRolloutArchive().listChangesSince(restored.state.getHistory(), "r1"))
         .isEqualTo(changes);

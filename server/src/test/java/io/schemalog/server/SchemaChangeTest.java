@@ -151,10 +151,10 @@ class SchemaChangeTest {
             router.submit("DELETE FROM item WHERE id = 1"));
     server.log.commitAndConfirm();
     assertThat(writes).allMatch(write -> write.getNow(null) instanceof QueryResponse.Written);
-    long schemaIndex = server.state.schemaIndex();
+    long schemaIndex = server.state.getSchemaIndex();
     server.log.becomePrimary();
     assertThat(server.await(response)).isInstanceOf(ControlResponse.NotPrimary.class);
-    assertThat(server.state.schemaIndex()).isEqualTo(schemaIndex);
+    assertThat(server.state.getSchemaIndex()).isEqualTo(schemaIndex);
   }
 
   @Test
@@ -220,10 +220,10 @@ class SchemaChangeTest {
     long startIndex = server.log.lastIndex();
     var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
     server.runUntilIdle();
-    assertThat(server.state.appliedIndex()).isEqualTo(startIndex + 8);
+    assertThat(server.state.getAppliedIndex()).isEqualTo(startIndex + 8);
     server.loop.advanceClock(Duration.ofNanos(3_200_000));
     server.runUntilIdle();
-    assertThat(server.state.appliedIndex()).isEqualTo(startIndex + 16);
+    assertThat(server.state.getAppliedIndex()).isEqualTo(startIndex + 16);
     server.loop.advanceClock(Duration.ofMillis(20));
     assertThat(((ControlResponse.ChangeOutcomes) server.await(response)).outcomes())
         .hasSize(40)

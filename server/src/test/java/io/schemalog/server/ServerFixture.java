@@ -116,7 +116,9 @@ final class ServerFixture {
 
   /** Applies the committed entries of {@code primary} that this replica lacks. */
   void replicateFrom(ServerFixture primary) {
-    for (long index = state.appliedIndex() + 1; index <= primary.state.appliedIndex(); index++) {
+    for (long index = state.getAppliedIndex() + 1;
+        index <= primary.state.getAppliedIndex();
+        index++) {
       while (!machine.apply(primary.log.entries.get((int) index - 1))) {
         assertThat(loop.runIteration()).as("a build that the entry waits for").isTrue();
       }
@@ -184,7 +186,7 @@ final class ServerFixture {
   }
 
   SchemaChange resolveDdl(String ddl, String rolloutId) {
-    Map<String, TableVersion> tables = state.getHistory().getVersionsAt(state.appliedIndex());
+    Map<String, TableVersion> tables = state.getHistory().getVersionsAt(state.getAppliedIndex());
     return new SchemaChange(
         "change" + ++changeCount,
         ddl,

@@ -31,7 +31,7 @@ class StorageBudgetTest {
     assertThat(server.context.memory().getReservedBytes()).isZero();
     assertThat(server.context.rows().getSnapshotBytes()).isZero();
     ServerFixture restored =
-        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
+        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.getAppliedPosition());
     assertThat(restored.context.rows().getSizeBytes()).isLessThan(ServerFixture.MAX_STORED_BYTES);
   }
 

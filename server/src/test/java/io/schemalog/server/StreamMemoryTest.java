@@ -60,7 +60,7 @@ class StreamMemoryTest {
           new StreamMessage.Subscribe(
               "slow",
               StreamMessage.Origin.POSITION,
-              new LogMark(server.state.appliedPosition(), LogMark.NO_CHECKSUM),
+              new LogMark(server.state.getAppliedPosition(), LogMark.NO_CHECKSUM),
               TableFilter.ALL,
               Long.MAX_VALUE,
               true,

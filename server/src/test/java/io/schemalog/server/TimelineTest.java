@@ -34,9 +34,9 @@ final class TimelineTest {
       if (number % 100 == 0) {
         server.state.apply(
             1,
-            server.state.appliedIndex() + 1,
+            server.state.getAppliedIndex() + 1,
             1_000 + 10L * number,
-            new LogRecord.PruneFloor(server.state.appliedPosition()));
+            new LogRecord.PruneFloor(server.state.getAppliedPosition()));
         server.runWithoutCommitting();
       }
     }
@@ -44,7 +44,7 @@ final class TimelineTest {
         .isBetween(ServerFixture.MAX_STORED_BYTES / 9, ServerFixture.MAX_STORED_BYTES / 7);
 
     ShardState restored =
-        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition())
+        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.getAppliedPosition())
             .state;
     assertThat(restored.getHistoryBytes())
         .isEqualTo(server.context.rows().getBudget().getHistoryBytes());
@@ -68,7 +68,7 @@ final class TimelineTest {
   @Test
   void ageDoesNotPrunePastLastEvent() {
     ServerFixture server = ServerFixture.startPrimary("CREATE TABLE item (id INT PRIMARY KEY)");
-    LogPosition lastEvent = server.state.appliedPosition();
+    LogPosition lastEvent = server.state.getAppliedPosition();
     for (String name : List.of("first", "second")) {
       server.call(
           new ControlRequest.WriteRecord(
@@ -80,14 +80,14 @@ final class TimelineTest {
       server.loop.runFor(Duration.ofSeconds(11));
       server.runUntilIdle();
     }
-    assertThat(server.state.pruneFloor()).isEqualTo(lastEvent);
+    assertThat(server.state.getPruneFloor()).isEqualTo(lastEvent);
   }
 
   private static void applyAt(ServerFixture server, long timeMillis, SchemaChange change) {
     byte[] payload = LogRecord.CODEC.toBytes(new LogRecord.SchemaChanged(change));
     assertThat(
             server.machine.apply(
-                new LogEntry(1, server.state.appliedIndex() + 1, timeMillis, payload)))
+                new LogEntry(1, server.state.getAppliedIndex() + 1, timeMillis, payload)))
         .isTrue();
   }
 }

@@ -214,7 +214,7 @@ class WritePathTest {
   void autoIncrementDoesNotReuseDeletedValueAfterRestore() throws IOException {
     router.write("INSERT INTO account VALUES (50, 0, NULL)", "DELETE FROM account WHERE id = 50");
     ServerFixture restored =
-        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.appliedPosition());
+        ServerFixture.restoreReplica(server.writeCheckpoint(), server.state.getAppliedPosition());
     assertThat(
             restored
                 .context

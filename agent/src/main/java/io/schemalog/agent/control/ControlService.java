@@ -127,7 +127,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
               _ ->
                   responder.accept(
                       ControlResponse.Tables.ofAliased(
-                          state.getHistory(), state.appliedPosition())));
+                          state.getHistory(), state.getAppliedPosition())));
       case ControlRequest.GetDefinition lookup ->
           read(
               responder,
@@ -139,7 +139,8 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
               responder,
               _ ->
                   responder.accept(
-                      new ControlResponse.Records(state.systemRecords().findByPrefix(keyPrefix))));
+                      new ControlResponse.Records(
+                          state.getSystemRecords().findByPrefix(keyPrefix))));
       case ControlRequest.GetChangeStatus(List<String> changeIds) ->
           read(
               responder,
@@ -266,8 +267,8 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
             primary.propose(
                 record,
                 applied -> {
-                  SystemRecords records = context.state().systemRecords();
-                  long index = context.state().appliedIndex();
+                  SystemRecords records = context.state().getSystemRecords();
+                  long index = context.state().getAppliedIndex();
                   if (!applied) {
                     responder.accept(createNotPrimary());
                   } else if (records.wasWrittenAt(index)) {

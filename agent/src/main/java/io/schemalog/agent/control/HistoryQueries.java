@@ -38,8 +38,8 @@ record HistoryQueries(
         state.getHistory(),
         state.getRolloutArchive(),
         state.getTimeline(),
-        state.appliedPosition(),
-        state.pruneFloor());
+        state.getAppliedPosition(),
+        state.getPruneFloor());
   }
 
   ControlResponse listTables() {

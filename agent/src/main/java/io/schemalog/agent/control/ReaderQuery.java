@@ -32,12 +32,12 @@ record ReaderQuery(
     return new ReaderQuery(
         state.getHistory(),
         state.getTimeline(),
-        state.pruneFloor().index(),
+        state.getPruneFloor().index(),
         state.getLastEventIndex(),
         excessIndex > log.baseIndex() ? excessIndex : -1,
         context.options().logRetention().toMillis() / 4 * 3,
         System.currentTimeMillis(),
-        state.systemRecords().findByPrefix(ReaderRecord.KEY_PREFIX),
+        state.getSystemRecords().findByPrefix(ReaderRecord.KEY_PREFIX),
         List.copyOf(observed));
   }
 

@@ -192,7 +192,7 @@ public final class ReaderRecorder {
         .sorted(Comparator.comparingLong(ReaderRecord::seenMillis).reversed())
         .skip((long) MAX_STORED_READERS - batch.size())
         .forEach(record -> updates.add(new RecordUpdate(ReaderRecord.getKey(record.name()), null)));
-    SystemRecord guard = context.state().systemRecords().find(GUARD_KEY);
+    SystemRecord guard = context.state().getSystemRecords().find(GUARD_KEY);
     return new ControlRequest.WriteRecords(
         new ControlRequest.WriteRecord(
             GUARD_KEY, guard == null ? SystemRecord.ABSENT : guard.version(), new byte[0]),
@@ -205,14 +205,14 @@ public final class ReaderRecorder {
       localControl.handleRequest(
           request, response -> listener.accept(response instanceof ControlResponse.RecordWritten));
     } else {
-      rpc.call(NodeName.server(context.state().shard(), leader), request, WRITE_TIMEOUT)
+      rpc.call(NodeName.server(context.state().getShard(), leader), request, WRITE_TIMEOUT)
           .whenComplete(
               (response, _) -> listener.accept(response instanceof ControlResponse.RecordWritten));
     }
   }
 
   private Map<String, ReaderRecord> readStored() {
-    return context.state().systemRecords().findByPrefix(ReaderRecord.KEY_PREFIX).stream()
+    return context.state().getSystemRecords().findByPrefix(ReaderRecord.KEY_PREFIX).stream()
         .map(ReaderRecord::fromRecord)
         .collect(Collectors.toMap(ReaderRecord::name, record -> record));
   }

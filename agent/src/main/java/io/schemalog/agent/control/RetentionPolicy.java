@@ -46,7 +46,7 @@ final class RetentionPolicy {
                 Math.clamp(slack.toMillis(), MIN_INTERVAL.toMillis(), MAX_INTERVAL.toMillis())),
             () -> {
               if (term.isActive()) {
-                long floorIndex = context.state().pruneFloor().index();
+                long floorIndex = context.state().getPruneFloor().index();
                 long lastEventIndex = context.state().getLastEventIndex();
                 context
                     .background()
@@ -80,12 +80,12 @@ final class RetentionPolicy {
     long entryTerm = context.log().reader().findTerm(index);
     if (term.isActive()
         && context.log().canPropose()
-        && index > state.pruneFloor().index()
-        && index <= state.appliedIndex()
+        && index > state.getPruneFloor().index()
+        && index <= state.getAppliedIndex()
         && entryTerm != ReplicatedLog.NO_TERM
-        && !(index == lastFloorEntryIndex && index == state.pruneFloor().index() + 1)) {
+        && !(index == lastFloorEntryIndex && index == state.getPruneFloor().index() + 1)) {
       term.propose(
-          new LogRecord.PruneFloor(new LogPosition(state.shard(), entryTerm, index)),
+          new LogRecord.PruneFloor(new LogPosition(state.getShard(), entryTerm, index)),
           _ -> scheduleCheck());
       lastFloorEntryIndex = context.log().lastIndex();
     } else {

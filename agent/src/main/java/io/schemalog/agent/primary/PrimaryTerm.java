@@ -81,14 +81,15 @@ public final class PrimaryTerm {
   }
 
   public long getFenceEpoch(String rolloutId) {
-    return Math.max(loggedFences.getEpoch(rolloutId), context.state().fences().getEpoch(rolloutId));
+    return Math.max(
+        loggedFences.getEpoch(rolloutId), context.state().getFences().getEpoch(rolloutId));
   }
 
   /** Completes once everything logged so far is applied, which may be before it returns. */
   public void awaitLogged(Completion completion) {
     if (!isActive()) {
       completion.complete(false);
-    } else if (context.log().lastIndex() <= context.state().appliedIndex()) {
+    } else if (context.log().lastIndex() <= context.state().getAppliedIndex()) {
       completion.complete(true);
     } else {
       waiters.add(new Waiter(context.log().lastIndex(), completion));

@@ -31,12 +31,12 @@ public final class CheckpointWriter {
 
   /** Captures {@code state} on the event loop. */
   public static StateMachine.Snapshot capture(ShardState state, Content content) {
-    LogPosition pruneFloor = state.pruneFloor();
+    LogPosition pruneFloor = state.getPruneFloor();
     ByteWriter metadata = new ByteWriter(4096);
     pruneFloor.encode(metadata);
-    state.requestResults().encode(metadata);
-    state.fences().encode(metadata);
-    SystemRecords systemRecords = state.systemRecords();
+    state.getRequestResults().encode(metadata);
+    state.getFences().encode(metadata);
+    SystemRecords systemRecords = state.getSystemRecords();
     RolloutArchive rolloutArchive = state.getRolloutArchive();
     SchemaHistory history = state.getHistory();
     Timeline timeline = state.getTimeline();

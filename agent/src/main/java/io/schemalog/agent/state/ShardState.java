@@ -48,25 +48,25 @@ public final class ShardState {
     this.history = SchemaHistory.empty(shard);
   }
 
-  public int shard() {
+  public int getShard() {
     return shard;
   }
 
-  public long appliedIndex() {
+  public long getAppliedIndex() {
     return appliedIndex;
   }
 
-  public LogPosition appliedPosition() {
+  public LogPosition getAppliedPosition() {
     return new LogPosition(shard, appliedTerm, appliedIndex);
   }
 
   /** Returns the index of the last applied schema change. */
-  public long schemaIndex() {
+  public long getSchemaIndex() {
     return history.schemaPosition().index();
   }
 
   /** Returns the earliest position at which a reader can resume. */
-  public LogPosition pruneFloor() {
+  public LogPosition getPruneFloor() {
     return pruneFloor;
   }
 
@@ -85,15 +85,15 @@ public final class ShardState {
     sizeListener = listener;
   }
 
-  public RequestResults requestResults() {
+  public RequestResults getRequestResults() {
     return requestResults;
   }
 
-  public SystemRecords systemRecords() {
+  public SystemRecords getSystemRecords() {
     return systemRecords;
   }
 
-  public RolloutFences fences() {
+  public RolloutFences getFences() {
     return fences;
   }
 

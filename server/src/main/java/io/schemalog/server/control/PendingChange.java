@@ -209,7 +209,7 @@ final class PendingChange {
           }
           finish(
               applied
-                  ? new ChangeOutcome.Saved(state.appliedPosition())
+                  ? new ChangeOutcome.Saved(state.getAppliedPosition())
                   : new ChangeOutcome.Pending());
         });
   }
@@ -247,7 +247,7 @@ final class PendingChange {
           new SqlException(
               SqlError.LIMIT_EXCEEDED,
               "Shard %d would exceed its limit of %d tables (max_tables)"
-                  .formatted(state.shard(), changer.getContext().options().maxTables())));
+                  .formatted(state.getShard(), changer.getContext().options().maxTables())));
     }
     return null;
   }

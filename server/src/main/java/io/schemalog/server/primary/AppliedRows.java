@@ -86,7 +86,7 @@ public final class AppliedRows {
           applyRows(batch, entry.index());
         }
       }
-      rows.getBudget().setRequestResultBytes(state.requestResults().getSizeBytes());
+      rows.getBudget().setRequestResultBytes(state.getRequestResults().getSizeBytes());
     } else if (record instanceof LogRecord.SchemaChanged(SchemaChange change)) {
       applySchemaChange(change, requireNonNull(state.getHistory().findChange(entry.index())));
     }
@@ -174,7 +174,7 @@ public final class AppliedRows {
     if (store.getBudget().isOvercommitted() && !reportedOvercommitment.getAndSet(true)) {
       LOG.warn(
           "shard {}: the tables need more than the {} bytes that server_heap gives them. Raise it if the server runs out of memory, or delete data; see docs/operations.md",
-          state.shard(),
+          state.getShard(),
           limits.storageBytes());
     }
   }

@@ -78,7 +78,7 @@ final class AutocommitRead extends StatementRun {
     QueryResponse refusal =
         replicaRead && (rekeying || rows.isDiscarded() || context.log().role() == Role.RECOVERING)
             ? new QueryResponse.ServerBehind(
-                request.correlationId(), context.state().schemaIndex(), null)
+                request.correlationId(), context.state().getSchemaIndex(), null)
             : findRefusal(table);
     if (refusal instanceof QueryResponse.RouterBehind) {
       connection.respond(refusal);

@@ -53,11 +53,11 @@ public final class QueryService {
         (long) (FRACTION_OF_QUERY_TIMEOUT * context.options().queryTimeout().toNanos());
     this.loopScans = new ScanQueue(context.loop(), timeoutNanos);
     this.workerScans = new ScanQueue(context.loop(), timeoutNanos);
-    this.executor = new PlanExecutor(context.state().shard(), context.options().shardCount());
+    this.executor = new PlanExecutor(context.state().getShard(), context.options().shardCount());
     this.worker =
         new StatementWorker(
             context.worker(),
-            new PlanExecutor(context.state().shard(), context.options().shardCount()));
+            new PlanExecutor(context.state().getShard(), context.options().shardCount()));
   }
 
   public QueryCounters getCounters() {

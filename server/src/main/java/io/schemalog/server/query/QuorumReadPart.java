@@ -68,6 +68,6 @@ final class QuorumReadPart extends StatementRun {
   private void decline() {
     connection.respond(
         new QueryResponse.ServerBehind(
-            request.correlationId(), service.getContext().state().schemaIndex(), null));
+            request.correlationId(), service.getContext().state().getSchemaIndex(), null));
   }
 }

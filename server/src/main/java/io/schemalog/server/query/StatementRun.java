@@ -87,7 +87,7 @@ abstract class StatementRun implements SliceScheduler.Task {
     return QueryGuard.findRefusal(
         request,
         table == null ? null : table.getVersion(),
-        service.getContext().state().schemaIndex());
+        service.getContext().state().getSchemaIndex());
   }
 
   /** Starts to execute, and returns false if the statement continues in slices. */

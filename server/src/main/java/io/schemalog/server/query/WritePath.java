@@ -90,7 +90,7 @@ final class WritePath {
       return false;
     }
     QueryResponse earlierOutcome =
-        switch (context.state().requestResults().find(id)) {
+        switch (context.state().getRequestResults().find(id)) {
           case RequestResults.Applied(long affectedRows, long lastInsertId) ->
               new QueryResponse.Written(correlationId, affectedRows, lastInsertId);
           case RequestResults.Forgotten _ -> new QueryResponse.RequestTooOld(correlationId);
