@@ -48,8 +48,8 @@ final class AgentMetrics {
     registry.addGauge(
         "server_schema_subscribers",
         "Connected schema subscribers.",
-        () -> machine.publisher().getSubscriberCount());
-    machine.streams().registerMetrics(registry, machine.readers()::getExitedLagSeconds);
+        () -> machine.getPublisher().getSubscriberCount());
+    machine.getStreams().registerMetrics(registry, machine.getReaders()::getExitedLagSeconds);
     registry.addGauge(
         "stream_reader_connected",
         "Whether the named reader is connected to this server.",
@@ -64,7 +64,7 @@ final class AgentMetrics {
 
   private static Map<String, Number> mapReaders(
       ShardStateMachine machine, Function<ReaderRecord, Number> mapper) {
-    return machine.readers().listNamed().stream()
+    return machine.getReaders().listNamed().stream()
         .collect(Collectors.toMap(ReaderRecord::name, mapper));
   }
 }

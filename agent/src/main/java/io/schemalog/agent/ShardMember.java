@@ -105,15 +105,15 @@ final class ShardMember {
   ServiceRegistry start() {
     loop.execute(() -> {
       replica.start(machine);
-      machine.publisher().start();
+      machine.getPublisher().start();
       startBalancer();
     });
     ServiceRegistry services =
         new ServiceRegistry()
             .add(ReplicaHost.PROTOCOL, replica::newConnectionHandler)
-            .add(TrackerMessage.PROTOCOL, machine.publisher()::newConnectionHandler)
-            .add(StreamMessage.PROTOCOL, machine.streams()::newHandler);
-    ControlRequest.PROTOCOL.register(services, machine.control());
+            .add(TrackerMessage.PROTOCOL, machine.getPublisher()::newConnectionHandler)
+            .add(StreamMessage.PROTOCOL, machine.getStreams()::newHandler);
+    ControlRequest.PROTOCOL.register(services, machine.getControl());
     BackupRequest.PROTOCOL.register(services, replica.createBackupService());
 
     MetricRegistry metrics = new MetricRegistry();
@@ -122,9 +122,9 @@ final class ShardMember {
     ProcessMetrics.register(metrics, loop.getDirectory(), List.of(loop.getTraffic()));
     httpListener =
         new MonitoringServer(metrics, this::findHealthProblem)
-            .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.timestamps()::formatLines)
+            .addTextRoute(SchemaTimestamps.HTTP_PATH, machine.getTimestamps()::formatLines)
             .addTextRoute(
-                SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, machine.acknowledgements()::formatLines)
+                SchemaTimestamps.ACKNOWLEDGED_HTTP_PATH, machine.getAcknowledgements()::formatLines)
             .listen(loop, name);
     return services;
   }
@@ -139,8 +139,8 @@ final class ShardMember {
     CompletableFuture<Void> stopped = new CompletableFuture<>();
     Runnable close =
         () -> {
-          machine.streams().close();
-          machine.publisher().close();
+          machine.getStreams().close();
+          machine.getPublisher().close();
           close();
           stopped.complete(null);
         };

@@ -80,29 +80,29 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     streams.setReaderListener(readers::onObserved);
   }
 
-  public ControlService control() {
+  public ControlService getControl() {
     return control;
   }
 
-  SchemaPublisher publisher() {
+  SchemaPublisher getPublisher() {
     return publisher;
   }
 
   /** Returns when this server, as the primary, saved its latest schema changes. */
-  SchemaTimestamps timestamps() {
+  SchemaTimestamps getTimestamps() {
     return timestamps;
   }
 
   /** Returns when all routers had acknowledged those changes. */
-  SchemaTimestamps acknowledgements() {
+  SchemaTimestamps getAcknowledgements() {
     return acknowledgements;
   }
 
-  public StreamService streams() {
+  public StreamService getStreams() {
     return streams;
   }
 
-  public ReaderRecorder readers() {
+  public ReaderRecorder getReaders() {
     return readers;
   }
 

@@ -51,7 +51,7 @@ final class PlannerWarmUp {
         byte[] sql = statement.replace("%s", "t" + index).getBytes(UTF_8);
         Query query = requireNonNull(parser.parse(sql, 0, sql.length));
         var _ = plans.getPlan(query, definition).encoded();
-        if (query.kind() == PlanKind.SELECT) {
+        if (query.getKind() == PlanKind.SELECT) {
           var _ = plans.getPartialPlan(query, definition).encoded();
         }
         var _ = query.route(definition, SHARD_COUNT);

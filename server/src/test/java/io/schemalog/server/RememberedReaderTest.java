@@ -26,7 +26,7 @@ final class RememberedReaderTest {
     assertThat(listStored())
         .extracting(ReaderProgress::retention)
         .containsOnly(ReaderProgress.Retention.RETAINED);
-    assertThat(server.machine.readers().getExitedLagSeconds())
+    assertThat(server.machine.getReaders().getExitedLagSeconds())
         .isEqualTo(Map.of("late", 0.0, "recent", 0.0));
 
     server.applyDdl("ALTER TABLE item ADD a INT");
@@ -36,7 +36,7 @@ final class RememberedReaderTest {
     assertThat(listStored())
         .extracting(ReaderProgress::unpassedChange)
         .containsExactly(server.state.getAppliedPosition().toString(), null);
-    assertThat(server.machine.readers().getExitedLagSeconds().get("late"))
+    assertThat(server.machine.getReaders().getExitedLagSeconds().get("late"))
         .isGreaterThanOrEqualTo(19 * 3600);
   }
 
@@ -59,7 +59,7 @@ final class RememberedReaderTest {
   private void recordExit(String name, String table, Duration age) {
     server
         .machine
-        .readers()
+        .getReaders()
         .onObserved(
             new ReaderRecord(
                 name,

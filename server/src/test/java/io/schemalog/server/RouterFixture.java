@@ -66,12 +66,12 @@ final class RouterFixture implements Connection<QueryMessage> {
     byte[] text = sql.getBytes(UTF_8);
     Query query = parser.parse(text, 0, text.length);
     SchemaHistory view = server.state.getHistory();
-    lastPlan = PLANS.getPlan(query, view.catalog().find(query.tableName()));
-    boolean needsId = query.kind().isWrite() && transactionId == QueryRequest.AUTOCOMMIT;
+    lastPlan = PLANS.getPlan(query, view.catalog().find(query.getTableName()));
+    boolean needsId = query.getKind().isWrite() && transactionId == QueryRequest.AUTOCOMMIT;
     Execute request =
         new Execute(
             LAST_ID.incrementAndGet(),
-            query.tableName(),
+            query.getTableName(),
             lastPlan.definition().fingerprint(),
             view.schemaPosition().index(),
             view.lastReplacedIndex(),

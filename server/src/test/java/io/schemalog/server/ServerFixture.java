@@ -160,7 +160,7 @@ final class ServerFixture {
   CompletableFuture<ControlResponse> send(ControlRequest request) {
     CompletableFuture<ControlResponse> response = new CompletableFuture<>();
     machine
-        .control()
+        .getControl()
         .handleRequest(
             ControlRequest.CODEC.fromBytes(ControlRequest.CODEC.toBytes(request)),
             reply ->

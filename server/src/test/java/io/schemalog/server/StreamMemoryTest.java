@@ -49,7 +49,8 @@ class StreamMemoryTest {
 
   /** A subscribed connection whose send queue keeps a large batch until it is drained. */
   private final class SlowReader implements Connection<StreamMessage> {
-    private final ConnectionHandler<StreamMessage> handler = server.machine.streams().newHandler();
+    private final ConnectionHandler<StreamMessage> handler =
+        server.machine.getStreams().newHandler();
     private int largeBatchCount;
     private boolean writable = true;
 

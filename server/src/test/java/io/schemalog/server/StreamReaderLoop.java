@@ -62,7 +62,7 @@ final class StreamReaderLoop extends SteppedLoop {
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
     Endpoint client = new Endpoint(this, (ConnectionHandler<StreamMessage>) handler);
-    client.connectTo(new Endpoint(server.loop, server.machine.streams().newHandler()));
+    client.connectTo(new Endpoint(server.loop, server.machine.getStreams().newHandler()));
     clients.add(client);
     return (Connection<M>) client;
   }

@@ -131,7 +131,7 @@ final class InMemoryCluster implements Database {
         arguments == null
             ? parser.parse(text, 0, text.length)
             : parser.prepare(text, 0, text.length).bind(arguments.toArray());
-    TableDefinition definition = getTable(0, query.tableName()).definition();
+    TableDefinition definition = getTable(0, query.getTableName()).definition();
     return switch (target == null ? query.route(definition, shards.size()) : target) {
       case Route.OneShard(int shard) -> runWhole(query, shard);
       case Route.AnyShard _ -> runWhole(query, statementCount++ % shards.size());
@@ -140,7 +140,7 @@ final class InMemoryCluster implements Database {
   }
 
   private StatementOutcome runWhole(Query query, int shard) {
-    QueryPlan plan = cache.getPlan(query, getTable(shard, query.tableName()).definition());
+    QueryPlan plan = cache.getPlan(query, getTable(shard, query.getTableName()).definition());
     return switch (runPlan(plan, query, shard)) {
       case ExecutionResult.Rows rows -> toOutcome(plan.columns(), rows.rowCount(), rows.rows());
       case ExecutionResult.Changes changes -> StatementOutcome.ofWrite(changes.affectedRows());
@@ -148,7 +148,7 @@ final class InMemoryCluster implements Database {
   }
 
   private StatementOutcome runParts(Query query, List<Route.Part> parts) {
-    if (query.kind().isWrite()) {
+    if (query.getKind().isWrite()) {
       return StatementOutcome.ofWrite(
           parts.stream()
               .mapToLong(part -> runWhole(part.query(), part.shard()).affectedRows())
@@ -157,7 +157,7 @@ final class InMemoryCluster implements Database {
     List<ShardResult> results = new ArrayList<>();
     for (Route.Part part : parts) {
       QueryPlan plan =
-          cache.getPartialPlan(query, getTable(part.shard(), query.tableName()).definition());
+          cache.getPartialPlan(query, getTable(part.shard(), query.getTableName()).definition());
       ExecutionResult.Rows rows = (ExecutionResult.Rows) runPlan(plan, query, part.shard());
       results.add(new ShardResult(plan, rows.rowCount(), rows.rows()));
     }
@@ -166,7 +166,7 @@ final class InMemoryCluster implements Database {
   }
 
   private ExecutionResult runPlan(QueryPlan plan, Query query, int shard) {
-    InMemoryTable table = getTable(shard, query.tableName());
+    InMemoryTable table = getTable(shard, query.getTableName());
     Execution execution =
         shards
             .get(shard)

@@ -87,7 +87,7 @@ final class QueryEngineBenchmark {
     measureStep(
         name + ": scan and shape look-up",
         1_000_000,
-        index -> parse(texts[index % TABLE_COUNT]).tableName().length());
+        index -> parse(texts[index % TABLE_COUNT]).getTableName().length());
     measureStep(
         name + ": router, text",
         1_000_000,

@@ -25,7 +25,7 @@ final class PendingChanges {
   PendingChanges(RoutingContext context, CallOutcome.Unplannable failure) {
     this.context = context;
     this.failure = failure;
-    this.table = failure.query().tableName();
+    this.table = failure.query().getTableName();
     this.shard = failure.table().view().position().shard();
   }
 

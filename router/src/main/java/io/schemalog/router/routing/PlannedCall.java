@@ -54,11 +54,11 @@ abstract class PlannedCall extends ShardCall {
       return false;
     }
     Query query = part.query();
-    TableDefinition definition = view.findTable(query.tableName());
+    TableDefinition definition = view.findTable(query.getTableName());
     if (definition == null) {
       confirmError(
           RoutingErrors.createNoSuchTable(
-              shard.getContext().settings().database(), query.tableName()),
+              shard.getContext().settings().database(), query.getTableName()),
           view);
       return false;
     }
@@ -79,7 +79,7 @@ abstract class PlannedCall extends ShardCall {
       return false;
     }
     viewSchemaIndex = view.position().index();
-    minimumSchemaIndex = view.getLastReplacedIndex(query.tableName());
+    minimumSchemaIndex = view.getLastReplacedIndex(query.getTableName());
     return true;
   }
 
@@ -91,11 +91,11 @@ abstract class PlannedCall extends ShardCall {
       return null;
     }
     if (!query.routesAlike(routedWith, definition)) {
-      return RoutingErrors.createKeyMismatch(query.tableName());
+      return RoutingErrors.createKeyMismatch(query.getTableName());
     }
     return PositionalInserts.isPositional(query, definition)
         ? PositionalInserts.findOrderMismatch(
-            definition, shard.getContext().view().listDefinitions(query.tableName()))
+            definition, shard.getContext().view().listDefinitions(query.getTableName()))
         : null;
   }
 
@@ -175,7 +175,7 @@ abstract class PlannedCall extends ShardCall {
       boolean beginsTransaction) {
     return new QueryRequest.Execute(
         correlationId,
-        part.query().tableName(),
+        part.query().getTableName(),
         fingerprint,
         viewSchemaIndex,
         minimumSchemaIndex,
@@ -203,7 +203,7 @@ abstract class PlannedCall extends ShardCall {
           new SqlException(
               SqlError.SCHEMA_MISMATCH,
               "Table '%s' changed %d times on shard %d during the statement"
-                  .formatted(part.query().tableName(), MAX_REPLAN_COUNT, shard.getNumber())));
+                  .formatted(part.query().getTableName(), MAX_REPLAN_COUNT, shard.getNumber())));
       return;
     }
     suspendUntil(
@@ -213,7 +213,7 @@ abstract class PlannedCall extends ShardCall {
 
   /** A stale view may be the cause of {@code error}, so only a confirmed view may report it. */
   private void confirmError(SqlException error, ShardView view) {
-    String table = part.query().tableName();
+    String table = part.query().getTableName();
     if (confirmed != null
         && confirmed.view().position().index() >= view.getLastChangedIndex(table)) {
       finish(new CallOutcome.Unplannable(part.query(), error, confirmed));

@@ -28,7 +28,7 @@ record QueryPreparation(
       if (routedWith != null
           && query.route(routedWith, context.settings().shardCount())
               instanceof Route.ManyShards many) {
-        partial = !query.kind().isWrite();
+        partial = !query.getKind().isWrite();
         many.parts().forEach(part -> part.query().encodeParameters(countFoundRows));
       } else {
         query.encodeParameters(countFoundRows);

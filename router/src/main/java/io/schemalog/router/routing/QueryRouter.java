@@ -78,8 +78,8 @@ public final class QueryRouter {
             context,
             query,
             options.countFoundRows(),
-            target.isOneShard() ? null : findDefinition(query.tableName()),
-            listDefinitions(query.tableName(), target));
+            target.isOneShard() ? null : findDefinition(query.getTableName()),
+            listDefinitions(query.getTableName(), target));
     CompletableFuture.runAsync(preparation, context.mergeExecutor())
         .whenCompleteAsync(
             (_, failure) -> {
@@ -158,7 +158,7 @@ public final class QueryRouter {
    */
   public List<QueryPlan> listPlans(Query query, Target target) {
     List<QueryPlan> plans = new ArrayList<>();
-    for (TableDefinition definition : listDefinitions(query.tableName(), target)) {
+    for (TableDefinition definition : listDefinitions(query.getTableName(), target)) {
       try {
         plans.add(context.plans().getPlan(query, definition));
       } catch (SqlException _) {

@@ -101,7 +101,7 @@ final class ReadGatherer {
     }
     return shardsByPlan.size() == 1
         ? CompletableFuture.completedFuture(null)
-        : legacyRenames.checkOmittedColumns(context, query.tableName(), shardsByPlan);
+        : legacyRenames.checkOmittedColumns(context, query.getTableName(), shardsByPlan);
   }
 
   private void finish(CallOutcome outcome) {

@@ -48,10 +48,10 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       runOnShard(Math.max(target.shard(), 0), null);
       return;
     }
-    TableDefinition definition = router.findDefinition(query.tableName());
+    TableDefinition definition = router.findDefinition(query.getTableName());
     if (definition == null) {
       failAfterRefresh(
-          RoutingErrors.createNoSuchTable(context.settings().database(), query.tableName()));
+          RoutingErrors.createNoSuchTable(context.settings().database(), query.getTableName()));
       return;
     }
     Route route;
@@ -88,10 +88,10 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     if (query.bindsShardingColumn(first)) {
       return first;
     }
-    for (TableDefinition other : context.view().listDefinitions(query.tableName())) {
+    for (TableDefinition other : context.view().listDefinitions(query.getTableName())) {
       if (query.bindsShardingColumn(other)) {
         if (first.resolveOrdinal(other.getShardingColumn().name()) >= 0) {
-          throw RoutingErrors.createKeyMismatch(query.tableName());
+          throw RoutingErrors.createKeyMismatch(query.getTableName());
         }
         return other;
       }
@@ -121,18 +121,18 @@ final class RoutedStatement implements Consumer<CallOutcome> {
 
   private void runOnShards(List<Route.Part> parts, TableDefinition routedWith) {
     Transaction transaction = options.transaction();
-    if ((transaction != null || query.kind().isWrite())
+    if ((transaction != null || query.getKind().isWrite())
         && !context.settings().allowsMultiShardWrites()) {
       failAfterRefresh(
           RoutingErrors.createCrossShard(transaction == null ? "The write" : "The transaction"));
-    } else if (query.kind().isWrite() && query.hasLimit()) {
+    } else if (query.getKind().isWrite() && query.hasLimit()) {
       failAfterRefresh(
           new SqlException(
               SqlError.CROSS_SHARD_WRITE,
               "LIMIT of a write cannot span shards, since each would apply it separately; restrict the write to one"
                   + " value of the first primary-key column, or run it on each shard's target, such as orders:0"));
 
-    } else if (query.kind().isWrite()) {
+    } else if (query.getKind().isWrite()) {
       String partialEffect =
           transaction == null ? "was applied on the others" : "the transaction was rolled back";
       WriteGatherer gatherer = new WriteGatherer(parts.size(), partialEffect, this);
@@ -170,7 +170,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     if (transaction != null) {
       return new TransactionStatement(shard, part, transaction, deadlineNanos, callListener);
     }
-    if (query.kind().isWrite()) {
+    if (query.getKind().isWrite()) {
       return new AutocommitWrite(shard, part, deadlineNanos, callListener);
     }
     return new ReadCall(shard, part, options.target().replica(), deadlineNanos, callListener);
@@ -212,7 +212,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private void finish(Outcome outcome) {
     reservation.release();
     long elapsedNanos = context.loop().nanoTime() - startNanos;
-    context.metrics().countQuery(query.kind(), elapsedNanos);
+    context.metrics().countQuery(query.getKind(), elapsedNanos);
     if (outcome instanceof Outcome.Failed(SqlException failure)) {
       SqlError error = failure.error();
       context.metrics().countError(error);

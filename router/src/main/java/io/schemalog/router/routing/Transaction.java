@@ -116,9 +116,9 @@ public final class Transaction {
    * another column on an earlier statement's shard. Each server checks this within its own shard.
    */
   @Nullable String recordTableUse(int shard, Query query, TableDefinition definition) {
-    tableUses.add(new TableUse(shard, query.tableName(), definition));
+    tableUses.add(new TableUse(shard, query.getTableName(), definition));
     for (TableUse earlier : tableUses) {
-      if (earlier.shard == shard || !earlier.table.equals(query.tableName())) {
+      if (earlier.shard == shard || !earlier.table.equals(query.getTableName())) {
         continue;
       }
       for (ColumnConflict conflict :

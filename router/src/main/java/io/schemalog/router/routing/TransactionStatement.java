@@ -53,7 +53,7 @@ final class TransactionStatement extends PlannedCall {
         || response instanceof QueryResponse.Written
         || response instanceof QueryResponse.Failed) {
       branch.established = true;
-      branch.needsCommit |= query.kind() != PlanKind.SELECT;
+      branch.needsCommit |= query.getKind() != PlanKind.SELECT;
     }
     super.handleResponse(source, response);
   }
@@ -81,7 +81,7 @@ final class TransactionStatement extends PlannedCall {
           new SqlException(
               SqlError.SCHEMA_MISMATCH,
               "The transaction was rolled back because '%s' of table '%s' is not the same column on all its shards"
-                  .formatted(name, query.tableName())));
+                  .formatted(name, query.getTableName())));
     }
     return name == null;
   }

@@ -22,7 +22,8 @@ record QueryText<Q>(@Nullable Q query, @Nullable MetadataQuery metadata) {
     } catch (SqlException refusal) {
       return requireMetadataQuery(sql, offset, length, () -> refusal);
     }
-    return classifyQuery(query, query == null ? null : query.databaseName(), sql, offset, length);
+    return classifyQuery(
+        query, query == null ? null : query.getDatabaseName(), sql, offset, length);
   }
 
   static QueryText<PreparedQuery> prepare(

@@ -192,12 +192,12 @@ final class Session implements SessionHandler {
   private void executeQuery(Query parsed, Target defaultTarget) {
     context.requireStandIns("Queries");
     Query query = applyVariables(parsed);
-    Target target = state.resolveTarget(defaultTarget, query.databaseName());
-    if (query.kind() != PlanKind.SELECT) {
+    Target target = state.resolveTarget(defaultTarget, query.getDatabaseName());
+    if (query.getKind() != PlanKind.SELECT) {
       requireWritable(target);
     }
     if (connection.isStatementTranscoded()) {
-      requireNoBinaryColumn(query.tableName());
+      requireNoBinaryColumn(query.getTableName());
     }
     if (query.isLarge()) {
       connection.reserveCommandMemory(query.estimateHeapBytes());
@@ -209,7 +209,8 @@ final class Session implements SessionHandler {
     context.getRouter().execute(query, options, outcome -> sendOutcome(query, outcome));
     context
         .getUsage()
-        .recordUse(query.tableName(), query.getColumnReferences(), client, query.getTimeMillis());
+        .recordUse(
+            query.getTableName(), query.getColumnReferences(), client, query.getTimeMillis());
   }
 
   private Query applyVariables(Query query) {
@@ -218,7 +219,7 @@ final class Session implements SessionHandler {
       throw Refusals.create("the operator || under PIPES_AS_CONCAT");
     }
     boolean refusesKeys = variables.needsGeneratedKeys() && hasKeyGaps(query);
-    return refusesKeys || (variables.storesZeroKey() && query.kind() == PlanKind.INSERT)
+    return refusesKeys || (variables.storesZeroKey() && query.getKind() == PlanKind.INSERT)
         ? query.withKeyGeneration(new KeyGeneration(variables.storesZeroKey(), refusesKeys))
         : query;
   }
@@ -255,7 +256,7 @@ final class Session implements SessionHandler {
             ? rowCount
             : (int) Math.min(rowCount, state.getVariables().getSelectLimit());
     connection.sendRows(
-        layout, context.getSettings().database(), query.tableName(), sentCount, rows);
+        layout, context.getSettings().database(), query.getTableName(), sentCount, rows);
   }
 
   /** As in MySQL, a schema change first commits the open transaction, unless it does not parse. */

@@ -128,7 +128,7 @@ final class UsageRecorderTest {
     byte[] text = sql.getBytes(UTF_8);
     Query query = requireNonNull(parser.parse(text, 0, text.length));
     recorder.recordUse(
-        query.tableName(),
+        query.getTableName(),
         query.getColumnReferences(),
         recorder.getLabel(address, Map.of()),
         timeMillis);

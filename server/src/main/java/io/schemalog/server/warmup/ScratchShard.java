@@ -70,7 +70,7 @@ final class ScratchShard extends SteppedLoop {
     ConnectionHandler<?> serverHandler =
         switch (protocol.service()) {
           case REPLICATION -> server.replica.newConnectionHandler();
-          case STREAM -> server.machine.streams().newHandler();
+          case STREAM -> server.machine.getStreams().newHandler();
           default -> server.backend.getQueries().newConnectionHandler();
         };
     return MemoryConnection.open(this, protocol, handler, (ConnectionHandler<M>) serverHandler);

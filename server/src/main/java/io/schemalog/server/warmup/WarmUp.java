@@ -106,7 +106,7 @@ public final class WarmUp implements ConnectionHandler<QueryMessage> {
     SchemaChange change = new SchemaChange("change" + schemaIndex, "", null, List.of(table));
     primary
         .machine()
-        .control()
+        .getControl()
         .handleRequest(ControlRequest.ApplySchemaChanges.of(0, List.of(change)), responses::add);
     responses.addAll(awaitResponse(ControlResponse.ChangeOutcomes.class).outcomes());
     schemaIndex = awaitResponse(ChangeOutcome.Saved.class).position().index();

@@ -50,12 +50,12 @@ public final class PlanCache {
    * @throws SqlException if the query is invalid for {@code definition}, which may be out of date
    */
   public QueryPlan getPlan(Query query, TableDefinition definition) {
-    return getPlan(new PlanKey(query.shape(), definition, false));
+    return getPlan(new PlanKey(query.getShape(), definition, false));
   }
 
   /** Like {@link #getPlan}, for one shard's part of a SELECT that {@link ResultMerger} merges. */
   public QueryPlan getPartialPlan(Query query, TableDefinition definition) {
-    return getPlan(new PlanKey(query.shape(), definition, !query.kind().isWrite()));
+    return getPlan(new PlanKey(query.getShape(), definition, !query.getKind().isWrite()));
   }
 
   /** Returns the approximate number of cached shapes. */

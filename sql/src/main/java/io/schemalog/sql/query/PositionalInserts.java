@@ -15,9 +15,9 @@ public final class PositionalInserts {
    * position.
    */
   public static boolean isPositional(Query query, TableDefinition target) {
-    return query.shape().getStatement() instanceof Statement.Insert insert
+    return query.getShape().getStatement() instanceof Statement.Insert insert
         && insert.columns() == null
-        && query.parameters().rows().getFirst().length == target.columns().size();
+        && query.getParameters().rows().getFirst().length == target.columns().size();
   }
 
   /**

@@ -77,15 +77,15 @@ public final class Query {
   }
 
   /** Returns the database that qualifies the table's name, if any. */
-  public @Nullable String databaseName() {
+  public @Nullable String getDatabaseName() {
     return databaseName;
   }
 
-  public String tableName() {
+  public String getTableName() {
     return tableName;
   }
 
-  public PlanKind kind() {
+  public PlanKind getKind() {
     return shape.getStatement().kind();
   }
 
@@ -213,15 +213,15 @@ public final class Query {
     return first.equals(second) || ShardSelector.routesAlike(shape, first, second);
   }
 
-  Shape shape() {
+  Shape getShape() {
     return shape;
   }
 
-  Parameters parameters() {
+  Parameters getParameters() {
     return parameters;
   }
 
-  KeyGeneration keyGeneration() {
+  KeyGeneration getKeyGeneration() {
     return keyGeneration;
   }
 

@@ -86,11 +86,11 @@ public final class ResultMerger {
    *     all; {@link #mergeShards} may throw it too
    */
   public ResultMerger(Query query, List<ShardResult> shards) {
-    this.select = (Statement.Select) query.shape().getStatement();
+    this.select = (Statement.Select) query.getShape().getStatement();
     this.shards = shards;
     this.layout =
         new MergedLayout(select, shards.stream().map(ShardResult::partialPlan).distinct().toList());
-    this.evaluator = new Evaluator(query.parameters(), false);
+    this.evaluator = new Evaluator(query.getParameters(), false);
     long offset = evaluator.evaluateRowCount(select.selection().offset(), 0);
     long limit = evaluator.evaluateRowCount(select.selection().limit(), Integer.MAX_VALUE);
     KeyCodec distinctCodec =

@@ -37,7 +37,7 @@ final class ShardSelector {
     this.keyOrdinal = definition.primaryKeyOrdinals().getFirst();
     this.keyColumn = definition.columns().get(keyOrdinal);
     this.shardCount = shardCount;
-    this.evaluator = new Evaluator(query.parameters(), query.kind().isWrite());
+    this.evaluator = new Evaluator(query.getParameters(), query.getKind().isWrite());
   }
 
   static boolean routesAlike(Shape shape, TableDefinition first, TableDefinition second) {
@@ -66,10 +66,10 @@ final class ShardSelector {
   }
 
   Route computeRoute() {
-    if (query.shape().getStatement() instanceof Statement.Insert) {
+    if (query.getShape().getStatement() instanceof Statement.Insert) {
       return routeRows();
     }
-    ColumnCondition equality = query.shape().findEquality(keyColumn);
+    ColumnCondition equality = query.getShape().findEquality(keyColumn);
     List<Object> keyValues =
         equality == null ? null : equality.evaluateKeyValues(evaluator, keyColumn.type());
     if (keyValues == null) {
@@ -97,7 +97,7 @@ final class ShardSelector {
    */
   private Route routeRows() {
     @Nullable Object[] keys = query.listInsertedValues(keyOrdinal, keyColumn);
-    List<@Nullable Object[]> rows = query.parameters().rows();
+    List<@Nullable Object[]> rows = query.getParameters().rows();
     int[] shards = new int[rows.size()];
     int firstShard = GENERATED_KEY;
     boolean spansShards = false;
@@ -133,7 +133,8 @@ final class ShardSelector {
 
   private int findShard(@Nullable Object given) {
     boolean isDefault = Parameters.DEFAULT.equals(given);
-    if (ColumnValues.requestsGeneratedValue(given, keyColumn, query.keyGeneration().storesZero())) {
+    if (ColumnValues.requestsGeneratedValue(
+        given, keyColumn, query.getKeyGeneration().storesZero())) {
       return GENERATED_KEY;
     }
     Object key;

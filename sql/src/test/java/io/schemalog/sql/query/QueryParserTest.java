@@ -194,9 +194,9 @@ class QueryParserTest {
         query.route(TABLE, 4);
         assertThat(Parameters.fromBytes(query.encodeParameters(true)).countFoundRows()).isTrue();
         assertThat(PlanCodec.decode(cache.getPlan(query, TABLE).encoded(), TABLE).kind())
-            .isEqualTo(query.kind());
+            .isEqualTo(query.getKind());
         assertThat(PlanCodec.decode(cache.getPartialPlan(query, TABLE).encoded(), TABLE).kind())
-            .isEqualTo(query.kind());
+            .isEqualTo(query.getKind());
       }
     } catch (SqlException refusal) {
       assertThat(refusal).message().isNotBlank();
