@@ -43,7 +43,7 @@ record CompactDelta(
         : new CompactDelta(delta.previousIndex(), delta.position(), delta.catalogHash(), tables);
   }
 
-  /** Returns null unless {@code view} precedes this delta, and every abbreviation is known. */
+  /** Returns null unless every abbreviation is known. {@code view} is within this delta's range. */
   @Nullable Delta expand(ShardView view, ObjectStore store) {
     List<TableDelta> expanded = new ArrayList<>();
     for (Table table : tables) {
@@ -54,9 +54,7 @@ record CompactDelta(
       }
       expanded.add(new TableDelta(name, fingerprint, table.changedIndex(), 0));
     }
-    return view.schemaIndex() != previousIndex
-        ? null
-        : new Delta(previousIndex, position, catalogHash, expanded);
+    return new Delta(previousIndex, position, catalogHash, expanded);
   }
 
   void encode(ByteWriter writer) {

@@ -216,13 +216,20 @@ final class ShardSubscription implements HeartbeatLink.Listener {
     return link.getStatus().isServing() && link.getStatus().schemaIndex() >= minimumIndex;
   }
 
-  /** The deltas that were in flight behind a declined one are ignored, as after any gap. */
+  /**
+   * A renewed subscription repeats changes that were in flight, so a delta may overlap the view.
+   * Those that were in flight behind a declined one are ignored, as after any gap.
+   */
   private void onCompactDelta(HeartbeatLink link, CompactDelta compact) {
+    if (!loading
+        && (compact.previousIndex() >= minimumIndex || compact.position().index() < minimumIndex)) {
+      return;
+    }
     ShardView view = cluster.getShardView(shard);
     Delta delta = view == null || loading ? null : compact.expand(view, store);
     if (delta != null) {
       onUpdate(link, delta);
-    } else if (loading || compact.previousIndex() < minimumIndex) {
+    } else {
       link.send(new DeclineCompact());
       subscribe(true);
     }

@@ -230,6 +230,26 @@ class NotificationCostTest {
   }
 
   @Test
+  void deltasStayCompactWhenQueriesRenewTheSubscription() {
+    TrackerFixture cluster = new TrackerFixture(1, 2000);
+    cluster.rolloutId = "rollout";
+    SchemaSubscriber router = cluster.startLoadedRouter();
+    cluster.latencyMillis = () -> 10;
+    for (int number = 0; number < 2000; number++) {
+      long index = cluster.alter(0, "table" + number, (number + 1) % 100);
+      if (number % 50 == 0) {
+        var _ = router.catchUp(0, index);
+      }
+      cluster.runFor(number % 2);
+    }
+    cluster.runFor(200);
+
+    assertThat(cluster.isCurrent(router, 0)).isTrue();
+    assertThat(cluster.getSent(CompactDelta.class)).isNotEmpty();
+    assertThat(cluster.getSent(TrackerMessage.DeclineCompact.class)).isEmpty();
+  }
+
+  @Test
   void shardsAnnounceTheSameCatalogsWhateverTheirPace() {
     int tableCount = 20 * SchemaPublisher.ALIGNED_CHANGE_COUNT;
     TrackerFixture cluster = new TrackerFixture(2, tableCount);
