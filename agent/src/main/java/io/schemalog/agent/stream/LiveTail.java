@@ -30,7 +30,7 @@ final class LiveTail {
   private static final int RECORD_PREFIX_BYTES = 64;
 
   // Each group costs a wake-up, an encoding and a compression.
-  private static final int MIN_GROUP_SIZE = 8;
+  private static final int GROUP_SIZE = 8;
   private static final int MAX_GROUP_COUNT = 32;
 
   /** Readers with equal keys receive the same bytes. */
@@ -133,7 +133,7 @@ final class LiveTail {
     pendingBytes += translated.getSizeBytes();
     // A whole group shares the cost of compressing, so its batches are kept small enough for that.
     int flushBytes =
-        readers.size() < MIN_GROUP_SIZE
+        readers.size() < GROUP_SIZE
             ? MAX_PENDING_BYTES
             : BatchCompression.MAX_LIVE_RECORD_BYTES;
     while (pendingBytes >= flushBytes) {
@@ -162,8 +162,8 @@ final class LiveTail {
   private void flushGroup() {
     cancelTimer();
     int readerCount = readers.size();
-    int groupSize =
-        Math.min(readerCount, Math.max(MIN_GROUP_SIZE, Math.ceilDiv(readerCount, MAX_GROUP_COUNT)));
+    int groupCount = Math.clamp(Math.ceilDiv(readerCount, GROUP_SIZE), 1, MAX_GROUP_COUNT);
+    int groupSize = Math.ceilDiv(readerCount, groupCount);
     nextFlushNanos =
         loop.nanoTime()
             + (readerCount == 0 ? batchDelayNanos : batchDelayNanos / readerCount * groupSize);
