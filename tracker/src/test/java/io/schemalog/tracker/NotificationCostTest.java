@@ -255,22 +255,19 @@ class NotificationCostTest {
     TrackerFixture cluster = new TrackerFixture(2, tableCount);
     cluster.rolloutId = "rollout";
     ClusterView view = cluster.startLoadedRouter().view();
-    Set<Catalog> builtCatalogs = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<Integer> builtCounts = new ArrayList<>();
-    view.addListener(shard -> builtCatalogs.add(view.getShardView(shard).catalog()));
+    List<List<Catalog>> catalogsByShard = List.of(new ArrayList<>(), new ArrayList<>());
+    view.addListener(shard -> catalogsByShard.get(shard).add(view.getShardView(shard).catalog()));
     for (int shard = 0; shard < 2; shard++) {
       for (int number = 0; number < tableCount; number++) {
-        cluster.alter(shard, "table" + number, 500 + number % 7);
-        cluster.runFor(number % (2 + shard) == 0 ? 1 : 0);
+        cluster.alter(shard, "table" + number, (number + 1) % 100);
+        cluster.runFor(number % (2 + shard) == 1 ? 1 : 0);
       }
       cluster.runFor(1000);
-      builtCounts.add(builtCatalogs.size());
     }
 
-    assertThat(view.getShardView(1).catalog()).isEqualTo(cluster.getLatestHistory(1).catalog());
-    // Beside the first burst, only a heartbeat causes an update that is not aligned.
-    assertThat(builtCounts.get(1) - builtCounts.get(0))
-        .isLessThanOrEqualTo(SchemaPublisher.UPDATE_BURST_SIZE + 1);
+    Set<Catalog> reusedCatalogs = Collections.newSetFromMap(new IdentityHashMap<>());
+    reusedCatalogs.addAll(catalogsByShard.get(0));
+    assertThat(catalogsByShard.get(1).reversed().subList(0, 15)).allMatch(reusedCatalogs::contains);
   }
 
   @Test

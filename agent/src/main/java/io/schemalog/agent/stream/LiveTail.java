@@ -133,9 +133,7 @@ final class LiveTail {
     pendingBytes += translated.getSizeBytes();
     // A whole group shares the cost of compressing, so its batches are kept small enough for that.
     int flushBytes =
-        readers.size() < GROUP_SIZE
-            ? MAX_PENDING_BYTES
-            : BatchCompression.MAX_LIVE_RECORD_BYTES;
+        readers.size() < GROUP_SIZE ? MAX_PENDING_BYTES : BatchCompression.MAX_LIVE_RECORD_BYTES;
     while (pendingBytes >= flushBytes) {
       flushGroup();
     }
