@@ -25,6 +25,7 @@ public final class QueryRouter {
   private final RoutingContext context;
   private final HedgeScheduler hedges;
   private final Admission admission;
+  private final ReplyPacer replyPacer;
   private final LegacyRenames legacyRenames = new LegacyRenames();
   private final PollInterval pollInterval;
   private final List<ShardClient> shards;
@@ -44,6 +45,7 @@ public final class QueryRouter {
     this.pollInterval =
         new PollInterval(context.settings().maxPollInterval(), context.loop().nanoTime());
     this.admission = new Admission(context.loop());
+    this.replyPacer = new ReplyPacer(context.loop());
     this.hedges = new HedgeScheduler(context.loop(), admission, pollInterval);
     ReceiverTable receivers = new ReceiverTable();
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
@@ -186,6 +188,10 @@ public final class QueryRouter {
       }
     }
     return lastAnyShard;
+  }
+
+  ReplyPacer getReplyPacer() {
+    return replyPacer;
   }
 
   LegacyRenames getLegacyRenames() {

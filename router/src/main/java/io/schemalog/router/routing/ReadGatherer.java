@@ -23,7 +23,7 @@ final class ReadGatherer {
   private final List<Route.Part> parts;
   private final ShardResult[] results;
   private final List<ShardCall> calls = new ArrayList<>();
-  private final Consumer<CallOutcome> listener;
+  private final RoutedStatement statement;
   private final boolean inTransaction;
   private @Nullable CallOutcome failure;
   private int remainingCount;
@@ -34,14 +34,14 @@ final class ReadGatherer {
       Query query,
       List<Route.Part> parts,
       boolean inTransaction,
-      Consumer<CallOutcome> listener) {
+      RoutedStatement statement) {
     this.context = router.getContext();
     this.legacyRenames = router.getLegacyRenames();
     this.inTransaction = inTransaction;
     this.query = query;
     this.parts = parts;
     this.results = new ShardResult[parts.size()];
-    this.listener = listener;
+    this.statement = statement;
     this.remainingCount = parts.size();
   }
 
@@ -66,7 +66,7 @@ final class ReadGatherer {
     if (failure != null && (remainingCount == 0 || !inTransaction)) {
       finish(failure);
     } else if (remainingCount == 0) {
-      mergeResults();
+      statement.paceReply(this::mergeResults);
     }
   }
 
@@ -107,6 +107,6 @@ final class ReadGatherer {
   private void finish(CallOutcome outcome) {
     finished = true;
     calls.forEach(ShardCall::cancel);
-    listener.accept(outcome);
+    statement.accept(outcome);
   }
 }

@@ -26,6 +26,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private final long startNanos;
   private final ResultReservation reservation;
   private boolean viewsRefreshed;
+  private boolean paced;
 
   RoutedStatement(
       QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
@@ -73,10 +74,28 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   @Override
   public void accept(CallOutcome outcome) {
     switch (outcome) {
+      case Outcome result when needsPacing() -> paceReply(() -> finish(result));
       case Outcome result -> finish(result);
       case CallOutcome.Unplannable failure -> explainFailure(failure);
       case CallOutcome.Misrouted(SqlException error) -> failAfterRefresh(error);
     }
+  }
+
+  /** Runs {@code sender}, which leads to the outcome, now or when the {@link ReplyPacer} allows. */
+  void paceReply(Runnable sender) {
+    if (needsPacing()) {
+      paced = true;
+      router.getReplyPacer().submitReply(context.loop().nanoTime() - startNanos, sender);
+    } else {
+      sender.run();
+    }
+  }
+
+  /** A transaction would hold its locks during the delay. */
+  private boolean needsPacing() {
+    return !paced
+        && options.transaction() == null
+        && context.loop().nanoTime() - startNanos >= ReplyPacer.MIN_LATENCY.toNanos();
   }
 
   /**

@@ -54,6 +54,55 @@ final class OverloadRoutingTest {
   }
 
   @Test
+  void repliesThatAStalledShardReleasesTogetherAreSpreadAndDelayNoOther() {
+    var stalled = stallWrites(40, Duration.ofMillis(150));
+    var prompt = fixture.execute(OTHER_SHARD, UPDATE);
+    answerWrite(otherPrimary);
+
+    assertThat(prompt).isDone();
+    assertThat(stalled).filteredOn(CompletableFuture::isDone).hasSize(1);
+    fixture.loop.runFor(ReplyPacer.MAX_INTERVAL.multipliedBy(20));
+    assertThat(stalled).filteredOn(CompletableFuture::isDone).hasSize(21);
+    fixture.loop.runFor(ReplyPacer.MAX_INTERVAL.multipliedBy(19));
+    assertThat(stalled).allMatch(outcome -> new Outcome.Written(1, 0).equals(outcome.getNow(null)));
+  }
+
+  @Test
+  void spreadingAddsAtMostHalfToAStatementsLatency() {
+    var stalled = stallWrites(500, Duration.ofMillis(60));
+
+    fixture.loop.runFor(Duration.ofMillis(30));
+    assertThat(stalled).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void repliesAfterAShortStallAreNotSpread() {
+    assertThat(stallWrites(40, ReplyPacer.MIN_LATENCY.minusMillis(1)))
+        .allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void aSteadyStreamOfLateRepliesIsNotDelayed() {
+    var outcomes = Stream.generate(() -> fixture.execute(PRIMARY, UPDATE)).limit(200).toList();
+    fixture.loop.runFor(Duration.ofMillis(100));
+
+    for (int index = 0; index < outcomes.size(); index++) {
+      answerWrite(primary);
+      if (index >= 100) {
+        assertThat(outcomes.get(index)).isDone();
+      }
+      fixture.loop.runFor(ReplyPacer.BURST_WINDOW.dividedBy(50));
+    }
+  }
+
+  private List<CompletableFuture<Outcome>> stallWrites(int writeCount, Duration stall) {
+    var outcomes = Stream.generate(() -> fixture.execute(PRIMARY, UPDATE)).limit(writeCount).toList();
+    fixture.loop.runFor(stall);
+    outcomes.forEach(_ -> answerWrite(primary));
+    return outcomes;
+  }
+
+  @Test
   void readsOfAllShardsBesideASlowOneGetNoOtherStatementRefused() {
     for (int round = 0; round < 4_000; round++) {
       for (int count = 0; count < 2; count++) {
