@@ -17,6 +17,7 @@ import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.protocol.transport.TlsHandler;
+import io.schemalog.protocol.transport.TimeSlice;
 import io.schemalog.protocol.transport.TrafficCounters;
 import io.schemalog.rollout.RolloutService;
 import io.schemalog.router.metadata.MetadataService;
@@ -104,6 +105,7 @@ final class Router {
     List<QueryRouter> routers = new ArrayList<>();
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
+      TimeSlice.shorten(loop);
       RoutingContext context =
           new RoutingContext(
               loop,

@@ -3,6 +3,7 @@ package io.schemalog.workload.load;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.protocol.transport.TimeSlice;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.Metric;
 import java.lang.management.ManagementFactory;
@@ -60,6 +61,7 @@ final class GeneratorThread implements AutoCloseable {
   }
 
   void openConnections() {
+    TimeSlice.shorten(loop.getNettyLoop());
     tracker.openConnections().join();
   }
 
