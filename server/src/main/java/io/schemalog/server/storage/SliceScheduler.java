@@ -26,7 +26,9 @@ public final class SliceScheduler {
   /** Bounds the pause after a full collection, or after a stall of the whole process. */
   private static final long MAX_PAUSE_NANOS = 2_000_000_000;
 
-  private static final long SLICE_NANOS = 100_000;
+  /** A query waits for one slice before it is read, and for one before its response is sent. */
+  private static final long SLICE_NANOS = 25_000;
+
   private static final long MAINTENANCE_SLICE_NANOS = 50_000;
   private static final long BUSY_NANOS = 100_000_000;
 
