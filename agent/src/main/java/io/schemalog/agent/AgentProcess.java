@@ -57,6 +57,7 @@ public final class AgentProcess {
             name, loop, executors, backends, HeapLimiter::getUsedBytes, AgentProcess::halt);
     loop.listen(name, server.start());
     new HeapLimiter(loop, server::getStoredBytes).start();
+    YoungGenerationSizer.start(loop);
     return server;
   }
 

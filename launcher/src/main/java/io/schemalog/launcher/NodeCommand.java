@@ -28,6 +28,8 @@ final class NodeCommand {
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
           "-Dorg.slf4j.simpleLogger.showShortLogName=true");
 
+  private static final long YOUNG_GENERATION_BYTES = 8 << 20;
+
   /**
    * A machine runs many servers, each lightly loaded. These options keep each under 120 MB and
    * cheap to warm up; see journal/jvm-options.md.
@@ -37,7 +39,9 @@ final class NodeCommand {
           "-XX:+UseSerialGC",
           "-XX:+UseCompactObjectHeaders",
           "-Xms24m",
-          "-Xmn8m",
+          // Only YoungGenerationSizer enlarges the young generation, whatever the old one's size.
+          "-XX:NewSize=" + YOUNG_GENERATION_BYTES,
+          "-XX:NewRatio=100000",
           // What survives two young collections is a stored row; see journal/server-allocation.md.
           "-XX:MaxTenuringThreshold=1",
           "-XX:CICompilerCount=2",
@@ -106,6 +110,16 @@ final class NodeCommand {
       List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-XX:-ZUncommit");
 
   /**
+   * Gives the compilers and ZGC's threads, which have Java priority 9, a higher nice value than the
+   * query loops. The thread that runs pauses keeps 0. See journal/overload-measurements.md.
+   */
+  private static final List<String> BACKGROUND_PRIORITY_OPTIONS =
+      List.of(
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority9_To_OSPriority=7",
+          "-XX:VMThreadPriority=0");
+
+  /**
    * In a smaller heap ZGC gives 2 MiB to an array of as little as 256 KiB, which no budget can
    * foresee; see journal/router-memory.md.
    */
@@ -116,8 +130,8 @@ final class NodeCommand {
 
   private static final long SMALL_ROUTER_INITIAL_HEAP_BYTES = 64 << 20;
 
-  /** The young generation and what an idle process keeps, which no server's budget covers. */
-  private static final long SERVER_PROCESS_HEAP_BYTES = 16 << 20;
+  /** What an idle process keeps, which no server's budget covers. */
+  private static final long SERVER_PROCESS_HEAP_BYTES = 8 << 20;
 
   private static final long MYSQL_SERVER_PROCESS_HEAP_BYTES = 40 << 20;
 
@@ -172,7 +186,9 @@ final class NodeCommand {
     } else {
       options.addAll(SERVER_OPTIONS);
       if (config.findMysql() == null) {
-        options.add("-Xmx" + (heapBytes + SERVER_PROCESS_HEAP_BYTES));
+        long maxYoungBytes = Math.clamp(heapBytes / 8, YOUNG_GENERATION_BYTES, 128 << 20);
+        options.add("-XX:MaxNewSize=" + maxYoungBytes);
+        options.add("-Xmx" + (heapBytes + maxYoungBytes + SERVER_PROCESS_HEAP_BYTES));
       } else {
         options.addAll(MYSQL_SERVER_OPTIONS);
         options.add("-Xmx" + (heapBytes + MYSQL_SERVER_PROCESS_HEAP_BYTES));
@@ -191,6 +207,9 @@ final class NodeCommand {
     }
     List<String> options = new ArrayList<>(ROUTER_OPTIONS);
     options.add("-Xmx" + heapBytes);
+    if ("Linux".equals(System.getProperty("os.name"))) {
+      options.addAll(BACKGROUND_PRIORITY_OPTIONS);
+    }
     // ZGC otherwise fills the whole heap before it collects.
     options.add("-XX:SoftMaxHeapSize=" + heapBytes / 4);
     // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.

@@ -55,7 +55,7 @@ public final class OptimizerScheduler {
 
   /** Called once, by a process that answers queries. */
   public static void start() {
-    if (!OptimizerGate.isSupported()) {
+    if (!JvmFlags.isSupported()) {
       return;
     }
     OptimizerGate gate = new OptimizerGate();

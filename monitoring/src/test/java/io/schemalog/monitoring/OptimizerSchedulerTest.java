@@ -24,7 +24,7 @@ final class OptimizerSchedulerTest {
 
   @Test
   void gateChangesAndRestoresTheThresholdsThatTheJvmReports() {
-    assumeTrue(OptimizerGate.isSupported());
+    assumeTrue(JvmFlags.isSupported());
     HotSpotDiagnosticMXBean jvm =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     String original = jvm.getVMOption("Tier3DelayOn").getValue();

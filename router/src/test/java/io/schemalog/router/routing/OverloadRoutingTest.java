@@ -96,7 +96,8 @@ final class OverloadRoutingTest {
   }
 
   private List<CompletableFuture<Outcome>> stallWrites(int writeCount, Duration stall) {
-    var outcomes = Stream.generate(() -> fixture.execute(PRIMARY, UPDATE)).limit(writeCount).toList();
+    var outcomes =
+        Stream.generate(() -> fixture.execute(PRIMARY, UPDATE)).limit(writeCount).toList();
     fixture.loop.runFor(stall);
     outcomes.forEach(_ -> answerWrite(primary));
     return outcomes;

@@ -40,7 +40,8 @@ public final class TimeSlice {
   /** Shortens the slices of the one thread of {@code loop}, but not of the threads it starts. */
   public static void shorten(Executor loop) {
     Long number =
-        SCHED_SETATTR_NUMBERS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+        SCHED_SETATTR_NUMBERS.get(
+            System.getProperty("os.name") + " " + System.getProperty("os.arch"));
     if (number != null) {
       loop.execute(() -> shortenCurrentThread(number));
     }
