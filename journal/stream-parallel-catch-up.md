@@ -53,6 +53,30 @@ library alone took 1.1 and 1.2 µs an event, and with JSON 3.4 and 5.0 µs; the 
 | Skipping rows on the event loop, instead of decoding them | 0.18 to 0.17 µs: nothing. The guess was allocation; the look-up dominates. |
 | A pipe of 1 MB, with the JSON change and the parallel collector | 0.17 to 0.42 million a second at a load average of 45 to 80, in runs that did not alternate |
 
+## The limit of `--exec`
+
+A profile of 22 million events, on a busy machine, gave 4.4 µs an event to `stream` and 4.0 to the program that checks its lines, where 8 cores allow 7.4.
+
+| `stream` | JSON | Inflate | Decode | Pipe | Compilers | Acknowledgements |
+|---|---|---|---|---|---|---|
+| µs an event | 1.8 | 0.8 | 0.5 | 0.35 | 0.2 | 0.1 |
+
+| Change | By itself, in that profile |
+|---|---|
+| The checker copies the expected text of unchanged columns, and builds no strings. It compares the same bytes. | 4.0 to 3.1 µs |
+| A JSON template holds each column's kind and scale, which were a cache miss for every value | JSON 1.8 to 1.5 µs, on other cores; not resolved in `stream \| wc -l` below |
+
+On an idle machine, with 24 shards of 900,000 entries, TLS and no queries, in three alternating runs. Million events a second:
+
+| | 5a9f9acf | 7c628d5a |
+|---|---|---|
+| `stream \| wc -l` | 1.05, 1.31, 1.39 | 1.29, 1.31, 1.42 |
+| `--exec` with the checker | 0.78, 0.77, 0.85 | 0.86, 0.88, 0.97 |
+| The same after its first 5 s | 0.90, 0.87, 0.98 | 0.99, 1.01, 1.17 |
+
+Six hours would thus take 9 to 11 minutes, and most of the gain is the checker's. Both interfaces leave 1.5 to 2 of the 8 cores idle. The likely cause is the pipe: the kernel copies
+into it and out of it under one lock, for 0.6 to 0.7 µs an event of 900 B, which allows about 1.5 million a second. A faster consumer needs the library, or one `stream` for each part of the shards.
+
 ## The first event of every shard
 
 With several event loops, each lifted the limit of one batch a shard as soon as its own shards had connected, and their backlog competed
@@ -67,6 +91,9 @@ first member led 177 of 256 shards. Now the limit is common to all loops, and th
 
 About 1 s of each passes before the first event of any shard. Without the archive it took 1.60 to 1.95 s. Later runs, beside a test run, took
 1.41 to 1.95 s, and an archive with `-XX:+AOTClassLinking` gained nothing over them (1.60 to 2.10 s).
+
+On separate machines, one of eight starts had its first event after 0.9 s and that of the last shard after 2.2 s, with twice the usual CPU time. So the other shards were already sending
+their backlog, and a late shard's first batch waited for one batch of each, or 120 MB of JSON. That is inferred, and why the shard was late is unknown. A shard's first batch now precedes all others.
 
 ## Other codecs
 
