@@ -78,7 +78,7 @@ declined such a compact delta and then received eight in full, and those were no
 ## What remains
 
 - The changing shard's own queries: a read p99 of 41 ms against 18, and a write p99 of 140 to 200. The history that a step adds, and the layouts that it replaces, take most
-  servers over `HeapLimiter`'s threshold, and the full collection pauses each for 110 to 190 ms. Deferring it would only move the pause.
+  servers over `HeapLimiter`'s threshold, and the full collection pauses each for 100 to 200 ms. Deferring it would only move the pause.
 - The driving router resolves each statement again for every shard. Reusing the previous shard's result needs a rule for defaults that depend on the time, and would save 3% of a core.
 
 ## Not built
