@@ -23,6 +23,8 @@ public record MysqlLogin(String user, String password, @Nullable String authorit
     properties.setProperty("connectTimeout", Long.toString(CONNECT_TIMEOUT.toMillis()));
     properties.setProperty("socketTimeout", Long.toString(timeout.toMillis()));
     properties.setProperty("allowLocalInfile", "false");
+    // Otherwise each connection searches the class path.
+    properties.setProperty("cacheCodecs", "true");
     if (authority != null) {
       properties.setProperty("sslMode", "verify-ca");
       properties.setProperty("serverSslCert", authority);
