@@ -103,11 +103,13 @@ record ColumnOperations(
     if (column.autoIncrement() != old.autoIncrement()) {
       operations.add(Kind.COPY, "changing AUTO_INCREMENT of column " + name);
     }
+    if (old.autoIncrement()
+        && source.findOrdinalById(old.id()) != target.findOrdinalById(old.id())) {
+      operations.add(Kind.MOVE_COLUMN, "moving AUTO_INCREMENT column " + name);
+    }
     if (old.nullable() != column.nullable()) {
-      boolean convertsNulls = old.nullable() && column.type().kind() == TypeKind.TIMESTAMP;
       operations.add(
-          convertsNulls || isVirtual(old) ? Kind.COPY : Kind.REBUILD,
-          "changing the nullability of column " + name);
+          isVirtual(old) ? Kind.COPY : Kind.REBUILD, "changing the nullability of column " + name);
     }
     ColumnType from = old.type();
     ColumnType to = column.type();
@@ -160,9 +162,10 @@ record ColumnOperations(
   private boolean isExtensibleInPlace(Column old, ColumnType to) {
     ColumnType from = old.type();
     if (from.kind() != to.kind()) {
-      return false;
-    }
-    if (!Objects.equals(from.collation(), to.collation())) {
+      if (from.kind() != TypeKind.VARCHAR || to.kind() != TypeKind.VARBINARY || isIndexed(old)) {
+        return false;
+      }
+    } else if (!Objects.equals(from.collation(), to.collation())) {
       String fromCharset = requireNonNull(from.collation()).charset();
       String toCharset = requireNonNull(to.collation()).charset();
       boolean keepsBytes =
@@ -176,7 +179,9 @@ record ColumnOperations(
       case VARCHAR, VARBINARY ->
           to.maxByteLength() >= from.maxByteLength()
               && (from.maxByteLength() > 255) == (to.maxByteLength() > 255);
-      case CHAR -> from.maxByteLength() == to.maxByteLength();
+      case CHAR ->
+          from.length() == to.length()
+              && (from.maxByteLength() > 255) == (to.maxByteLength() > 255);
       case TINYTEXT, TEXT, MEDIUMTEXT, LONGTEXT -> true;
       default -> false;
     };

@@ -38,9 +38,9 @@ record TableOperations(
       case TableClause.SetEngine _ -> operations.add(Kind.REBUILD, "ENGINE");
       case TableClause.SetComment _ -> operations.add(Kind.SET_TABLE_OPTION, "COMMENT");
       case TableClause.SetAutoIncrement _ ->
-          operations.add(
-              AlterCost.isInnodb(source) ? Kind.SET_TABLE_OPTION : Kind.COPY, "AUTO_INCREMENT");
-      case TableClause.SetCharacterSet _ -> operations.add(Kind.SET_TABLE_OPTION, "CHARACTER SET");
+          addInnodbOperation(Kind.SET_TABLE_OPTION, "AUTO_INCREMENT");
+      case TableClause.SetCharacterSet _ ->
+          addInnodbOperation(Kind.SET_TABLE_OPTION, "CHARACTER SET");
       case TableClause.AddForeignKey _ -> operations.add(Kind.COPY, "adding a foreign key");
       case TableClause.AddCheck check when check.isEnforced() ->
           operations.add(Kind.COPY, "adding a CHECK constraint");
@@ -58,10 +58,14 @@ record TableOperations(
           TableClause.AddCheck _,
           TableClause.EnforceCheck _,
           TableClause.DropConstraint _ ->
-          operations.add(
-              AlterCost.isInnodb(source) ? Kind.SET_METADATA : Kind.COPY, "a change of metadata");
+          addInnodbOperation(Kind.SET_METADATA, "a change of metadata");
       default -> {}
     }
+  }
+
+  /** Adds an operation for which other engines copy the table. */
+  private void addInnodbOperation(Kind kind, String cause) {
+    operations.add(AlterCost.isInnodb(source) ? kind : Kind.COPY, cause);
   }
 
   private void addOption(String name, String value) {

@@ -1,5 +1,7 @@
 package io.schemalog.binlog.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
@@ -113,7 +115,14 @@ public final class LoggedDdl {
       }
       for (TableChange change :
           new DdlResolver(statement, rules).resolve(tables, session.startTime())) {
-        changes.add(ExistingRows.deriveFillValues(change, tables, session));
+        if (!(statement instanceof AlterTable alter
+            && change instanceof TableChange.Alter altered
+            && RecreatedIndexes.isIgnored(
+                altered,
+                alter.clauses(),
+                requireNonNull(tables.get(altered.sourceName())).definition()))) {
+          changes.add(ExistingRows.deriveFillValues(change, tables, session));
+        }
       }
     }
     if (parsed instanceof AlterTable alter) {
