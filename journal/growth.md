@@ -12,7 +12,7 @@ network's tunnel and, on 60 machines, a consumer of all 100,000 events a second.
 
 Latency follows the send delay, so the routers' own machines are the limit. Once the latency passes 120 ms, 1,500 connections carry less than 12,500 queries/s, and a backlog grows.
 Three such machines with 64 shards, and so almost no events, were 61% busy at that rate: router 1.3 cores, generator 0.9, tunnel 1.1. At the full size the consumer adds 0.65, and the
-tunnel can no longer put two packets for one of 12 machines into one of its own. A machine that is a quarter slower than the median then has nothing left.
+tunnel can no longer put two packets for one of 12 machines into one of its own. The guess was that a machine a quarter slower than the median then has nothing left.
 
 ## Roofline
 
@@ -59,7 +59,7 @@ With a forced poll interval at 6,000 queries/s:
 
 | Change | By itself |
 |---|---|
-| The interval, a tenth of the latency, may reach 5 ms instead of 1 | The slowest machines, with a median of 50 ms, get the last column instead of the second. Locally, at a median of 12 ms and a p99 of 300: 111 and 116 µs against 124 and 128. |
+| The interval, a tenth of the latency, may reach 5 ms instead of 1 | Meant to give a machine with a median of 50 ms the last column instead of the second. Locally, at a median of 12 ms and a p99 of 300: 111 and 116 µs against 124 and 128. |
 | It follows the median lookup, and no longer the mean call | Needed for the above: the old estimate could not exceed 25 ms, and scans or a slow shard raised it for everyone. |
 | A reader of many live shards polls every 10 ms, all its loops together | 94 ms of CPU a second against 121, and 614 wake-ups against 1,121, with 732 small batches a second. Lag p99 545 ms against 541. |
 | The same at 20 ms | 74 ms a second, for 557 ms. Not kept, since lag is at its limit. |
@@ -76,6 +76,24 @@ Both attempts together (6068204) against 5a9f9ac, alternating twice: 64 shards, 
 | 2 | After | 0.45, 0.12 | 46, 34 | 1.37, 1.33 | 68, 62 |
 
 **Only machine 2 gained, and it also lost less time to its host in those runs**, so no gain is claimed; the expected saving of router CPU did not appear.
+
+## Third attempt: more query loops
+
+That run corrected the guess that a slow machine has no CPU time left. With a p99 of 1.9 s, machine 1 still had an idle core, yet its two loops hardly slept: of every 2 s they ran for 1.36 and were
+runnable for 0.48. That is also why a longer poll interval saved nothing there. So `router_threads` was rotated over the three machines at 15,000 queries/s (fa39f1d), twice each:
+
+| Loops | Slow machine: read p99, ms | Its router's cores | Its loops' wait for a core, s/s | The other two: read p99, ms |
+|---|---|---|---|---|
+| **2** | 106, lost | 1.66, 1.55 | 0.5, 0.5 | 34, 34, 26, 54 |
+| 3 | 151, 112 | 1.82, 1.68 | 1.1, 1.2 | 19, 25, 44, lost |
+| 4 | 112, 100 | 1.75, 1.83 | 2.0, 1.9 | 55, lost, 45, 57 |
+
+No request failed, and the last round's latencies were lost. More loops cost a tenth more CPU and a fifth more packets on the slow machine, and only wait for each other, so the default stays.
+They wait even on a machine with two idle cores and no time lost to its host. The kernel seems to run a woken thread beside its waker rather than on a halted virtual CPU. That was not
+traced, and pinning each loop to a core was not tried.
+
+**The measured limit** is a router's slowest machine: 15,000 queries/s with a p99 of 17 to 34 ms where the host takes nothing, 100 to 170 ms on the slow machine while it loses 0.3 to 0.6 of its 6 cores, and a backlog once it
+loses 1.1. A consumer of the whole cluster on the same machine lowers that to under 12,500 on one machine in 15.
 
 ## No gain, or not built
 
