@@ -48,7 +48,7 @@ reads it too, so it was not touched.
 - **Real reads** warm the wire protocol, the routing and the servers together. A new router reads one row of each table through a private port, for at most 10 s, without
   recording usage. Writes stay cold, since a router must not write unasked. A cluster that has no tables yet is not warmed.
 
-## Result
+## First result
 
 `benchmarks/cold-start.sh` at bed8406 and with 0.3.0, on four machines, in alternating order. Read p99 in s, by machine:
 
@@ -60,7 +60,58 @@ reads it too, so it was not touched.
 The new build is under 100 ms after 10 to 15 s, and 0.3.0 after 20 to 40 s. From then until 50 s its p99 is higher than 0.3.0's (about 15 ms against 5), because it is still compiling.
 On a slow machine, d52a7ec took 4.3 s straight after loading. The gate alone gave 1.8 to 2.7 s after a restart, so the warm-up's own gain is about a third.
 
+## Routers need the gate too
+
+That result was blamed on class loading and C1, which was a wrong guess: only the servers had the gate. Thread CPU times of each second after a restart, in ms,
+as the mean of the first four. The four cores were a shared machine's, the load lasted 12 s, and each row is one run.
+
+| | Routers' C2 | Routers' other threads | Servers' compilers | Servers' other threads | Generator | Read p99 of the 12 s |
+|---|---|---|---|---|---|---|
+| 8301ee5 | 1,190 | 500 | 560 | 970 | 700 | 1,712 |
+| Routers gated (d552801) | 110 | 670 | 610 | 1,470 | 1,100 | 371 |
+
+- **The probability on a busy machine** was a constant 2%, which would starve a router that saturates its own core. It is now the process's share of the cores, so that
+  router always optimizes. Summed over a machine that is one open gate at any time, which still cost a cold cluster a tenth of its CPU; small processes now reach it in three minutes.
+- **A router plans 300 scratch statements** while its views arrive. That had gained nothing while C2 took the cores. It is the only warm-up of a router whose cluster has no tables yet.
+
+On two cores, `demo --duration 6s` failed its limit of 2 s for a request in 5 of 6 runs of 5a9f9ac, with slowest writes of 1.9 to 4.3 s. The cores were saturated by cold code, not waiting for syncs.
+With the servers' warm-up below and the routers' gate it failed in 1 of 4 (1.2 to 2.4 s), and with these two changes in 0 of 8 (0.7 to 1.5 s). They were not measured apart.
+
+## No supported mechanism replaces the gate
+
+| Instead of the gate | Result |
+|---|---|
+| A compiler directive that excludes C2, added and cleared through `DiagnosticCommand` | A method that got hot meanwhile is marked "not compilable on level 4" and stays at tier 1 for good. Adding the directive took 440 ms. |
+| `HotSpotDiagnosticMXBean.setVMOption` | None of JDK 25's 14 manageable flags concerns a compiler. |
+| C2 threads in `SCHED_IDLE`, with `Tier3DelayOn=1` so that waiting methods are not profiled | Read p99 7.3 s against the gate's 0.62. Servers' C2 took 1.8 of 4 cores, since the class ranks threads only within a process's scheduling group. |
+| The same, with all nodes in one session, and so in one group | 5.1 s against 0.44. That one group also lost a third of the cores to other work, in both runs. Services and containers have their own groups anyway. |
+| Profiles in the ahead-of-time cache | They make C2 start sooner, not later (`jvm-options.md`). |
+
+One run each, as above. The gate stays, but only on the JVM for which its flags' types are known: 64-bit HotSpot 25 on Linux. Any other keeps its own policy.
+
+## A new primary
+
+A replica had never run the write path, a primary's reads or an election. After a kill it loaded 105 to 148 classes, and interpreted them while writes and reads waited.
+The ahead-of-time cache's training covered the classes of a planned promotion (12 were left), but the cache holds no compiled code and no pattern switch, and had no stream service.
+
+`server.warmup` now runs three servers in memory on a simulated clock before the real one starts: 70 rounds of writes, a transaction and each kind of primary read, then an election
+and a schema change. A server compiles a method after 60 calls. The closed gate keeps these calls out of C2's profiles, and the cache's training runs them too.
+Writing to the real shard was not an option, and a scratch shard on real sockets and files would have needed ports and hundreds of syncs.
+
+One shard at 1,172 requests/s with TLS, its replicas on two shared cores, and the primary killed after 12 s:
+
+| | Slowest read, ms | Slowest write, ms | Classes loaded | A server's start, CPU s |
+|---|---|---|---|---|
+| 5a9f9ac | 464, 299, BASER | 565, 317, BASEW | 105 to 144 | 2.1 to 2.6 |
+| 8301ee5 | 150, 143, NEWR | 179, 182, NEWW | 3 to 17 | 2.6 to 3.3 |
+
+With the stream readers of `failover-stalls.md` a start takes 2.8 to 3.4 s. Anonymous memory is 62 to 70 MB after a start, against 56 to 67.
+
+## Result
+
+RESULT
+
 ## What is left
 
-The first seconds are still bound by CPU: about 25 core-seconds of class loading, interpreting and C1 in 27 JVMs, the generator's included. Only compiled code in the
-ahead-of-time cache, which JDK 25 lacks, or `--servers-per-process` would remove that.
+The first two seconds are bound by CPU. At tier 2 the load itself takes 2.8 of the 4 cores, and the generator's own compilers take 0.6 more. The rest compiles what no scratch run
+reaches: sockets, datagrams and, in a cluster that started without tables, the routers' sessions and routing.
