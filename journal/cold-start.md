@@ -102,14 +102,23 @@ One shard at 1,172 requests/s with TLS, its replicas on two shared cores, and th
 
 | | Slowest read, ms | Slowest write, ms | Classes loaded | A server's start, CPU s |
 |---|---|---|---|---|
-| 5a9f9ac | 464, 299, BASER | 565, 317, BASEW | 105 to 144 | 2.1 to 2.6 |
-| 8301ee5 | 150, 143, NEWR | 179, 182, NEWW | 3 to 17 | 2.6 to 3.3 |
+| 5a9f9ac | 464, 299, 185 | 565, 317, 230 | 105 to 144 | 2.1 to 2.6 |
+| 8301ee5 | 150, 143, 118 | 179, 182, 109 | 3 to 17 | 2.6 to 3.3 |
 
 With the stream readers of `failover-stalls.md` a start takes 2.8 to 3.4 s. Anonymous memory is 62 to 70 MB after a start, against 56 to 67.
 
 ## Result
 
-RESULT
+`benchmarks/cold-start.sh` at 747380b and with 0.3.0, on an otherwise idle virtual machine: six clusters at once, each on its own four cores, first 0.3.0's and then the new build's.
+The host withheld a quarter of the CPU time from the first and a sixth from the second, which favours the new build. No request failed. Read p99 in s, by set of cores:
+
+| | 0.3.0 | New | Ratio; the target is 0.125 | `cluster up`, s: 0.3.0; new |
+|---|---|---|---|---|
+| Restarted with its tables | 8.5, 7.3, 8.2 | 0.13, 0.30, 0.25 | 0.015, 0.042, 0.031 | 60 to 61; 44 to 45 |
+| Straight after loading them | 8.7, 6.8, 7.1 | 0.84, 0.68, 1.08 | 0.096, 0.099, **0.153** | 21; 25 |
+
+On four cores of a shared machine, 53f25f5 had 0.25 s against 7.0 after a restart. Straight after loading it had 0.52 and **4.7** s against 7.0 and 7.4. During the 4.7 s run
+the machine's load average was 92 and `cluster up` took 53 s instead of 23; that run was not profiled.
 
 ## What is left
 
