@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the stored values that a revert would discard or round. MySQL can make that atomic with the
  * statement only under a table lock, which therefore has a time limit.
  */
-final class ValueCheck {
+public final class ValueCheck {
   static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_EXECUTION_TIME_ERROR = 3024;
@@ -39,7 +39,7 @@ final class ValueCheck {
   private final List<Condition> conditions = new ArrayList<>();
 
   /** {@code change} must apply to {@code history}. */
-  ValueCheck(SchemaHistory history, SchemaChange change) {
+  public ValueCheck(SchemaHistory history, SchemaChange change) {
     for (String table : DataLoss.listDiscardedTables(change.tables())) {
       conditions.add(new Condition(table, "TRUE", "The rows of table " + table));
     }
@@ -74,7 +74,7 @@ final class ValueCheck {
   }
 
   /** Throws an {@link SqlException} unless the rows show in time that they lose no value. */
-  void checkRows(MysqlSession session) throws SQLException {
+  public void checkRows(MysqlSession session) throws SQLException {
     for (String table : conditions.stream().map(Condition::table).distinct().toList()) {
       List<Condition> own =
           conditions.stream().filter(condition -> condition.table().equals(table)).toList();

@@ -1,0 +1,165 @@
+package io.schemalog.binlog.translate;
+
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.Revert;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.binlog.change.ValueCheck;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SavedChange;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Reverting seeded DDL on a real server restores {@code SHOW CREATE TABLE} and keeps the values of
+ * the remaining columns, or is refused. {@code -Dbinlog.seeds=N} selects the seeds.
+ */
+@ExtendWith(MysqlExtension.class)
+final class SeededRevertTest {
+  private static final int ROUND_COUNT = 25;
+
+  private final Map<String, Integer> outcomeCounts = new TreeMap<>();
+  private final List<String> executed = new ArrayList<>();
+
+  @Test
+  void revertRestoresDefinitionsAndKeepsValues(FollowedDatabase database) throws Exception {
+    List<String> failures = new ArrayList<>();
+    for (int seed = 0; seed < Integer.getInteger("binlog.seeds", 4); seed++) {
+      database.reset();
+      RandomStatements statements = new RandomStatements(seed);
+      try {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+          executeStatements(database, statements, "(CREATE|ALTER) TABLE|INSERT", 3);
+          outcomeCounts.merge(runRound(database, statements, 1 + round % 3), 1, Integer::sum);
+        }
+      } catch (UnfollowableException stop) {
+        assertThat(stop).hasMessageContaining("the bytes of the labels");
+      } catch (Exception | AssertionError failure) {
+        failures.add("Seed %d:\n%s\n%s\n".formatted(seed, String.join(";\n", executed), failure));
+      }
+    }
+    System.out.println(outcomeCounts);
+    assertThat(String.join("\n", failures)).isEmpty();
+    assertThat(outcomeCounts.get("restored")).isGreaterThan(ROUND_COUNT);
+  }
+
+  private String runRound(FollowedDatabase database, RandomStatements statements, int ddlCount)
+      throws Exception {
+    executed.clear();
+    Map<String, String> original = readDefinitions(database);
+    long startIndex = database.history.knownIndex();
+    executeStatements(database, statements, "(CREATE|ALTER|RENAME|DROP) TABLE", ddlCount);
+    executeStatements(database, statements, "INSERT|UPDATE", 1);
+    Revert revert =
+        Revert.plan(
+            "r1",
+            database.history.getChangesAfter(startIndex).stream()
+                .map(change -> new SavedChange(change.position(), change.changeId(), change.ddl(), "r1", change.tables()))
+                .toList(),
+            database.history.getVersionsAt(database.history.knownIndex()),
+            DdlRules.OFFLINE,
+            Instant.EPOCH);
+    if (!revert.conflicts().isEmpty()) {
+      System.out.println("CONFLICT " + revert.conflicts() + " " + executed);
+      return "conflict";
+    }
+    Map<String, String> values = readValues(database);
+    for (Revert.Change undo : revert.changes()) {
+      SchemaChange change = undo.toSchemaChange("r2");
+      executed.add(change.ddl());
+      try {
+        new ValueCheck(database.history, change).checkRows(database.session);
+      } catch (SqlException _) {
+        return "would discard values";
+      }
+      try {
+        database.execute(change.ddl());
+      } catch (SQLException failure) {
+        System.out.println("FAILED " + failure.getMessage() + " " + executed);
+        return "MySQL error " + failure.getErrorCode();
+      }
+      database.follow(Integer.MAX_VALUE);
+    }
+    assertThat(readDefinitions(database)).containsExactlyEntriesOf(original);
+    readValues(database)
+        .forEach((column, text) -> assertThat(text).isEqualTo(values.getOrDefault(column, text)));
+    return "restored";
+  }
+
+  /** Executes {@code count} statements that start with {@code pattern}, and that MySQL accepts. */
+  private void executeStatements(
+      FollowedDatabase database, RandomStatements statements, String pattern, int count)
+      throws Exception {
+    for (int attempt = 0, remaining = count; remaining > 0 && attempt < 100; attempt++) {
+      String sql = statements.createStatement(database.history.catalog());
+      if (sql.matches("(?s)(" + pattern + ") .*") && !sql.matches("(?s).*(SELECT|PARTITION p0).*")) {
+        try {
+          database.execute(sql);
+          executed.add(sql);
+          remaining--;
+        } catch (SQLException _) {
+          // Another statement replaces it.
+        }
+        database.follow(Integer.MAX_VALUE);
+      }
+    }
+  }
+
+  /** Omits counters, storage options, the order of indexes, and redundant character sets. */
+  private static Map<String, String> readDefinitions(FollowedDatabase database)
+      throws SQLException {
+    Map<String, String> definitions = new TreeMap<>();
+    for (List<String> row : database.session.queryRows("SHOW TABLES")) {
+      String text = database.session.queryRows("SHOW CREATE TABLE " + row.getFirst()).getFirst().get(1);
+      String collations =
+          database.session
+              .queryRows(
+                  "SELECT collation_name FROM information_schema.columns WHERE table_schema = 'orders' AND table_name = ? ORDER BY ordinal_position",
+                  row.getFirst())
+              .toString();
+      definitions.put(
+          row.getFirst(),
+          text.replaceAll(
+                      " AUTO_INCREMENT=\\d+| (CHARACTER SET|COLLATE) \\w+|/\\*!50100 TABLESPACE \\S+ \\*/ |(?s)\n/\\*!50100 PARTITION.*|(?m),$",
+                      "")
+                  .lines()
+                  .sorted(Comparator.comparing(line -> line.startsWith("  `") ? "" : line))
+                  .collect(joining("\n"))
+              + collations);
+    }
+    return definitions;
+  }
+
+  /** Returns each stored column's sorted values without insignificant zeros, by the ids. */
+  private static Map<String, String> readValues(FollowedDatabase database) throws SQLException {
+    Map<String, String> values = new HashMap<>();
+    for (Map.Entry<String, TableVersion> table :
+        database.history.getVersionsAt(database.history.knownIndex()).entrySet()) {
+      for (Column column : table.getValue().definition().columns()) {
+        String sql = "SELECT CONVERT(`%s` USING utf8mb4) FROM %s".formatted(column.name(), table.getKey());
+        if (column.generation() == null) {
+          values.put(
+              table.getValue().tableId() + "." + column.id(),
+              database.session.queryRows(sql).stream()
+                  .map(row -> row.getFirst().replaceAll("^0+|( 00:00:00)?(\\.0*)?0*$", ""))
+                  .sorted()
+                  .collect(joining(", ")));
+        }
+      }
+    }
+    return values;
+  }
+}
