@@ -1,7 +1,7 @@
 package io.schemalog.binlog.translate;
 
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.Revert;
+import io.schemalog.sql.revert.Revert;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,7 +73,6 @@ final class SeededRevertTest {
             DdlRules.OFFLINE,
             Instant.EPOCH);
     if (!revert.conflicts().isEmpty()) {
-      System.out.println("CONFLICT " + revert.conflicts() + " " + executed);
       return "conflict";
     }
     Map<String, String> values = readValues(database);
@@ -88,7 +87,6 @@ final class SeededRevertTest {
       try {
         database.execute(change.ddl());
       } catch (SQLException failure) {
-        System.out.println("FAILED " + failure.getMessage() + " " + executed);
         return "MySQL error " + failure.getErrorCode();
       }
       database.follow(Integer.MAX_VALUE);
@@ -118,7 +116,7 @@ final class SeededRevertTest {
     }
   }
 
-  /** Omits counters, storage options, the order of indexes, and redundant character sets. */
+  /** Omits counters, storage options, the order of indexes, and clauses that the history does not keep. */
   private static Map<String, String> readDefinitions(FollowedDatabase database)
       throws SQLException {
     Map<String, String> definitions = new TreeMap<>();
@@ -133,7 +131,7 @@ final class SeededRevertTest {
       definitions.put(
           row.getFirst(),
           text.replaceAll(
-                      " AUTO_INCREMENT=\\d+| (CHARACTER SET|COLLATE) \\w+|/\\*!50100 TABLESPACE \\S+ \\*/ |(?s)\n/\\*!50100 PARTITION.*|(?m),$",
+                      " AUTO_INCREMENT=\\d+| ON DELETE RESTRICT|(?<=point|geometry|\\*/) DEFAULT NULL| (CHARACTER SET|COLLATE) \\w+|/\\*!50100 TABLESPACE \\S+ \\*/ |(?s)\n/\\*!50100 PARTITION.*|(?m),$",
                       "")
                   .lines()
                   .sorted(Comparator.comparing(line -> line.startsWith("  `") ? "" : line))

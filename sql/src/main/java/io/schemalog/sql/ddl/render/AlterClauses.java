@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl.render;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
@@ -43,6 +44,10 @@ public final class AlterClauses {
     for (IndexDefinition index : to.indexes()) {
       if (!isRetained(index, from, to)) {
         clauses.add("ADD " + SqlText.formatIndex(index, to));
+      } else if (!from.indexes().contains(index)) {
+        // MySQL ignores a new visibility if one statement drops and adds the same index.
+        clauses.add(
+            "ALTER INDEX " + SqlText.quoteIdentifier(index.name()) + (index.visible() ? " VISIBLE" : " INVISIBLE"));
       }
     }
     if (!from.collation().equals(to.collation())) {
@@ -94,8 +99,10 @@ public final class AlterClauses {
   /** An added column would take over the indexes of the column that had its name. */
   private static boolean isRetained(
       IndexDefinition index, TableDefinition from, TableDefinition to) {
-    return from.indexes().contains(index)
-        && to.indexes().contains(index)
+    IndexDefinition toggled =
+        new IndexDefinition(index.name(), index.kind(), index.parts(), index.comment(), !index.visible(), index.origin());
+    return Stream.of(from, to)
+            .allMatch(table -> table.indexes().contains(index) || table.indexes().contains(toggled))
         && index.parts().stream()
             .filter(part -> part.expression() == null)
             .map(part -> to.findColumn(requireNonNull(from.findColumnById(part.columnId())).name()))
