@@ -90,12 +90,15 @@ public final class RolloutReporter {
                 steps.add(cancel);
               });
       case RUNNING -> {
-        if (rollout.describeHold() != null) {
-          details.add(rollout.describeHold());
+        String hold = rollout.describeHold();
+        if (hold != null) {
+          details.add(hold);
           steps.add(
-              NextStep.of(
-                  "It continues once a replica catches up. Or raise the limit",
-                  "resume " + id + " --max-replica-lag 5m"));
+              hold.contains(ShardProgress.LAG_OPTION)
+                  ? NextStep.of(
+                      "It continues once a replica catches up. Or raise the limit",
+                      "resume " + id + " --max-replica-lag 5m")
+                  : NextStep.of("It continues by itself. To stop it", "pause " + id));
         }
       }
       case PAUSED -> steps.addAll(List.of(NextStep.of("Continue", "resume " + id), revert, cancel));

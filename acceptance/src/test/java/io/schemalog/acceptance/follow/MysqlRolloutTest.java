@@ -125,6 +125,7 @@ final class MysqlRolloutTest {
         application.execute("REPLACE INTO shop.busy VALUES (1)");
         return showRollout(cancelled).contains("holds a metadata lock");
       });
+      assertThat(showRollout(cancelled)).contains("rollout pause").doesNotContain("replica");
       shard.run("rollout", "cancel", cancelled).requireSuccess();
       String id = startWithoutWaiting("ALTER TABLE busy ADD added INT");
       FollowedShard.waitUntil(() -> showRollout(id).contains("holds a metadata lock"));
@@ -262,13 +263,12 @@ final class MysqlRolloutTest {
         CompletableFuture.supplyAsync(() -> shard.run("rollout", "pause", revertId));
     FollowedShard.waitUntil(
         () -> showRollout(revertId).matches("(?s).* pausing: .*is executing.*"));
-    try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
-      session.execute(
-          "KILL QUERY "
-              + session.queryValue(
-                  "SELECT id FROM information_schema.processlist WHERE info LIKE 'ALTER%'"));
-    }
+    killStatement();
     assertThat(pause.get().requireSuccess()).contains("paused: saved on 0 of 1");
+    shard.run("rollout", "resume", revertId).requireSuccess();
+    FollowedShard.waitUntil(() -> showRollout(revertId).contains("is executing ALTER TABLE"));
+    killStatement();
+    FollowedShard.waitUntil(() -> showRollout(revertId).contains("MySQL error 1317"));
     assertThat(readDefinitions()).containsEntry("heavy", changed);
   }
 
@@ -285,6 +285,15 @@ final class MysqlRolloutTest {
     createTable("ALTER TABLE green MODIFY n DECIMAL(30,2)");
     assertThat(shard.run("rollout", "revert", id, "--allow-breaking").errors())
         .contains("column n of table green was changed again");
+  }
+
+  private void killStatement() throws SQLException {
+    try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
+      session.execute(
+          "KILL QUERY "
+              + session.queryValue(
+                  "SELECT id FROM information_schema.processlist WHERE info LIKE 'ALTER%'"));
+    }
   }
 
   private void createTable(String... statements) throws SQLException {

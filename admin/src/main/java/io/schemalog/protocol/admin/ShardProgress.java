@@ -19,6 +19,9 @@ public record ShardProgress(
     int completedStatements,
     @Nullable LogPosition position,
     @Nullable String reason) {
+  /** The reason of a hold names this if replica lag is its cause. */
+  public static final String LAG_OPTION = "--max-replica-lag";
+
   /** PENDING means sent to the shard, and not yet known to be saved. */
   public enum State {
     QUEUED,

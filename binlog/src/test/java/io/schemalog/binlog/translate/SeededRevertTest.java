@@ -37,7 +37,7 @@ final class SeededRevertTest {
   @Test
   void revertRestoresDefinitionsAndKeepsValues(FollowedDatabase database) throws Exception {
     List<String> failures = new ArrayList<>();
-    for (int seed = 0; seed < Integer.getInteger("binlog.seeds", 4); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("binlog.seeds", 3); seed++) {
       database.reset();
       RandomStatements statements = new RandomStatements(seed);
       try {

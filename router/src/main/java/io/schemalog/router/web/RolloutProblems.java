@@ -1,5 +1,6 @@
 package io.schemalog.router.web;
 
+import io.schemalog.protocol.admin.ShardProgress;
 import static io.schemalog.router.web.Problem.formatCount;
 import static io.schemalog.router.web.Problem.formatShards;
 
@@ -41,9 +42,11 @@ final class RolloutProblems {
                         formatCount(rollout.countShards(), "shard", "shards")),
                 List.of("Later changes of its tables wait for it.")));
       } else if (!rollout.status().isFinal() && rollout.countShards("held") > 0) {
+        List<String> reasons = listReasons(rollout, "held");
         problems.add(
-            createProblem(
-                rollout, Severity.WARNING, "is held by replica lag", listReasons(rollout, "held")));
+            reasons.stream().anyMatch(reason -> reason.contains(ShardProgress.LAG_OPTION))
+                ? createProblem(rollout, Severity.WARNING, "is held by replica lag", reasons)
+                : createProblem(rollout, Severity.NOTICE, "waits for MySQL", reasons));
       } else if (rollout.keepsOldNames()) {
         problems.add(
             createProblem(
