@@ -67,7 +67,9 @@ record ReplicaLagGate(RolloutContext context, RolloutLease lease, @Nullable Dura
     List<String> lags = new ArrayList<>();
     lagMillis.forEach((server, lag) ->
         lags.add(server + String.format(Locale.ROOT, " lags by %.1fs", lag / 1e3)));
-    return "no replica is within " + ShardProgress.LAG_OPTION + " "
+    return "no replica is within "
+        + ShardProgress.LAG_OPTION
+        + " "
         + Durations.format(maxLag)
         + " ("
         + (lags.isEmpty() ? "none is serving" : String.join(", ", lags))

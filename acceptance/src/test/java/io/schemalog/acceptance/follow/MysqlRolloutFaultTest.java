@@ -53,6 +53,10 @@ final class MysqlRolloutFaultTest {
   /** On shard 1, the statement outlasts an election and a takeover. */
   private static final List<Integer> WEIGHTED_ROW_COUNTS = List.of(100, 500, 100, 100);
 
+  /** Up to 800 writes/s in all. On two cores, replicas keep up with only a tenth of that. */
+  private static final int WRITE_INTERVAL_MILLIS =
+      Math.max(10, 200 / Runtime.getRuntime().availableProcessors());
+
   @TempDir Path directory;
   private final List<ReplicaSet> shards = new ArrayList<>();
   private final List<LocalMysql> killedServers = new ArrayList<>();
@@ -191,7 +195,7 @@ final class MysqlRolloutFaultTest {
                 "INSERT INTO shop.%s (id, weight, counter) VALUES (%d, 1, 0) ON DUPLICATE KEY UPDATE counter = counter + 1"
                     .formatted(table, writeCounts.get(shard) % 100));
             writeCounts.incrementAndGet(shard);
-            Thread.sleep(10);
+            Thread.sleep(WRITE_INTERVAL_MILLIS);
           }
         } catch (SQLException _) {
           Thread.sleep(10);

@@ -1,7 +1,5 @@
 package io.schemalog.binlog.translate;
 
-import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.revert.Revert;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,8 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -67,7 +67,9 @@ final class SeededRevertTest {
         Revert.plan(
             "r1",
             database.history.getChangesAfter(startIndex).stream()
-                .map(change -> new SavedChange(change.position(), change.changeId(), change.ddl(), "r1", change.tables()))
+                .map(change ->
+                    new SavedChange(
+                        change.position(), change.changeId(), change.ddl(), "r1", change.tables()))
                 .toList(),
             database.history.getVersionsAt(database.history.knownIndex()),
             DdlRules.OFFLINE,
@@ -103,7 +105,8 @@ final class SeededRevertTest {
       throws Exception {
     for (int attempt = 0, remaining = count; remaining > 0 && attempt < 100; attempt++) {
       String sql = statements.createStatement(database.history.catalog());
-      if (sql.matches("(?s)(" + pattern + ") .*") && !sql.matches("(?s).*(SELECT|PARTITION p0).*")) {
+      if (sql.matches("(?s)(" + pattern + ") .*")
+          && !sql.matches("(?s).*(SELECT|PARTITION p0).*")) {
         try {
           database.execute(sql);
           executed.add(sql);
@@ -116,14 +119,19 @@ final class SeededRevertTest {
     }
   }
 
-  /** Omits counters, storage options, the order of indexes, and clauses that the history does not keep. */
+  /**
+   * Omits counters, storage options, the order of indexes, and clauses that the history does not
+   * keep.
+   */
   private static Map<String, String> readDefinitions(FollowedDatabase database)
       throws SQLException {
     Map<String, String> definitions = new TreeMap<>();
     for (List<String> row : database.session.queryRows("SHOW TABLES")) {
-      String text = database.session.queryRows("SHOW CREATE TABLE " + row.getFirst()).getFirst().get(1);
+      String text =
+          database.session.queryRows("SHOW CREATE TABLE " + row.getFirst()).getFirst().get(1);
       String collations =
-          database.session
+          database
+              .session
               .queryRows(
                   "SELECT collation_name FROM information_schema.columns WHERE table_schema = 'orders' AND table_name = ? ORDER BY ordinal_position",
                   row.getFirst())
@@ -147,7 +155,8 @@ final class SeededRevertTest {
     for (Map.Entry<String, TableVersion> table :
         database.history.getVersionsAt(database.history.knownIndex()).entrySet()) {
       for (Column column : table.getValue().definition().columns()) {
-        String sql = "SELECT CONVERT(`%s` USING utf8mb4) FROM %s".formatted(column.name(), table.getKey());
+        String sql =
+            "SELECT CONVERT(`%s` USING utf8mb4) FROM %s".formatted(column.name(), table.getKey());
         if (column.generation() == null) {
           values.put(
               table.getValue().tableId() + "." + column.id(),

@@ -1,10 +1,10 @@
 package io.schemalog.router.web;
 
-import io.schemalog.protocol.admin.ShardProgress;
 import static io.schemalog.router.web.Problem.formatCount;
 import static io.schemalog.router.web.Problem.formatShards;
 
 import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.router.web.Problem.Severity;
 import io.schemalog.router.web.RolloutMonitor.Rollouts;
 import io.schemalog.router.web.RolloutMonitor.Summary;

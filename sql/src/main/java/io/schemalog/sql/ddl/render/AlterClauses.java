@@ -1,6 +1,5 @@
 package io.schemalog.sql.ddl.render;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
@@ -10,6 +9,7 @@ import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The {@code ALTER TABLE} clauses that turn one version of a table into another. */
 public final class AlterClauses {
@@ -47,7 +47,9 @@ public final class AlterClauses {
       } else if (!from.indexes().contains(index)) {
         // MySQL ignores a new visibility if one statement drops and adds the same index.
         clauses.add(
-            "ALTER INDEX " + SqlText.quoteIdentifier(index.name()) + (index.visible() ? " VISIBLE" : " INVISIBLE"));
+            "ALTER INDEX "
+                + SqlText.quoteIdentifier(index.name())
+                + (index.visible() ? " VISIBLE" : " INVISIBLE"));
       }
     }
     if (!from.collation().equals(to.collation())) {
@@ -100,7 +102,13 @@ public final class AlterClauses {
   private static boolean isRetained(
       IndexDefinition index, TableDefinition from, TableDefinition to) {
     IndexDefinition toggled =
-        new IndexDefinition(index.name(), index.kind(), index.parts(), index.comment(), !index.visible(), index.origin());
+        new IndexDefinition(
+            index.name(),
+            index.kind(),
+            index.parts(),
+            index.comment(),
+            !index.visible(),
+            index.origin());
     return Stream.of(from, to)
             .allMatch(table -> table.indexes().contains(index) || table.indexes().contains(toggled))
         && index.parts().stream()
