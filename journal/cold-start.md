@@ -118,7 +118,7 @@ The host withheld a quarter of the CPU time from the first and a sixth from the 
 | Straight after loading them | 8.7, 6.8, 7.1 | 0.84, 0.68, 1.08 | 0.096, 0.099, **0.153** | 21; 25 |
 
 On four cores of a shared machine, 53f25f5 had 0.25 s against 7.0 after a restart. Straight after loading it had 0.52 and **4.7** s against 7.0 and 7.4. During the 4.7 s run
-the machine's load average was 92 and `cluster up` took 53 s instead of 23; that run was not profiled.
+the machine's load average was 92 and `cluster up` took 53 s instead of 23; that run was not profiled. A later run of main, which had all four cores, took 0.77 s.
 
 ## What is left
 
