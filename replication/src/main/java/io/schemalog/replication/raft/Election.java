@@ -154,8 +154,12 @@ final class Election {
       return false;
     }
     if (comparison < 0 && phase != Phase.VOTE) {
-      // The candidate has no leader either and cannot win, so this member need not wait.
-      deadlineMillis = context.nowMillis();
+      // The candidate has no leader either and cannot win, so this member need not wait. A
+      // recovering
+      // one does: it may be unable to win too, and its request would cancel each of the
+      // candidate's.
+      deadlineMillis =
+          context.recovering ? Math.min(deadlineMillis, drawFastDeadline()) : context.nowMillis();
     }
     boolean granted = eligible && request.term() > context.term;
     if (granted && phase != Phase.VOTE && (comparison > 0 || candidate < context.self)) {

@@ -22,7 +22,7 @@ final class QuorumReads implements Invariant {
 
   private static final int KEY_COUNT = 6;
 
-  private record Response(long membership, long value) {}
+  private record Response(long membership, long value, long term) {}
 
   private final Simulation simulation;
   private final LinearizableReads primaryReads;
@@ -87,7 +87,10 @@ final class QuorumReads implements Invariant {
         && (fault == PlantedFault.TAIL_IS_IGNORED
             || tail.entries().stream().noneMatch(entry -> getKey(entry) == key))) {
       receiver.accept(
-          new Response(tail.membership(), getValue(key, process.member().appliedIndex())));
+          new Response(
+              tail.membership(),
+              getValue(key, process.member().appliedIndex()),
+              process.member().term()));
     }
   }
 
@@ -95,7 +98,10 @@ final class QuorumReads implements Invariant {
     if (first.value() == second.value()
         && (first.membership() == second.membership()
             || fault == PlantedFault.MEMBERSHIPS_MAY_DIFFER)) {
-      primaryReads.requireFresh("quorum", first.value(), requiredValue);
+      primaryReads.requireFresh(
+          first.term() == second.term() ? "quorum" : "quorum of two terms",
+          first.value(),
+          requiredValue);
       primaryReads.onObserved(first.value());
     }
   }

@@ -17,6 +17,7 @@ final class SimulatedNetwork {
 
   private final Simulation simulation;
   private final boolean[][] blocked = new boolean[MEMBER_COUNT][MEMBER_COUNT];
+  private final int[] addedDelayMillis = new int[MEMBER_COUNT];
   private final Map<Integer, List<byte[]>> sentMessages = new HashMap<>();
   private UnaryOperator<PeerMessage> rewriter = UnaryOperator.identity();
 
@@ -30,6 +31,11 @@ final class SimulatedNetwork {
 
   void setBlocked(int sender, int recipient, boolean value) {
     blocked[sender][recipient] = value;
+  }
+
+  /** Delays each message from {@code sender} by {@code delayMillis} more than the others'. */
+  void setAddedDelay(int sender, int delayMillis) {
+    addedDelayMillis[sender] = delayMillis;
   }
 
   void heal() {
@@ -59,7 +65,8 @@ final class SimulatedNetwork {
       simulation
           .scheduler()
           .schedule(
-              1 + simulation.random().nextInt(maxDelayMillis), () -> deliver(recipient, bytes));
+              1 + addedDelayMillis[envelope.sender()] + simulation.random().nextInt(maxDelayMillis),
+              () -> deliver(recipient, bytes));
     } while (drawChance(conditions.duplicationPercent()));
     List<byte[]> history = sentMessages.computeIfAbsent(recipient, _ -> new ArrayList<>());
     history.add(bytes);

@@ -112,6 +112,7 @@ final class SimulationTest {
               "leadership transferred",
               "read by read index",
               "read by quorum",
+              "read by quorum of two terms",
               "read by term witness");
     }
   }
