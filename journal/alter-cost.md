@@ -16,7 +16,9 @@ It is a module of its own, `innodb`, because routers run the check and must not 
 |---|---|
 | Written from the manual and from memory | 84 of 1,304 |
 | With virtual columns, spatial indexes and MyISAM | 25 of 3,188 |
-| With the rest below | 2 of 2,649, both MyISAM, then fixed |
+| With the rest below | 2 of 2,649, both MyISAM |
+| With those fixed, on new seeds | 7 of 3,170, of which 4 were too low |
+| With those fixed, on new seeds | 1 of 2,134, too high, then fixed |
 
 What the first version had wrong:
 
@@ -24,6 +26,7 @@ What the first version had wrong:
   unless the whole statement is instant.
 - Any rebuild blocks writes if the table has a `SPATIAL` index.
 - `ADD ... DATE NOT NULL` without a default is never instant.
+- Adding a virtual column before an `AUTO_INCREMENT` column copies the table.
 - A new character set for an `ENUM`, and new digits for a `FLOAT`, are instant.
 
 A definition lacks partitioning, the row format and the count of instant changes, so the prediction can be too low for those tables.

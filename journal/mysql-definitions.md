@@ -64,22 +64,6 @@ member runs for longer. Of the nodes' 61 s in that run, about 26 are compilers, 
 collector. The 60-consumer and one-row figures are from before that change. Not tried: a warm measurement, a larger young generation, and
 several transactions in one log entry, which one-row transactions need.
 
-## All figures beside Debezium
-
-```sh
-benchmarks/debezium/beside_mysql.py
-```
-
-Both read the same binary log to JSON lines: 3 million rows of 12 columns, 100 in a transaction, after 5,000 tables and 5,000 changes.
-CPU includes the start of every process, for Schemalog three members and a router. The 32-core machine was overloaded.
-
-| | Schemalog | Debezium | Target |
-|---|---|---|---|
-| CPU for a row, one consumer | 22 to 23 µs | 40 µs | 4 times less: **missed** (1.8) |
-| The same for each of 60 consumers (one run) | 4.4 µs | 40 µs, measured for one | 10 times less: **missed** (9) |
-| First event after a consumer resumes | 0.8 to 1.3 s | 13 to 24 s | 1 s: met in one run of three |
-| 400,000 transactions of one row, one consumer | 105 to 108 µs | 102 to 104 µs | |
-
 ## Found by a review
 
 - An update of a primary key was one event, so a consumer that upserts by key kept the old row. The decoder now splits it, as the stand-in
@@ -104,6 +88,11 @@ dates even in strict mode, so that case needed no unusual setting. Five such scr
 
 Limits: a table that holds zero dates anyway is marked although it may not have been copied. If the leader lags and the zeroed row is
 written again meanwhile, that event's `before` has the zero date; a mirror by key is right afterwards.
+
+## A recreated index
+
+`DROP INDEX k, ADD KEY k (n)` left an invisible index invisible. The first guess was that MySQL keeps the old index unless it rebuilds the
+table. In fact it ignores the whole statement when it finds nothing else to do, and any other clause makes the new visibility apply.
 
 ## Text that is not UTF-8
 
