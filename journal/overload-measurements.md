@@ -56,4 +56,39 @@ Read p99 in ms, alone and beside them. No request of the light load failed. The 
   servers' own threads (226 to 281 ms a second against 222 to 283). The p99 was higher in three of the seven undisturbed pairs, and its ranges overlap: 1.1 to 2.7 against 1.0 to 2.9.
   An 8 s p99 varies that much, so one ratio can be off by a factor of two.
 
-The benchmark was left as it is.
+## A measurement that can decide
+
+The conditions now alternate every 4 to 5 s within one warm run, and each condition's seconds are pooled. The 64 clients keep their statements and the slow shard its pattern; they now have two cores of their
+own instead of one. With that, on unchanged code, all three cases clearly missed: reads 2.0x beside a hot row, 2.5x beside scans and 4.1x beside the slow shard.
+Target 4 was met (107, 115 and 106%), so its misses had been drift between two separate runs.
+
+Each second's p99 was then set beside each thread's `schedstat`, the safepoint log and the cores' steal time. An undisturbed second has a p99 of 0.6 to 0.7 ms, so the target allows about 0.3 ms more.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| ZGC and the compilers on the router's core | Seconds with a cycle (35 to 55 ms of CPU) had a p99 of 3 to 6 ms, alone too, and the loop waited 25 to 45 ms for its core. They held about 1% of the requests, so any extra garbage moved the pooled p99. This was the hot row's whole miss. | Those threads get nice 7, and the query loops a time slice of 0.3 ms (`TimeSlice`). |
+| A scan's slices | A query waits for one slice before it is read, and for another before the flush. | 25 µs instead of 100. |
+| A scan's garbage | 1 GB a second: 126 pauses of 0.45 ms. | `YoungGenerationSizer`: 128 MB while much garbage dies young, and 8 MB otherwise. |
+| The slow shard's released replies | 96 replies and their clients' next statements cost the router 15 ms in each cycle of 155. | `ReplyPacer` spreads them, before a multi-shard read is merged. |
+
+Each row is one run of 18 to 24 s a condition, and adds to the row above it. The 97th percentile repeats far better than the 99th, which also contains the other causes.
+
+| Case | Change | Reads' p50, p97, p99 alone | Beside the 64 | The 64, a second |
+|---|---|---|---|---|
+| Scans | None | 0.37, 0.55, 0.76 | 0.52, 1.10, 1.71 | 9.9 |
+| | Slices of 25 µs | 0.38, 0.58, 0.92 | 0.42, 1.03, 2.30 | 10.2 |
+| | A fixed young generation of 96 MB | 0.38, 0.57, 0.70 | 0.41, 0.64, 1.66 | 10.2 |
+| Slow shard | None | 0.42, not recorded, 1.38 | 0.43, not recorded, 5.66 | 1,116 |
+| | A reply every 250 µs | 0.39, 0.60, 1.05 | 0.38, 1.02, 2.54 | 1,212 |
+| | Nice 7 (on a slower host) | 0.44, 0.72, 1.57 | 0.44, 1.45, 2.90 | 1,122 |
+| | Short time slices, also in servers | 0.44, 0.67, 0.98 | 0.45, 1.14, 1.90 | 1,131 |
+
+What failed, or was rejected:
+
+- **A short time slice alone** left the loop's wait for its core as it was. A thread preempts only while it has had less than its share, and ZGC runs several threads.
+- **A fixed interval between replies.** At 500 µs the last replies exceeded their delay limit and left together (p99 3.8 ms). At 250 µs a cold router stayed saturated for 30 ms.
+  The interval now follows from the time that remains. A steady stream of late replies is not paced, since that would only add latency.
+- **Less garbage for each row** was rejected on paper: the scan would get faster, and boxed values alone keep the rate near 0.5 GB a second.
+- **A larger young generation by launcher flags** costs every server the memory, and the serial collector applies `NewRatio` only after a full collection. So the sizer writes two flags, on JDK 25 only.
+  It reacts after 1 to 2 s, during which a first scan pauses its server as before. Bulk loads keep the small generation, since their pauses would grow with it.
+- **A host that steals** 0.1 to 1 core gives a p99 of 2 to 11 ms in both conditions, and ratios from 0.6 to 2.0. The benchmark therefore also reports the seconds without steal time.
