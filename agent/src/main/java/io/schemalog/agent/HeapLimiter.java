@@ -31,6 +31,7 @@ final class HeapLimiter {
           .findFirst()
           .orElseThrow();
 
+  private final long initialYoungBytes = getYoungBytes();
   private final EventLoop loop;
   private final LongSupplier storedBytes;
 
@@ -53,14 +54,21 @@ final class HeapLimiter {
   private void checkHeap() {
     long expectedBytes = baselineBytes + storedBytes.getAsLong();
     Duration delay = CHECK_INTERVAL;
+    // Scans' snapshots make writes copy nodes. While they have an enlarged young generation, the
+    // old one may hold as much more garbage, so that full collections stay as rare as otherwise.
+    long allowanceBytes = Math.max(0, getYoungBytes() - initialYoungBytes);
     if (oldGeneration.getUsage().getUsed() - expectedBytes
-        > Math.max(MIN_GARBAGE_BYTES, expectedBytes / 3)) {
+        > Math.max(MIN_GARBAGE_BYTES, expectedBytes / 3) + allowanceBytes) {
       long startNanos = loop.nanoTime();
       System.gc();
       baselineBytes = oldGeneration.getUsage().getUsed() - storedBytes.getAsLong();
       delay = Duration.ofNanos(loop.nanoTime() - startNanos).multipliedBy(INTERVAL_PER_PAUSE);
     }
     loop.schedule(delay, this::checkHeap);
+  }
+
+  private long getYoungBytes() {
+    return Runtime.getRuntime().totalMemory() - oldGeneration.getUsage().getCommitted();
   }
 
   static long getUsedBytes() {

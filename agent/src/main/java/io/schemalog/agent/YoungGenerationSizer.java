@@ -70,7 +70,9 @@ final class YoungGenerationSizer {
     long promotedBytes = oldGeneration.getUsage().getUsed() - oldBytes;
     collectionCount = collector.getCollectionCount();
     oldBytes += promotedBytes;
-    if (promotedBytes * MIN_ALLOCATED_PER_PROMOTED_BYTE > allocatedBytes + edenBytes) {
+    // A collection after a pause in the scans promotes the writes of several seconds.
+    long slackBytes = 4 * edenBytes;
+    if (promotedBytes * MIN_ALLOCATED_PER_PROMOTED_BYTE > allocatedBytes + slackBytes) {
       idleIntervalCount = MAX_IDLE_INTERVAL_COUNT;
     } else if (allocatedBytes >= MIN_ALLOCATED_BYTES_PER_INTERVAL) {
       idleIntervalCount = 0;
