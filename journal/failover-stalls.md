@@ -22,7 +22,7 @@ Each figure is from one traced failover on a busy machine, so it shows a mechani
 | A replica opened its relay connection to the new primary only when that was busiest | One handshake | It is opened beforehand. Not timed by itself. |
 | Two-replica reads needed one term whose leader both had heard, so they stopped for the election | 160 | They compare the known generations, which is all that the terms stood for. 30,000 seeds pass; without the comparison seed 197 fails. |
 | Optimized code had traps for the branches that a replica never takes | 106 and 78 deoptimizations | No traps; see below. |
-| A pre-vote was refused by a replica that had yet to see the connection close, and was retried on a timer | 70 | The replica with the longer log campaigns at once. |
+| A pre-vote was refused by a replica that had yet to see the connection close, and was retried on a timer | 70 | The replica with the longer log campaigns at once, unless it is recovering. The first version lacked that exception, and could block the other's pre-votes for good. |
 | A slow replica yielded, retried, and counted the reply to its abandoned request: a split vote | 370, in one of 15 elections on separate machines | Yielding postpones the retry. |
 | A follower that needed a checkpoint asked the lost primary six times | In the simulator only; 2,250 by default | It asks the leader. |
 
