@@ -60,7 +60,7 @@ Read p99 in ms, alone and beside them. No request of the light load failed. The 
 
 The conditions now alternate every 4 to 5 s within one warm run, and each condition's seconds are pooled. The 64 clients keep their statements and the slow shard its pattern; they now have two cores of their
 own instead of one. With that, on unchanged code, all three cases clearly missed: reads 2.0x beside a hot row, 2.5x beside scans and 4.1x beside the slow shard.
-Target 4 was met (107, 115 and 106%), so its misses had been drift between two separate runs.
+One short round of target 4 gave 107% for the router, 115% for the shard and 106% for scans.
 
 Each second's p99 was then set beside each thread's `schedstat`, the safepoint log and the cores' steal time. An undisturbed second has a p99 of 0.6 to 0.7 ms, so the target allows about 0.3 ms more.
 
@@ -92,3 +92,28 @@ What failed, or was rejected:
 - **A larger young generation by launcher flags** costs every server the memory, and the serial collector applies `NewRatio` only after a full collection. So the sizer writes two flags, on JDK 25 only.
   It reacts after 1 to 2 s, during which a first scan pauses its server as before. Bulk loads keep the small generation, since their pauses would grow with it.
 - **A host that steals** 0.1 to 1 core gives a p99 of 2 to 11 ms in both conditions, and ratios from 0.6 to 2.0. The benchmark therefore also reports the seconds without steal time.
+
+## Results
+
+Three rounds on a machine of 32 cores with hardly any steal time, three cases at once. `CYCLE_COUNT` was 10 for the first three rows and 8 for the next two. No request of the light load failed, and no answer was wrong.
+
+| Beside | Reads' p99 in ms | Read ratio | Its A/A control | Write ratio |
+|---|---|---|---|---|
+| A hot row, 9cd26fbb | 0.87 to 1.23, 0.70 to 0.83, 0.65 to 0.81 | 1.41, 1.19, 1.25 | 0.92, 1.04, 1.06 | 1.11, 0.87, 1.17 |
+| A slow shard, 9cd26fbb | 0.78 to 1.62, 0.87 to 1.35, 0.66 to 1.23 | **2.08, 1.55, 1.86** | 1.07, 0.50, 0.98 | **1.54**, 0.98, **1.53** |
+| Scans, 9cd26fbb | 0.70 to 1.19, 0.70 to 0.82, 0.62 to 1.27 | **1.70**, 1.17, **2.05** | 0.96, 0.97, 1.02 | 1.35, 0.89, **1.84** |
+| Scans, with `HeapLimiter`'s allowance | 0.66 to 0.89, 0.69 to 1.08, 0.65 to 0.95 | 1.35, **1.57**, 1.46 | 0.93, 1.20, 1.03 | 1.27, 0.91, 0.80 |
+| Control: the slow shard on two cores of its own | 0.76 to 2.06, 0.70 to 0.95, 0.65 to 1.11 | **2.71**, 1.36, **1.71** | 0.90, 0.87, 0.97 | 1.48, 1.07, 1.31 |
+
+- **Scans.** Their snapshots make writes copy nodes, and earlier runs had a full collection of 110 to 140 ms, which is 0.5% of a round's disturbed time. The allowance makes those rarer, and so moves them beyond a run
+  of this length; they still happen. The sizer also got more slack in that commit, and the two were not measured apart. What remains was not traced.
+  The 64 got 5.6 to 7.9 answers a second, against 8 to 10 on earlier commits and other hosts. That was not traced either; servers were given `PerMethodTrapLimit=0` in between.
+- **The slow shard.** In a profile folded by the time since the shard resumed, the router is 85 to 90% busy from 2 to 6 ms, and only reads of the first 6 ms are slower. That is 4% of the time. The profile is flat:
+  receiving the responses and their repeats, and a merged layout that each multi-shard read builds anew. The control shows that sharing cores with the slow shard is not the cause.
+  Next would be to cache that layout, and not to repeat lookups to a shard whose three servers are all silent.
+
+| Four times the best rate, with `CYCLE_COUNT=4` | Best rate | Answered, % | A/A, % | In two separate runs, % | Slowest attempt, ms |
+|---|---|---|---|---|---|
+| Router | 44,257, 42,813, 44,714 | 91, **88**, 90 | 100, 97, 96 | 111, 100, 94 | 303, 237, 255 |
+
+The router's loss of a tenth with 3,000 connections is therefore real, and not noise. It is still not profiled.
