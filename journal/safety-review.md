@@ -109,3 +109,26 @@ No checker changed, and no check is weaker. `OrderedMapTest` compares values by 
 to keep them distinct. `SchemaSubscriberTest` waits one update interval between changes, so that each is still a delta of its own.
 `ReadRoutingTest` expects a hedge for one silent witness, and the former fallback for two. `bench notification` warns of a late step
 instead of exiting, and the step's times include the delay.
+
+## The failover, notification and stream changes of 0.4.0
+
+A second reading, of 5a9f9acf to 0cbfe36d. It found no wrong answer and no lost event, and one stall.
+
+**A recovering member could cancel every election.** Since f4daf3ce, a member campaigns at once when a pre-vote shows a shorter log, and the sender yields to it.
+A recovering member needs all three votes. If it had the longest log, could not hear the third member, and was nearer to the candidate than that one, its request
+overtook the grant each time: 19 election timeouts without a primary in the first seed of `ElectionTest`. It now waits for a fast attempt, as before.
+The random simulation could not find this, since it requires progress only after the faults end, and all its links have one latency.
+
+**Two-replica reads need no term.** An entry that was committed before the read is on two members, and so on one of the two that answer, unless one of these has been replaced
+or has lost its disk. The other fences a replaced member before the replacement's first acknowledgement, so their memberships differ; a member that restarts declines until it has recovered.
+No truncation removes that entry, so it is applied or in the tail. A deposed primary is just a member here, and a new one serves only after applying all that its predecessors did.
+A router of 0.3.0 only compares the two numbers, so a mixed pair never matches, and the read waits for a primary.
+
+| Check | Result |
+|---|---|
+| `SimulationTest`'s runs, seeds 1,000,000 to 1,099,999 | No violation in 7.0 million two-replica reads, 233,000 of them across two terms. |
+| `MigrationFaultTest`, 400 seeds | Every view was a saved catalog. It fails if a view forgets a replaced table. |
+| The servers' warm-up, 3,000 times in a heap of 48 MB | No failure, and no thread left. |
+| Two shards upgraded node by node under 0.3.0's load, rollouts and nine consumers, with the primaries paused for 3 s in four of the mixed states | 309,396 answers and 277,599 row events checked; no violation and no failed request. |
+
+A reader's poll pacing counts the messages of all shards of a loop together, so one shard that catches up among many live ones may stay paced, at about one receive window for each poll. This was not measured.

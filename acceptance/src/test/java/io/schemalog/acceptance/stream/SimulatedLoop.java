@@ -19,6 +19,8 @@ import java.util.function.UnaryOperator;
 
 /** One event loop for a reader and its servers, in simulated time. Messages are really encoded. */
 final class SimulatedLoop extends SteppedLoop {
+  /** Only recorded: it delays no event. */
+  long pollIntervalNanos;
 
   private final Map<NodeName, StreamService> services = new HashMap<>();
   private final Set<NodeName> silentServers = new HashSet<>();
@@ -50,6 +52,11 @@ final class SimulatedLoop extends SteppedLoop {
         client.resetConnection();
       }
     }
+  }
+
+  @Override
+  public void setPollIntervalNanos(long intervalNanos) {
+    pollIntervalNanos = intervalNanos;
   }
 
   @Override

@@ -144,7 +144,8 @@ class StreamProtocolTest {
     insertRows(5000, "sale");
     cluster.loop.runFor(Duration.ofSeconds(1));
 
-    assertThat(getBatches()).allMatch(batch -> batch.records().length < 100 << 10);
+    // A reader of release 0.3.0 refuses a larger compressed batch.
+    assertThat(getBatches()).allMatch(batch -> batch.records().length <= 32 << 10);
     for (ChangeStreamReader reader : readers) {
       assertThat(describe(cluster.poll(reader, 100))).isEqualTo(shard.getEvents(0));
     }

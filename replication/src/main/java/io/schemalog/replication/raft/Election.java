@@ -154,10 +154,8 @@ final class Election {
       return false;
     }
     if (comparison < 0 && phase != Phase.VOTE) {
-      // The candidate has no leader either and cannot win, so this member need not wait. A
-      // recovering
-      // one does: it may be unable to win too, and its request would cancel each of the
-      // candidate's.
+      // The candidate has no leader either and cannot win, so this member need not wait. While it
+      // recovers it may not win either, and an immediate request would cancel every pre-vote.
       deadlineMillis =
           context.recovering ? Math.min(deadlineMillis, drawFastDeadline()) : context.nowMillis();
     }
