@@ -115,5 +115,11 @@ Three rounds on a machine of 32 cores with hardly any steal time, three cases at
 | Four times the best rate, with `CYCLE_COUNT=4` | Best rate | Answered, % | A/A, % | In two separate runs, % | Slowest attempt, ms |
 |---|---|---|---|---|---|
 | Router | 44,257, 42,813, 44,714 | 91, **88**, 90 | 100, 97, 96 | 111, 100, 94 | 303, 237, 255 |
+| Router without nice 7, on another host | 36,121, 38,726, 34,928 | 100, 95, 98 | 95, 96, 106 | 105, 95, 98 | 606, 276, 338 |
+| Shard | 134,111, 139,649, 123,723 | 112, 115, 116 | 100, 100, 103 | 133, 113, 108 | 266, 193, 193 |
+| Scans, two pairs of runs a round | 3.4, 3.2, 3.4 | **81**, 94, **87** | | | **1,491, 1,286, 1,442** |
 
-The router's loss of a tenth with 3,000 connections is therefore real, and not noise. It is still not profiled.
+All are 1870f422 before its rebase; the last three rows had a warm-up of 30 s. The two router rows differ in host and warm-up, so they do not show what nice 7 costs. The loss with 3,000 connections is still not profiled.
+
+**Scans miss both parts of target 4:** a scan costs about 0.3 s, so the limit is 1.2 s. Single pairs range from 67 to 100%, with about 30 answers in each run. That is worse than on ef571ac4 (97, 98, 89%, within 1.1 s), on another host.
+It was not traced. The shorter slices, the young generation's resizing and `PerMethodTrapLimit=0` came in between, and should be switched off one at a time.
