@@ -63,3 +63,7 @@ it was not profiled. One attempt for a whole batch would need a fragile match of
 
 `MysqlRolloutFaultTest` uses an unnamed index, which MySQL would add any number of times, and counts it in every server's binary log.
 Its first load, 800 writes/s, was more than the replicas could apply on two shared cores, so it timed out there. The rate now follows the core count.
+
+Without the wait for a running attempt, shard 1 executed its statement a second time, and the test failed by a timeout before it counted.
+That run also showed that shard 0 did not test what it claimed: `ReplicaSet.failOver` changes the source while both replication threads are stopped,
+which discards the relay log. The test now lets the replicas apply it first, so that the statement is attributed from a promoted replica's log.

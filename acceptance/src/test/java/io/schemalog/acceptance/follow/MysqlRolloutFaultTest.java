@@ -91,7 +91,13 @@ final class MysqlRolloutFaultTest {
               .rollouts()
               .getFirst()
               .id();
-      failOverAfterCommit(0, "STOP REPLICA SQL_THREAD");
+      waitUntilOnlyPrimaryCommits(0, "STOP REPLICA SQL_THREAD");
+      shards.getFirst().getPrimary().kill();
+      for (LocalMysql replica : shards.getFirst().getReplicas()) {
+        replica.execute("START REPLICA SQL_THREAD");
+        waitUntil(() -> countEvents(replica, ADD_INDEX) == 1);
+      }
+      killedServers.add(shards.getFirst().failOver());
       assertThat(client.waitForRollout(id, _ -> {}).status()).isEqualTo(RolloutStatus.PAUSED);
       assertThat(listViolations(List.of(ADD_INDEX, ADD_COLUMN)))
           .isNotEmpty()
@@ -116,7 +122,8 @@ final class MysqlRolloutFaultTest {
       killedServers.add(shards.get(2).failOver());
 
       // Only the lost primary has committed the statement.
-      failOverAfterCommit(3, "STOP REPLICA IO_THREAD");
+      waitUntilOnlyPrimaryCommits(3, "STOP REPLICA IO_THREAD");
+      killedServers.add(shards.get(3).failOver());
 
       Rollout rollout = client.waitForRollout(id, _ -> {});
       assertThat(rollout.status()).isEqualTo(RolloutStatus.DONE);
@@ -207,7 +214,7 @@ final class MysqlRolloutFaultTest {
   }
 
   /** Runs {@code replicaCommand} during the statement, so that no replica executes it. */
-  private void failOverAfterCommit(int shard, String replicaCommand) throws Exception {
+  private void waitUntilOnlyPrimaryCommits(int shard, String replicaCommand) throws Exception {
     ReplicaSet mysql = shards.get(shard);
     waitUntil(() -> isExecuting(shard));
     for (LocalMysql replica : mysql.getReplicas()) {
@@ -217,7 +224,6 @@ final class MysqlRolloutFaultTest {
     for (LocalMysql replica : mysql.getReplicas()) {
       assertThat(countEvents(replica, ADD_INDEX)).isZero();
     }
-    killedServers.add(mysql.failOver());
   }
 
   private boolean isExecuting(int shard) throws SQLException {
