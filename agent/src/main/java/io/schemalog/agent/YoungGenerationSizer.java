@@ -74,7 +74,8 @@ final class YoungGenerationSizer {
     long slackBytes = 4 * edenBytes;
     if (promotedBytes * MIN_ALLOCATED_PER_PROMOTED_BYTE > allocatedBytes + slackBytes) {
       idleIntervalCount = MAX_IDLE_INTERVAL_COUNT;
-    } else if (allocatedBytes >= MIN_ALLOCATED_BYTES_PER_INTERVAL) {
+    } else if (allocatedBytes >= MIN_ALLOCATED_BYTES_PER_INTERVAL && promotedBytes >= 0) {
+      // A negative amount means a full collection, which hides how much was promoted.
       idleIntervalCount = 0;
     } else {
       idleIntervalCount = Math.min(idleIntervalCount + 1, MAX_IDLE_INTERVAL_COUNT);

@@ -34,7 +34,7 @@ final class YoungGenerationSizerTest {
             .start();
 
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8).lines())
-        .containsExactly("lookups 6", "scans 32", "pause 32", "lookups 6", "scans 32", "load 6");
+        .containsExactly("lookups 6", "scans 32", "pause 32", "lookups 6", "scans 32", "load 6", "collected 6");
   }
 
   /** Prints the size of eden in MiB after each phase. */
@@ -50,6 +50,9 @@ final class YoungGenerationSizerTest {
       runPhase("lookups", YoungGenerationSizer.MAX_IDLE_INTERVAL_COUNT, 10, 1);
       runPhase("scans", 4, 400, 1);
       runPhase("load", 2, 120, 30_000);
+      retained.clear();
+      System.gc();
+      runPhase("collected", 2, 120, 30_000);
     }
 
     private void runPhase(String name, int intervalCount, int mebibytes, int retainedCount) {

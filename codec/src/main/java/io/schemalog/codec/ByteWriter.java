@@ -22,6 +22,8 @@ public final class ByteWriter {
 
   private byte[] array;
   private int size;
+  private int minDeferredBytes = Integer.MAX_VALUE;
+  private ByteChunks deferred = ByteChunks.EMPTY;
 
   public ByteWriter() {
     this(128);
@@ -29,6 +31,13 @@ public final class ByteWriter {
 
   public ByteWriter(int initialCapacity) {
     array = new byte[initialCapacity];
+  }
+
+  /** Returns a writer whose {@link #writeTrailer} does not copy {@code minBytes} or more. */
+  public static ByteWriter createDeferring(int minBytes) {
+    ByteWriter writer = new ByteWriter();
+    writer.minDeferredBytes = minBytes;
+    return writer;
   }
 
   public void writeByte(int value) {
@@ -86,6 +95,24 @@ public final class ByteWriter {
   public void writeBytes(byte[] bytes) {
     writeVarInt(bytes.length);
     writeRaw(bytes);
+  }
+
+  /** Like {@link #writeBytes}, for the last field of a message. */
+  public void writeTrailer(ByteChunks bytes) {
+    writeVarInt(bytes.size());
+    if (bytes.size() >= minDeferredBytes) {
+      deferred = bytes;
+      return;
+    }
+    ensureWritable(bytes.size());
+    for (int index = 0; index < bytes.arrays().size(); index++) {
+      writeRaw(bytes.arrays().get(index));
+    }
+  }
+
+  /** Returns the trailer that follows the {@link #size} bytes of {@link #array}, if deferred. */
+  public ByteChunks getDeferred() {
+    return deferred;
   }
 
   public void writeString(String value) {

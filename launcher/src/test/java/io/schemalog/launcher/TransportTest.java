@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.codec.ByteChunks;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
@@ -44,11 +45,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class TransportTest {
   private static final NodeName SERVER = NodeName.server(0, 0);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Writes a value of odd length in chunks. */
   static final Codec<byte[]> BYTES =
       new Codec<>() {
         @Override
         public void encode(byte[] value, ByteWriter writer) {
-          writer.writeBytes(value);
+          if (value.length % 2 == 0) {
+            writer.writeBytes(value);
+            return;
+          }
+          int middle = value.length / 2;
+          List<byte[]> halves =
+              List.of(Arrays.copyOf(value, middle), Arrays.copyOfRange(value, middle, value.length));
+          writer.writeTrailer(new ByteChunks(halves, value.length));
         }
 
         @Override
@@ -81,7 +91,7 @@ final class TransportTest {
 
   @Test
   void deliversSmallAndLargeMessages() {
-    for (int size : new int[] {0, 1, 70_000, 20 << 20}) {
+    for (int size : new int[] {0, 1, 70_000, 70_001, 20 << 20, (20 << 20) + 1}) {
       byte[] message = new byte[size];
       new Random(size).nextBytes(message);
       assertThat(Arrays.equals(echo(directory, message), message)).isTrue();
@@ -94,7 +104,7 @@ final class TransportTest {
     Settings settings = Settings.DEFAULTS.with(Settings.TLS.key(), tls);
     ClusterDirectory cluster =
         ClusterInitializer.create(temporary.resolve(tls), FreePorts.createLayout(1, 1, settings));
-    List<Integer> sizes = List.of(1, 9 << 20, 2, 5 << 20, 6 << 20, 70_000, 3);
+    List<Integer> sizes = List.of(1, 9 << 20, 2, (5 << 20) + 1, 6 << 20, 70_000, 3);
     List<Integer> receivedSizes = new CopyOnWriteArrayList<>();
     ServiceRegistry services = new ServiceRegistry();
     ECHO.register(

@@ -1,5 +1,8 @@
 package io.schemalog.plan;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.schemalog.codec.ByteChunks;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -22,7 +25,11 @@ public final class ResultRows {
   /** What a buffered row occupies in the heap beside its own bytes, roughly. */
   public static final int BUFFERED_ROW_OVERHEAD = 96;
 
-  private final ByteWriter rows = new ByteWriter(0);
+  /** A larger array would hold its thread for as long as the kernel takes to map it. */
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  private final ByteWriter lastChunk = new ByteWriter(0);
+  private final List<byte[]> chunks = new ArrayList<>();
   private final @Nullable KeyCodec distinctCodec;
   private final Set<ByteBuffer> distinctKeys;
   private final long limit;
@@ -30,6 +37,7 @@ public final class ResultRows {
   private long remainingOffset;
   private long distinctBytes;
   private int rowCount;
+  private int byteCount;
 
   /** Without a {@code distinctCodec}, duplicates are kept. */
   public ResultRows(
@@ -75,11 +83,16 @@ public final class ResultRows {
     if (remainingOffset > 0) {
       remainingOffset--;
     } else if (!isFull()) {
-      checkSize((long) rows.size() + length, memory);
-      // The array doubles when it is full.
+      checkSize((long) byteCount + length, memory);
+      // The chunks may be concatenated.
       memory.reserve(2L * (length + 1));
-      rows.writeVarInt(length);
-      rows.writeRaw(array, offset, length);
+      if (lastChunk.size() > 0 && lastChunk.size() + length > CHUNK_BYTES) {
+        chunks.add(lastChunk.toByteArray());
+        lastChunk.clear();
+      }
+      lastChunk.writeVarInt(length);
+      lastChunk.writeRaw(array, offset, length);
+      byteCount += ByteWriter.getVarLongLength(length) + length;
       rowCount++;
     }
   }
@@ -92,7 +105,16 @@ public final class ResultRows {
     return rowCount;
   }
 
-  public byte[] toByteArray() {
-    return rows.finish();
+  public int getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns the rows. None may be added later. */
+  public ByteChunks finish() {
+    if (chunks.isEmpty()) {
+      return ByteChunks.wrap(lastChunk.finish());
+    }
+    chunks.add(lastChunk.finish());
+    return new ByteChunks(chunks, byteCount);
   }
 }

@@ -15,6 +15,7 @@ final class QuorumReadTest {
   private final ServerFixture server =
       ServerFixture.startPrimary(
           "CREATE TABLE item (id INT PRIMARY KEY, a INT, KEY by_a (a))",
+          "CREATE TABLE note (id INT PRIMARY KEY, body TEXT)",
           "CREATE TABLE other (id INT PRIMARY KEY)");
   private final RouterFixture router = new RouterFixture(server);
 
@@ -74,6 +75,13 @@ final class QuorumReadTest {
     assertThat(read("SELECT * FROM item WHERE a = 30"))
         .isInstanceOfSatisfying(
             QueryResponse.Rows.class, rows -> assertThat(rows.term()).isEqualTo(server.log.term()));
+  }
+
+  @Test
+  void declinesALargeResultInItsFirstStep() {
+    router.insertRows("note", 1000, "%1$d, '" + "x".repeat(1000) + "'");
+    assertThat(read("SELECT * FROM note WHERE id <= 10")).isInstanceOf(QueryResponse.Rows.class);
+    assertThat(read("SELECT * FROM note")).isInstanceOf(QueryResponse.ServerBehind.class);
   }
 
   private void logWithoutCommit(String write) {

@@ -142,7 +142,7 @@ final class InMemoryCluster implements Database {
   private StatementOutcome runWhole(Query query, int shard) {
     QueryPlan plan = cache.getPlan(query, getTable(shard, query.getTableName()).definition());
     return switch (runPlan(plan, query, shard)) {
-      case ExecutionResult.Rows rows -> toOutcome(plan.columns(), rows.rowCount(), rows.rows());
+      case ExecutionResult.Rows rows -> toOutcome(plan.columns(), rows.rowCount(), rows.content().toByteArray());
       case ExecutionResult.Changes changes -> StatementOutcome.ofWrite(changes.affectedRows());
     };
   }
@@ -159,7 +159,7 @@ final class InMemoryCluster implements Database {
       QueryPlan plan =
           cache.getPartialPlan(query, getTable(part.shard(), query.getTableName()).definition());
       ExecutionResult.Rows rows = (ExecutionResult.Rows) runPlan(plan, query, part.shard());
-      results.add(new ShardResult(plan, rows.rowCount(), rows.rows()));
+      results.add(new ShardResult(plan, rows.rowCount(), rows.content().toByteArray()));
     }
     MergedResult merged = new ResultMerger(query, results).mergeShards();
     return toOutcome(merged.columns(), merged.rowCount(), merged.rows());

@@ -1,5 +1,6 @@
 package io.schemalog.protocol.query;
 
+import io.schemalog.codec.ByteChunks;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteReader;
@@ -23,14 +24,23 @@ public sealed interface QueryResponse extends QueryMessage {
    * The result of a SELECT.
    *
    * @param term the server's term when it read the rows
-   * @param rows {@code rowCount} length-prefixed rows in the row codec
+   * @param content {@code rowCount} length-prefixed rows in the row codec
    */
-  record Rows(long correlationId, long term, int rowCount, byte[] rows) implements QueryResponse {
+  record Rows(long correlationId, long term, int rowCount, ByteChunks content) implements QueryResponse {
+    public Rows(long correlationId, long term, int rowCount, byte[] rows) {
+      this(correlationId, term, rowCount, ByteChunks.wrap(rows));
+    }
+
+    /** Returns the content in one array, which is no copy in a decoded response. */
+    public byte[] rows() {
+      return content.toByteArray();
+    }
+
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
       writer.writeVarLong(term);
       writer.writeVarInt(rowCount);
-      writer.writeBytes(rows);
+      writer.writeTrailer(content);
     }
 
     static Rows decode(ByteReader reader) {

@@ -31,4 +31,9 @@ public interface Execution {
   default @Nullable RowPredicate createPredicate(byte[] parameters) {
     return null;
   }
+
+  /** Returns the size of the rows that a SELECT has produced so far. */
+  default int getResultBytes() {
+    return 0;
+  }
 }

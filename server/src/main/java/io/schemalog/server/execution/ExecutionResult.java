@@ -1,5 +1,6 @@
 package io.schemalog.server.execution;
 
+import io.schemalog.codec.ByteChunks;
 import java.util.List;
 
 /** The outcome of a plan. */
@@ -8,7 +9,7 @@ public sealed interface ExecutionResult {
   List<byte[]> lockedKeys();
 
   /** The result of a SELECT, as {@link ResultRows} encodes it. Only FOR UPDATE locks keys. */
-  record Rows(int rowCount, byte[] rows, List<byte[]> lockedKeys) implements ExecutionResult {}
+  record Rows(int rowCount, ByteChunks content, List<byte[]> lockedKeys) implements ExecutionResult {}
 
   /**
    * The result of a write.

@@ -25,6 +25,11 @@ record MeteredExecution(Execution rows, Evaluator evaluator) implements Executio
   }
 
   @Override
+  public int getResultBytes() {
+    return rows.getResultBytes();
+  }
+
+  @Override
   public @Nullable RowPredicate createPredicate(byte[] parameters) {
     return rows.createPredicate(parameters);
   }

@@ -68,12 +68,17 @@ final class SelectExecution implements Execution, RowSelector.Sink {
       result.addRow(output.array(), 0, output.size());
     }
     return new ExecutionResult.Rows(
-        result.rowCount(), result.toByteArray(), locks == null ? List.of() : locks.getKeys());
+        result.rowCount(), result.finish(), locks == null ? List.of() : locks.getKeys());
   }
 
   @Override
   public @Nullable RowPredicate createPredicate(byte[] parameters) {
     return selector.createPredicate(parameters);
+  }
+
+  @Override
+  public int getResultBytes() {
+    return result.getByteCount();
   }
 
   @Override

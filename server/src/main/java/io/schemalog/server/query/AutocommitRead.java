@@ -96,9 +96,9 @@ final class AutocommitRead extends StatementRun {
   void onResult(ExecutionResult result) {
     ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
     QueryResponse response =
-        new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.rows());
+        new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.content());
     connection.respond(
-        response, bestEffort && rows.rows().length <= Connection.MAX_DATAGRAM_PAYLOAD_BYTES);
+        response, bestEffort && rows.content().size() <= Connection.MAX_DATAGRAM_PAYLOAD_BYTES);
   }
 
   @Override

@@ -23,7 +23,7 @@ final class LockKeyCollector {
       ExecutionResult result,
       Reservation memory,
       Consumer<Set<HashedKey>> onFinished) {
-    int rowBytes = result instanceof ExecutionResult.Rows rows ? rows.rows().length : 0;
+    int rowBytes = result instanceof ExecutionResult.Rows rows ? rows.content().size() : 0;
     memory.forceReserve(OpenTransaction.measureBytes(result) + rowBytes);
     Set<HashedKey> storageKeys = HashSet.newHashSet(result.lockedKeys().size());
     Iterator<byte[]> primaryKeys = result.lockedKeys().iterator();

@@ -331,7 +331,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private void finishRead(ExecutionResult.Rows rows) {
     QueryResponse response =
         new QueryResponse.Rows(
-            request.correlationId(), path.getTerm().number(), rows.rowCount(), rows.rows());
+            request.correlationId(), path.getTerm().number(), rows.rowCount(), rows.content());
     if (kind == PlanKind.SELECT) {
       // The term was confirmed before the snapshot was taken.
       connection.respond(response);

@@ -1,5 +1,6 @@
 package io.schemalog.server.query;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -51,12 +52,14 @@ final class QuorumReadPart extends StatementRun {
   @Override
   void onResult(ExecutionResult result) {
     ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
-    if (rows.rows().length > MAX_RESULT_BYTES) {
-      decline();
-    } else {
-      connection.respond(
-          new QueryResponse.Rows(
-              request.correlationId(), membership, rows.rowCount(), rows.rows()));
+    connection.respond(
+        new QueryResponse.Rows(request.correlationId(), membership, rows.rowCount(), rows.content()));
+  }
+
+  @Override
+  void checkResultSize(int byteCount) {
+    if (byteCount > MAX_RESULT_BYTES) {
+      throw new SqlException(SqlError.RESULT_TOO_LARGE, "The result exceeds MAX_RESULT_BYTES");
     }
   }
 

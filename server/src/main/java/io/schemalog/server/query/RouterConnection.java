@@ -79,7 +79,7 @@ final class RouterConnection {
     if (!connection.isWritable()) {
       connection.setReading(false);
       if (response instanceof QueryResponse.Rows rows) {
-        memory.getQueuedResults().forceReserve(rows.rows().length);
+        memory.getQueuedResults().forceReserve(rows.content().size());
       }
     }
   }

@@ -73,6 +73,9 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Precedes {@link #onResult}, while the finished {@code execution} still exists. */
   void onExecuted(Execution execution) {}
 
+  /** Throws a {@link SqlException} to end an execution whose rows have reached {@code byteCount}. */
+  void checkResultSize(int byteCount) {}
+
   /** Returns the statement's reservation, which is empty when its execution has ended. */
   final Reservation getMemory() {
     return memory;
@@ -228,7 +231,9 @@ abstract class StatementRun implements SliceScheduler.Task {
           executor.start(
               request.plan(), request.parameters(), requireNonNull(table), meter, memory);
     }
-    return execution.resume(rowBudget);
+    ExecutionResult result = execution.resume(rowBudget);
+    checkResultSize(execution.getResultBytes());
+    return result;
   }
 
   private void succeed(ExecutionResult result) {

@@ -172,7 +172,7 @@ final class WritePath {
    * committed and the term is confirmed.
    */
   void respondWhenStable(RouterConnection connection, QueryResponse response) {
-    long rowBytes = response instanceof QueryResponse.Rows rows ? rows.rows().length : 0;
+    long rowBytes = response instanceof QueryResponse.Rows rows ? rows.content().size() : 0;
     connection.addWithheldBytes(rowBytes);
     awaitStable(stable -> {
       connection.respond(

@@ -130,7 +130,7 @@ public final class ResultMerger {
         }
       }
     }
-    return new MergedResult(layout.getColumns(), result.rowCount(), result.toByteArray());
+    return new MergedResult(layout.getColumns(), result.rowCount(), result.finish().toByteArray());
   }
 
   /** Each shard's rows are sorted, so only the current row of each needs its keys decoded. */

@@ -1,5 +1,15 @@
 package io.schemalog.protocol.transport;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.io.SequenceInputStream;
+import java.io.InputStream;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.stream.ChunkedStream;
@@ -17,8 +27,14 @@ final class ChunkedFrames {
 
   private static final int CHUNK_BYTES = 128 << 10;
 
+  private final Runnable onSent;
   private int frameCount;
   private long queuedBytes;
+
+  /** {@code onSent} runs whenever the channel has taken all of a frame. */
+  ChunkedFrames(Runnable onSent) {
+    this.onSent = onSent;
+  }
 
   /** Returns the bytes that wait here, which the channel's own count of unsent bytes lacks. */
   long getQueuedBytes() {
@@ -39,17 +55,50 @@ final class ChunkedFrames {
       // Only now, so that other connections' writes do not pass through its queue.
       pipeline.addBefore(pipeline.lastContext().name(), null, new ChunkedWriteHandler());
     }
-    int length = content.size();
+    int length = content.size() + content.getDeferred().size();
     frameCount++;
     queuedBytes += length;
     channel
-        .writeAndFlush(
-            new ChunkedStream(new ByteArrayInputStream(content.array(), 0, length), CHUNK_BYTES))
+        .writeAndFlush(new YieldingStream(channel, content))
         .addListener(written -> {
           queuedBytes = --frameCount == 0 ? 0 : queuedBytes - length;
           if (!written.isSuccess()) {
             channel.close();
           }
+          onSent.run();
         });
+  }
+
+  /** Lets the loop poll its other sockets after each chunk, even if this one never fills. */
+  private static final class YieldingStream extends ChunkedStream {
+    private final ChannelHandlerContext context;
+    private boolean suspended;
+
+    YieldingStream(Channel channel, ByteWriter content) {
+      super(openStream(content), CHUNK_BYTES);
+      context = channel.pipeline().context(ChunkedWriteHandler.class);
+    }
+
+    @Override
+    public @Nullable ByteBuf readChunk(ByteBufAllocator allocator) throws Exception {
+      if (suspended) {
+        return null;
+      }
+      suspended = true;
+      var _ = context.executor().schedule(this::resume, 0, TimeUnit.NANOSECONDS);
+      return super.readChunk(allocator);
+    }
+
+    private void resume() {
+      suspended = false;
+      ((ChunkedWriteHandler) context.handler()).resumeTransfer();
+    }
+
+    private static InputStream openStream(ByteWriter content) {
+      List<InputStream> parts = new ArrayList<>();
+      parts.add(new ByteArrayInputStream(content.array(), 0, content.size()));
+      content.getDeferred().arrays().forEach(array -> parts.add(new ByteArrayInputStream(array)));
+      return new SequenceInputStream(Collections.enumeration(parts));
+    }
   }
 }

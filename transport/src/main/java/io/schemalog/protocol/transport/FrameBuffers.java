@@ -9,21 +9,25 @@ import io.schemalog.codec.Codec;
 final class FrameBuffers {
   private static final int RETAINED_BYTES = 128 << 10;
 
-  private ByteWriter writer = new ByteWriter();
+  private ByteWriter writer = ByteWriter.createDeferring(ChunkedFrames.MIN_FRAME_BYTES);
   private byte[] input = new byte[1024];
 
-  /** The result is valid until the next call, or for good if it is over 128 KiB. */
+  /**
+   * The result is valid until the next call, or for good if it is over 128 KiB. A trailer that
+   * {@link ChunkedFrames} will send is deferred.
+   */
   <M> ByteWriter encodeMessage(Codec<M> codec, M message) {
     ByteWriter encoded = writer;
     encoded.clear();
     codec.encode(message, encoded);
-    if (encoded.size() > RETAINED_BYTES) {
-      writer = new ByteWriter();
+    long size = (long) encoded.size() + encoded.getDeferred().size();
+    if (size > RETAINED_BYTES) {
+      writer = ByteWriter.createDeferring(ChunkedFrames.MIN_FRAME_BYTES);
     }
-    if (encoded.size() > Protocol.MAX_MESSAGE_BYTES) {
+    if (size > Protocol.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           "message of "
-              + encoded.size()
+              + size
               + " bytes exceeds the limit of "
               + Protocol.MAX_MESSAGE_BYTES);
     }

@@ -38,7 +38,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   private final ConnectionHandler<M> handler;
   private final String peerName;
   private final Runnable flushTask = this::flush;
-  private final ChunkedFrames chunkedFrames = new ChunkedFrames();
+  private final ChunkedFrames chunkedFrames = new ChunkedFrames(this::onWritabilityChanged);
   private State state = State.CONNECTING;
   private @Nullable Channel channel;
   private @Nullable ByteBuf pending;
@@ -89,18 +89,22 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
       loop.executeAfterIteration(flushTask);
     }
     ByteWriter encoded = scope.buffers.encodeMessage(protocol.codec(), message);
+    int size = encoded.size() + encoded.getDeferred().size();
     long queuedBytes =
         (long) pending.readableBytes()
-            + encoded.size()
+            + size
             + chunkedFrames.getQueuedBytes()
             + (channel == null ? 0 : channel.bytesBeforeWritable());
-    if (encoded.size() < ChunkedFrames.MIN_FRAME_BYTES || state != State.OPEN) {
-      pending.ensureWritable(Integer.BYTES + encoded.size());
-      pending.writeInt(encoded.size()).writeBytes(encoded.array(), 0, encoded.size());
+    if (size < ChunkedFrames.MIN_FRAME_BYTES || state != State.OPEN) {
+      pending.ensureWritable(Integer.BYTES + size);
+      pending.writeInt(size).writeBytes(encoded.array(), 0, encoded.size());
+      if (size > encoded.size()) {
+        encoded.getDeferred().arrays().forEach(pending::writeBytes);
+      }
     } else {
-      pending.writeInt(encoded.size());
+      pending.writeInt(size);
       writePending();
-      scope.traffic.addSent(protocol.service(), encoded.size());
+      scope.traffic.addSent(protocol.service(), size);
       chunkedFrames.writeContent(requireNonNull(channel), encoded);
     }
     if (queuedBytes > MAX_QUEUED_BYTES) {
@@ -119,6 +123,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
     boolean writable =
         state == State.OPEN
             && requireNonNull(channel).isWritable()
+            && chunkedFrames.getQueuedBytes() == 0
             && (pending == null || pending.readableBytes() < WRITABLE_BYTES);
     awaitsWritable |= !writable;
     return writable;
