@@ -56,7 +56,7 @@ public final class AgentProcess {
         new ShardMember(
             name, loop, executors, backends, HeapLimiter::getUsedBytes, AgentProcess::halt);
     loop.listen(name, server.start());
-    new HeapLimiter(loop, server::getStoredBytes).start();
+    new HeapLimiter(loop, server::getStoredBytes, server::announcePause).start();
     YoungGenerationSizer.start(loop);
     return server;
   }

@@ -24,6 +24,15 @@ final class HeapLimiter {
    */
   private static final int INTERVAL_PER_PAUSE = 500;
 
+  /**
+   * Collecting a larger generation can take long enough for the replicas to elect another primary.
+   * A smaller one is not announced, since an announcement delays a real failover for some seconds.
+   */
+  private static final long MIN_ANNOUNCED_BYTES = 48 << 20;
+
+  /** Lets the announcement leave before the pause. */
+  private static final Duration ANNOUNCEMENT_DELAY = Duration.ofMillis(10);
+
   /** Young pools have no usage threshold. */
   private final MemoryPoolMXBean oldGeneration =
       ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -34,6 +43,7 @@ final class HeapLimiter {
   private final long initialYoungBytes = getYoungBytes();
   private final EventLoop loop;
   private final LongSupplier storedBytes;
+  private final Runnable pauseAnnouncer;
 
   /**
    * The live heap other than stored rows, as of the last full collection. Initially that of a shard
@@ -42,9 +52,10 @@ final class HeapLimiter {
   private long baselineBytes = 15 << 20;
 
   /** {@code storedBytes} gives the size of all rows in this process, and is called on the loop. */
-  HeapLimiter(EventLoop loop, LongSupplier storedBytes) {
+  HeapLimiter(EventLoop loop, LongSupplier storedBytes, Runnable pauseAnnouncer) {
     this.loop = loop;
     this.storedBytes = storedBytes;
+    this.pauseAnnouncer = pauseAnnouncer;
   }
 
   void start() {
@@ -53,18 +64,27 @@ final class HeapLimiter {
 
   private void checkHeap() {
     long expectedBytes = baselineBytes + storedBytes.getAsLong();
-    Duration delay = CHECK_INTERVAL;
     // Scans' snapshots make writes copy nodes. While they have an enlarged young generation, the
     // old one may hold as much more garbage, so that full collections stay as rare as otherwise.
     long allowanceBytes = Math.max(0, getYoungBytes() - initialYoungBytes);
-    if (oldGeneration.getUsage().getUsed() - expectedBytes
-        > Math.max(MIN_GARBAGE_BYTES, expectedBytes / 3) + allowanceBytes) {
-      long startNanos = loop.nanoTime();
-      System.gc();
-      baselineBytes = oldGeneration.getUsage().getUsed() - storedBytes.getAsLong();
-      delay = Duration.ofNanos(loop.nanoTime() - startNanos).multipliedBy(INTERVAL_PER_PAUSE);
+    long usedBytes = oldGeneration.getUsage().getUsed();
+    if (usedBytes - expectedBytes
+        <= Math.max(MIN_GARBAGE_BYTES, expectedBytes / 3) + allowanceBytes) {
+      loop.schedule(CHECK_INTERVAL, this::checkHeap);
+      return;
     }
-    loop.schedule(delay, this::checkHeap);
+    if (usedBytes >= MIN_ANNOUNCED_BYTES) {
+      pauseAnnouncer.run();
+    }
+    loop.schedule(ANNOUNCEMENT_DELAY, this::collectHeap);
+  }
+
+  private void collectHeap() {
+    long startNanos = loop.nanoTime();
+    System.gc();
+    baselineBytes = oldGeneration.getUsage().getUsed() - storedBytes.getAsLong();
+    Duration pause = Duration.ofNanos(loop.nanoTime() - startNanos);
+    loop.schedule(pause.multipliedBy(INTERVAL_PER_PAUSE), this::checkHeap);
   }
 
   private long getYoungBytes() {

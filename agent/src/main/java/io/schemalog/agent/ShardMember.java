@@ -134,6 +134,11 @@ final class ShardMember {
     return backend.getStoredBytes();
   }
 
+  /** Called on the event loop before the process pauses. */
+  void announcePause() {
+    replica.log().announcePause();
+  }
+
   /** Hands the primary over if this server is it, and stops serving. Any thread may call this. */
   CompletableFuture<Void> handOver() {
     CompletableFuture<Void> stopped = new CompletableFuture<>();

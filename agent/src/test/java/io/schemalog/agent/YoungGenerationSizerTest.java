@@ -34,7 +34,8 @@ final class YoungGenerationSizerTest {
             .start();
 
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8).lines())
-        .containsExactly("lookups 6", "scans 32", "pause 32", "lookups 6", "scans 32", "load 6", "collected 6");
+        .containsExactly(
+            "lookups 6", "scans 32", "pause 32", "lookups 6", "scans 32", "load 6", "collected 6");
   }
 
   /** Prints the size of eden in MiB after each phase. */

@@ -57,7 +57,8 @@ final class TransportTest {
           }
           int middle = value.length / 2;
           List<byte[]> halves =
-              List.of(Arrays.copyOf(value, middle), Arrays.copyOfRange(value, middle, value.length));
+              List.of(
+                  Arrays.copyOf(value, middle), Arrays.copyOfRange(value, middle, value.length));
           writer.writeTrailer(new ByteChunks(halves, value.length));
         }
 
@@ -66,6 +67,7 @@ final class TransportTest {
           return reader.readBytes();
         }
       };
+
   private static final RpcProtocol<byte[], byte[]> ECHO =
       new RpcProtocol<>(Service.CONTROL, BYTES, BYTES);
 

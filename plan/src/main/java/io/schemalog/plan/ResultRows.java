@@ -1,8 +1,5 @@
 package io.schemalog.plan;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.schemalog.codec.ByteChunks;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -10,9 +7,12 @@ import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.ValueCoercion;
+import io.schemalog.codec.ByteChunks;
 import io.schemalog.codec.ByteWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

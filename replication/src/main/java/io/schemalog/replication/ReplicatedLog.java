@@ -74,6 +74,9 @@ public interface ReplicatedLog {
    */
   void checkLeader();
 
+  /** If this member leads, makes its followers allow its next silence the election timeout. */
+  void announcePause();
+
   /** Offers the entry that {@link StateMachine#apply} declined again. */
   void resumeApply();
 

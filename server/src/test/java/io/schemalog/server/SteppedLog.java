@@ -152,6 +152,9 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   public void checkLeader() {}
 
   @Override
+  public void announcePause() {}
+
+  @Override
   public void resumeApply() {}
 
   @Override

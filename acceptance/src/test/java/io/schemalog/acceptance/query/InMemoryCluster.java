@@ -142,7 +142,8 @@ final class InMemoryCluster implements Database {
   private StatementOutcome runWhole(Query query, int shard) {
     QueryPlan plan = cache.getPlan(query, getTable(shard, query.getTableName()).definition());
     return switch (runPlan(plan, query, shard)) {
-      case ExecutionResult.Rows rows -> toOutcome(plan.columns(), rows.rowCount(), rows.content().toByteArray());
+      case ExecutionResult.Rows rows ->
+          toOutcome(plan.columns(), rows.rowCount(), rows.content().toByteArray());
       case ExecutionResult.Changes changes -> StatementOutcome.ofWrite(changes.affectedRows());
     };
   }

@@ -1,8 +1,8 @@
 package io.schemalog.protocol.query;
 
-import io.schemalog.codec.ByteChunks;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.codec.ByteChunks;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,8 @@ public sealed interface QueryResponse extends QueryMessage {
    * @param term the server's term when it read the rows
    * @param content {@code rowCount} length-prefixed rows in the row codec
    */
-  record Rows(long correlationId, long term, int rowCount, ByteChunks content) implements QueryResponse {
+  record Rows(long correlationId, long term, int rowCount, ByteChunks content)
+      implements QueryResponse {
     public Rows(long correlationId, long term, int rowCount, byte[] rows) {
       this(correlationId, term, rowCount, ByteChunks.wrap(rows));
     }

@@ -212,6 +212,11 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
+  public void announcePause() {
+    runtime.handleInput(() -> consensus.raft().announcePause());
+  }
+
+  @Override
   public void resumeApply() {
     applier.resume();
     runtime.requestStep();

@@ -13,8 +13,8 @@ import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
+import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
-import io.schemalog.replication.message.PeerMessage.LargeAppendNotice;
 import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
@@ -160,7 +160,7 @@ final class EnvelopeCodec implements Codec<Envelope> {
                 return new RepairReply(index, readNumber(reader), readEntries(index, reader));
               })
           .add(14, Ping.class, (_, _) -> {}, _ -> new Ping())
-          .add(15, LargeAppendNotice.class, (_, _) -> {}, _ -> new LargeAppendNotice())
+          .add(15, DelayNotice.class, (_, _) -> {}, _ -> new DelayNotice())
           .build();
 
   @Override

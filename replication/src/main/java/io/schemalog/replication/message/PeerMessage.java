@@ -29,8 +29,8 @@ public sealed interface PeerMessage {
   /** Asks a silent leader for a heartbeat. */
   record Ping() implements RaftMessage {}
 
-  /** Precedes an {@link Append} so large that its transfer may look like silence. */
-  record LargeAppendNotice() implements RaftMessage {}
+  /** Precedes a leader's pause, or an {@link Append} whose transfer may look like silence. */
+  record DelayNotice() implements RaftMessage {}
 
   /** Asks for a vote in {@code term}. A pre-vote changes no member's term. */
   record VoteRequest(long term, boolean preVote, long lastIndex, long lastTerm)

@@ -7,7 +7,7 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
-import io.schemalog.replication.message.PeerMessage.LargeAppendNotice;
+import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.TimeoutNow;
 import java.util.Arrays;
 import java.util.List;
@@ -273,7 +273,7 @@ public final class Leader {
         return;
       }
       if (entries.getLast().footprintBytes() > context.settings.maxInFlightBytes()) {
-        context.host.send(peer, new LargeAppendNotice());
+        context.host.send(peer, new DelayNotice());
       }
       sendAppend(peer, entries);
       follower.recordSent(entries);

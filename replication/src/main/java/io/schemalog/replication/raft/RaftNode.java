@@ -8,7 +8,7 @@ import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
-import io.schemalog.replication.message.PeerMessage.LargeAppendNotice;
+import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
@@ -152,7 +152,7 @@ public final class RaftNode {
           leader.sendHeartbeat(sender);
         }
       }
-      case LargeAppendNotice _ -> detector.expectDelay(context.nowMillis());
+      case DelayNotice _ -> detector.expectDelay(context.nowMillis());
       case VoteRequest request -> onVoteRequest(sender, incarnation, request);
       case VoteReply reply -> {
         adoptTerm(reply.term());
@@ -189,6 +189,15 @@ public final class RaftNode {
   /** Implements {@link ReplicatedLog#checkLeader}. */
   public void checkLeader() {
     detector.onClientWaiting(context.nowMillis());
+  }
+
+  /** Implements {@link ReplicatedLog#announcePause}. */
+  public void announcePause() {
+    if (leader != null) {
+      for (int peer : context.peers) {
+        context.host.send(peer, new DelayNotice());
+      }
+    }
   }
 
   /** Treats a closed connection as a sign that {@code peer} has stopped. */

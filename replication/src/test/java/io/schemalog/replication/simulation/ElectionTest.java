@@ -125,6 +125,20 @@ final class ElectionTest extends ScriptedScenario {
   }
 
   @Test
+  void primaryThatAnnouncesItsPauseStays() {
+    runScenario(() -> {
+      runFor(WARM_UP_MILLIS);
+      long term = primary.member().term();
+      primary.member().announcePause();
+      runFor(simulation.settings().pingIntervalMillis());
+      replicas.forEach(replica -> replica.member().checkLeader());
+      primary.pause(TIMEOUT / 2, false);
+      runFor(2 * TIMEOUT);
+      assertThat(simulation.processes()).allMatch(process -> process.member().term() == term);
+    });
+  }
+
+  @Test
   void primaryThatHasBeenSlowGetsMoreTime() {
     runScenario(() -> {
       runFor(WARM_UP_MILLIS);

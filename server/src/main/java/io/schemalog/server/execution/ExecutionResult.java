@@ -9,7 +9,8 @@ public sealed interface ExecutionResult {
   List<byte[]> lockedKeys();
 
   /** The result of a SELECT, as {@link ResultRows} encodes it. Only FOR UPDATE locks keys. */
-  record Rows(int rowCount, ByteChunks content, List<byte[]> lockedKeys) implements ExecutionResult {}
+  record Rows(int rowCount, ByteChunks content, List<byte[]> lockedKeys)
+      implements ExecutionResult {}
 
   /**
    * The result of a write.

@@ -53,7 +53,8 @@ final class QuorumReadPart extends StatementRun {
   void onResult(ExecutionResult result) {
     ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
     connection.respond(
-        new QueryResponse.Rows(request.correlationId(), membership, rows.rowCount(), rows.content()));
+        new QueryResponse.Rows(
+            request.correlationId(), membership, rows.rowCount(), rows.content()));
   }
 
   @Override

@@ -73,7 +73,9 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Precedes {@link #onResult}, while the finished {@code execution} still exists. */
   void onExecuted(Execution execution) {}
 
-  /** Throws a {@link SqlException} to end an execution whose rows have reached {@code byteCount}. */
+  /**
+   * Throws a {@link SqlException} to end an execution whose rows have reached {@code byteCount}.
+   */
   void checkResultSize(int byteCount) {}
 
   /** Returns the statement's reservation, which is empty when its execution has ended. */

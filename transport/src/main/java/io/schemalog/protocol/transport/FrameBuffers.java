@@ -26,10 +26,7 @@ final class FrameBuffers {
     }
     if (size > Protocol.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
-          "message of "
-              + size
-              + " bytes exceeds the limit of "
-              + Protocol.MAX_MESSAGE_BYTES);
+          "message of " + size + " bytes exceeds the limit of " + Protocol.MAX_MESSAGE_BYTES);
     }
     return encoded;
   }
