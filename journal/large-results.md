@@ -35,3 +35,23 @@ not measured separately.
 
 The loop still copies each part once in decoding, and the reply once in sending. Of 24 such reads at once, 8, 14 and 16 succeeded
 before and 15, 18 and 17 after; the rest got 9004.
+
+## Large results on a server
+
+On two cores the same test got 9002: a refused `SELECT *` deposed primaries. The measurement is 12 such queries, with the 12 servers
+pinned to two cores of a busy machine. At first they took 26 s, every server grew to between 550 and 1,040 MB and spent 3 to 6 s in the
+kernel, and shards held several elections. There were four causes.
+
+| Cause | Change | Afterwards |
+|---|---|---|
+| The result's array doubled, was trimmed, and was copied into the frame: each a step that maps tens of megabytes. | Rows stay in chunks of 64 KiB, which the connection sends without a copy, 128 KiB in each loop iteration. | |
+| The primary looked silent, so the router asked both replicas. They built all 28 MB, and then declined it for exceeding 16 KiB. | They decline after the first step that exceeds it. | With the row above: 4 s, primaries at 260 to 320 MB, replicas at 125 MB. Still three elections. |
+| After a full collection, the promoted bytes seemed negative, so the young generation grew to 128 MB and promoted a whole result in a pause of 400 ms. | Such an interval does not enlarge it. | Elections in three of seven runs, all during `HeapLimiter`'s collections of 150 to 340 ms. |
+| Replicas give a primary 0.3 s while a statement waits. | From 48 MB in the old generation, the primary announces that collection with the notice that precedes a large entry. | No election in 12 runs, with pauses of up to 270 ms. |
+
+Referring to the stored rows instead of copying them was written and dropped: the store reuses a replaced row's array, so reads copy it anyway.
+The shards of one query still build up to 32 MiB each, of which the router accepts 32 MiB in all. A young generation that scans have
+already enlarged can still promote a whole result in one unannounced pause.
+
+Five pings instead of four made no difference: neither had an election in six of those runs, nor in 270 s of writes and scans on 3 shards, side by
+side on two cores with 4, 16 and then 48 busy processes.

@@ -49,8 +49,10 @@ final class YoungGenerationSizer {
   /** Does nothing in another JVM or under another collector. */
   static void start(EventLoop loop) {
     ManagementFactory.getGarbageCollectorMXBeans().stream()
-        .filter(collector -> JvmFlags.isSupported() && collector.getName().equals("Copy"))
-        .forEach(collector -> new YoungGenerationSizer(collector).scheduleAdjustment(loop));
+        .filter(collector -> collector.getName().equals("Copy"))
+        .forEach(collector ->
+            JvmFlags.runIfSupported(
+                () -> new YoungGenerationSizer(collector).scheduleAdjustment(loop)));
   }
 
   private void scheduleAdjustment(EventLoop loop) {

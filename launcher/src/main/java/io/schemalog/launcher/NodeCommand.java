@@ -146,13 +146,14 @@ final class NodeCommand {
     command.add(JavaCommand.EXECUTABLE);
     command.addAll(COMMON_OPTIONS);
     command.addAll(aotOptions);
+    String extraOptions =
+        System.getenv()
+            .getOrDefault(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS", "");
     command.addAll(
         isServer
-            ? getServerOptions(directory.config(), nodes.size())
+            ? getServerOptions(directory.config(), nodes.size(), extraOptions)
             : getRouterOptions(directory.config()));
-    String extraOptions =
-        System.getenv(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS");
-    if (extraOptions != null && !extraOptions.isBlank()) {
+    if (!extraOptions.isBlank()) {
       command.addAll(List.of(extraOptions.strip().split("\\s+", -1)));
     }
     String serverMain = directory.config().findMysql() == null ? SERVER_MAIN : BINLOG_MAIN;
@@ -168,7 +169,7 @@ final class NodeCommand {
     return builder;
   }
 
-  private static List<String> getServerOptions(ClusterConfig config, int serverCount) {
+  static List<String> getServerOptions(ClusterConfig config, int serverCount, String extraOptions) {
     Settings settings = config.settings();
     long heapBytes = serverCount * settings.get(Settings.SERVER_HEAP);
     List<String> options = new ArrayList<>();
@@ -186,7 +187,11 @@ final class NodeCommand {
     } else {
       options.addAll(SERVER_OPTIONS);
       if (config.findMysql() == null) {
-        long maxYoungBytes = Math.clamp(heapBytes / 8, YOUNG_GENERATION_BYTES, 128 << 20);
+        // The old generation cannot use this space, and a user's heap limit does not allow for it.
+        long maxYoungBytes =
+            extraOptions.contains("-Xmx") || extraOptions.contains("-XX:MaxHeapSize")
+                ? YOUNG_GENERATION_BYTES
+                : Math.clamp(heapBytes / 8, YOUNG_GENERATION_BYTES, 128 << 20);
         options.add("-XX:MaxNewSize=" + maxYoungBytes);
         options.add("-Xmx" + (heapBytes + maxYoungBytes + SERVER_PROCESS_HEAP_BYTES));
       } else {

@@ -1,17 +1,23 @@
 package io.schemalog.monitoring;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
+import java.util.List;
 import java.util.function.LongPredicate;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds HotSpot flags that no management interface can set, through the JVM's serviceability
  * tables, as profilers find its structures.
  */
 public final class JvmFlags {
+  /** The size of each integer type in HotSpot's {@code JVMFlag::FlagType}, and 0 for bool. */
+  private static final List<Integer> TYPE_SIZES = List.of(0, 4, 4, 8, 8, 8, 8);
+
   @SuppressWarnings("restricted")
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
@@ -23,10 +29,22 @@ public final class JvmFlags {
   public static boolean isSupported() {
     return Runtime.version().feature() == 25
         && System.getProperty("java.vm.name").endsWith("64-Bit Server VM")
-        && System.getProperty("os.name").equals("Linux");
+        && System.getProperty("os.name").equals("Linux")
+        && !"false".equals(System.getProperty("schemalog.setJvmFlags"));
   }
 
-  /** Returns the memory of a flag's value, whose type the caller must know. */
+  /** Runs {@code setup}, whose failure in an unforeseen build of the JVM costs only speed. */
+  public static void runIfSupported(Runnable setup) {
+    try {
+      if (isSupported()) {
+        setup.run();
+      }
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(JvmFlags.class).warn("leaving the JVM's flags as they are", e);
+    }
+  }
+
+  /** Returns exactly the memory of an integer flag's value, so that a wider access throws. */
   public MemorySegment findValue(String name) {
     long nameOffset = readFlagField("_name", "Offset");
     long flag =
@@ -35,7 +53,8 @@ public final class JvmFlags {
             readAttribute("Type", findTableEntry("Type", _ -> true), "Size"),
             nameOffset,
             entry -> hasString(entry + nameOffset, name));
-    return MEMORY.asSlice(readLong(flag + readFlagField("_addr", "Offset")), Long.BYTES);
+    int type = MEMORY.get(JAVA_INT, flag + readFlagField("_type", "Offset"));
+    return MEMORY.asSlice(readLong(flag + readFlagField("_addr", "Offset")), TYPE_SIZES.get(type));
   }
 
   /** Returns the offset of an instance field of {@code JVMFlag}, or a static one's address. */

@@ -1,5 +1,6 @@
 package io.schemalog.monitoring;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
@@ -55,9 +56,19 @@ public final class OptimizerScheduler {
 
   /** Called once, by a process that answers queries. */
   public static void start() {
-    if (!JvmFlags.isSupported()) {
+    JvmFlags.runIfSupported(() -> start(PROC_DIRECTORY));
+  }
+
+  /** Throws, and leaves the gate open, if {@code procDirectory} hides the cores' times. */
+  static void start(Path procDirectory) {
+    HotSpotDiagnosticMXBean jvm =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    // Without C1, a closed gate would leave all code to the interpreter.
+    if (jvm.getVMOption("TieredCompilation").getValue().equals("false")
+        || jvm.getVMOption("CompilationMode").getValue().startsWith("high-only")) {
       return;
     }
+    var _ = CpuTicks.read(procDirectory, readAllowedCores());
     OptimizerGate gate = new OptimizerGate();
     gate.setOpen(false);
     processGate = gate;
@@ -103,7 +114,7 @@ public final class OptimizerScheduler {
       if (measureUsedCores(IDLE_INTERVAL) > IDLE_CORE_COUNT) {
         try {
           scheduleWhileLoaded(readAllowedCores());
-        } catch (IOException | UncheckedIOException _) {
+        } catch (UncheckedIOException _) {
           // For example, the process has no free file descriptor.
         }
         gate.setOpen(false);
@@ -140,8 +151,13 @@ public final class OptimizerScheduler {
     return (double) (system.getProcessCpuTime() - startNanos) / interval.toNanos();
   }
 
-  private static IntPredicate readAllowedCores() throws IOException {
-    String status = Files.readString(PROC_DIRECTORY.resolve("self/status"));
+  private static IntPredicate readAllowedCores() {
+    String status;
+    try {
+      status = Files.readString(PROC_DIRECTORY.resolve("self/status"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     String mask = status.replaceFirst("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", "");
     return new BigInteger(mask, 16)::testBit;
   }

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class OptimizerSchedulerTest {
   @Test
@@ -35,5 +39,46 @@ final class OptimizerSchedulerTest {
 
     assertThat(closed).isEqualTo("-1").isNotEqualTo(original);
     assertThat(jvm.getVMOption("Tier3DelayOn").getValue()).isEqualTo(original);
+  }
+
+  @Test
+  void flagIsNoWiderThanItsType() {
+    assumeTrue(JvmFlags.isSupported());
+    assertThat(new JvmFlags().findValue("MaxTenuringThreshold").byteSize()).isEqualTo(4);
+    assertThat(new JvmFlags().findValue("NewSize").byteSize()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-Dproc=/proc, closed",
+    "-Dproc=/proc/missing, open",
+    "-XX:-TieredCompilation, open",
+    "-XX:CompilationMode=high-only, open",
+    "-Dschemalog.setJvmFlags=false, open"
+  })
+  void closesTheGateOnlyWhereItCanWork(String option, String expected) throws IOException {
+    assumeTrue(JvmFlags.isSupported());
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                option,
+                "-cp",
+                System.getProperty("java.class.path"),
+                GateProbe.class.getName())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+
+    assertThat(process.inputReader().readLine()).isEqualTo(expected);
+  }
+
+  /** Prints the state of the gate in a new process. */
+  static final class GateProbe {
+    void main() {
+      Path procDirectory = Path.of(System.getProperty("proc", "/proc"));
+      JvmFlags.runIfSupported(() -> OptimizerScheduler.start(procDirectory));
+      HotSpotDiagnosticMXBean jvm =
+          ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+      IO.println(jvm.getVMOption("Tier3DelayOn").getValue().equals("-1") ? "closed" : "open");
+    }
   }
 }
