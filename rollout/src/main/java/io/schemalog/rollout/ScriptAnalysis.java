@@ -2,6 +2,7 @@ package io.schemalog.rollout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
@@ -99,6 +100,7 @@ public final class ScriptAnalysis {
   void addScript(ParsedScript script, InMemorySchema schema, Instant now) {
     Map<String, TableVersion> initialTables = Map.copyOf(schema.getTables());
     Set<String> changedTables = new HashSet<>();
+    Set<String> scriptTables = Set.copyOf(ParsedScript.listTableNames(script.steps()));
     for (ParsedScript.Step step : script.steps()) {
       try {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
@@ -114,6 +116,9 @@ public final class ScriptAnalysis {
           step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
         }
         schema.applyChanges(changes);
+        if (step.resolver() instanceof DdlResolver ddl) {
+          requireParents(ddl.getStatement(), scriptTables, schema.getTables());
+        }
         for (TableChange change : changes) {
           String name = change.name();
           if (!hasSameDefinition(initialTables.get(name), schema.getTables().get(name))) {
@@ -127,6 +132,30 @@ public final class ScriptAnalysis {
       }
     }
     hasNetEffect |= !changedTables.isEmpty();
+  }
+
+  /** Of a shard's tables, only {@code scriptTables} are known to the check. */
+  private static void requireParents(
+      DdlStatement statement, Set<String> scriptTables, Map<String, TableVersion> tables) {
+    List<TableClause> clauses =
+        switch (statement) {
+          case DdlStatement.CreateTable create -> create.clauses();
+          case DdlStatement.AlterTable alter -> alter.clauses();
+          default -> List.of();
+        };
+    for (TableClause clause : clauses) {
+      if (clause instanceof TableClause.AddForeignKey add && add.key().parent().database() == null) {
+        String parent = add.key().parent().name();
+        if (scriptTables.contains(parent)
+            && !tables.containsKey(parent)
+            && !statement.listTableNames().contains(parent)) {
+          throw new SqlException(
+              SqlError.NOT_SUPPORTED,
+              "a rollout runs with foreign_key_checks=1, so create table %s before a foreign key references it"
+                  .formatted(parent));
+        }
+      }
+    }
   }
 
   private static boolean hasSameDefinition(

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.sql.breaking.BreakingChange.Kind;
 import java.util.ArrayList;
@@ -133,6 +135,8 @@ public final class BreakingChanges {
     }
     findReorder(table, old, current, found);
     WriteEffects.findChangedUniqueKeys(table, old, current, found);
+    MysqlEffects.describeTableChanges(table, old, current)
+        .forEach(description -> found.add(new BreakingChange(Kind.CHANGED_EFFECT, description)));
     for (Column column : current.columns()) {
       if (isRequired(column) && old.findColumnById(column.id()) == null) {
         String description =
@@ -175,7 +179,12 @@ public final class BreakingChanges {
               Kind.RENAME,
               "removes the alias %s of column %s".formatted(old.alias().name(), name)));
     }
-    if (!TypeConversion.isWidening(old.type(), current.type())) {
+    if (current.type().kind() == TypeKind.SPATIAL) {
+      if (!containsGeometries(old.type(), current.type())) {
+        String description = "restricts the geometry type or SRID of column " + name;
+        found.add(new BreakingChange(Kind.NARROWING, description));
+      }
+    } else if (!TypeConversion.isWidening(old.type(), current.type())) {
       String description =
           "narrows column %s from %s to %s"
               .formatted(name, old.describeType(current), current.describeType(old));
@@ -203,6 +212,17 @@ public final class BreakingChanges {
       WriteEffects.findChangedDefault(name, old, current, found);
     }
     WriteEffects.findChangedOnUpdate(name, old, current, found);
+    String mysqlChange = MysqlEffects.describeColumnChange(name, old, current);
+    if (mysqlChange != null) {
+      found.add(new BreakingChange(Kind.CHANGED_EFFECT, mysqlChange));
+    }
+  }
+
+  /** The length of a spatial type is 0 if it accepts every SRID. */
+  private static boolean containsGeometries(ColumnType source, ColumnType target) {
+    return source.kind() == TypeKind.SPATIAL
+        && (target.labels().equals(source.labels()) || target.labels().contains("geometry"))
+        && (target.length() == source.length() || target.length() == 0);
   }
 
   private static boolean isComparable(Column column) {
@@ -211,6 +231,8 @@ public final class BreakingChanges {
   }
 
   private static boolean isRequired(Column column) {
-    return column.defaultValue().equals(ColumnDefault.NONE) && !column.autoIncrement();
+    return column.defaultValue().equals(ColumnDefault.NONE)
+        && !column.autoIncrement()
+        && column.generation() == null;
   }
 }

@@ -11,6 +11,7 @@ import io.schemalog.catalog.value.ValueText;
 import io.schemalog.sql.breaking.BreakingChange.Kind;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the changes after which an existing write still succeeds, but stores something else. */
 final class WriteEffects {
@@ -58,7 +59,9 @@ final class WriteEffects {
     for (IndexDefinition key : current.indexes()) {
       if (key.isUnique()
           && old.indexes().stream().noneMatch(other -> implies(other, key))
-          && key.parts().stream().noneMatch(part -> isNullInExistingWrites(part, old, current))) {
+          && key.parts().stream()
+              .noneMatch(
+                  part -> isNullInExistingWrites(current.findColumnById(part.columnId()), old))) {
         String description =
             "adds the unique key %s to table %s, so that an upsert can update another row instead of inserting"
                 .formatted(key.name(), table);
@@ -68,10 +71,9 @@ final class WriteEffects {
   }
 
   /** No existing statement names an added column, and a key that has a NULL is no duplicate. */
-  private static boolean isNullInExistingWrites(
-      KeyPart part, TableDefinition old, TableDefinition current) {
-    Column column = current.findColumnById(part.columnId());
+  static boolean isNullInExistingWrites(@Nullable Column column, TableDefinition old) {
     return column != null
+        && column.generation() == null
         && old.findColumnById(column.id()) == null
         && column.defaultValue() instanceof ColumnDefault.Null;
   }

@@ -1,0 +1,96 @@
+package io.schemalog.rollout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.script.MigrationScript;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The check of what only MySQL's tables have. */
+final class MysqlScriptAnalysisTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE p (id INT PRIMARY KEY);
+      CREATE TABLE legacy (n INT) ENGINE=MyISAM;
+      CREATE TABLE t (a INT, b INT, n INT NOT NULL, g INT AS (a + 1) STORED, body TEXT, pid INT,
+        location POINT, KEY (n), FULLTEXT words (body), CONSTRAINT c CHECK (a > 0) NOT ENFORCED,
+        CONSTRAINT plain FOREIGN KEY (n) REFERENCES p (id),
+        FOREIGN KEY (pid) REFERENCES p (id) ON DELETE CASCADE);
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE p ENGINE=BLACKHOLE                       | moves table p to ENGINE=BLACKHOLE
+          ALTER TABLE legacy ENGINE=MEMORY                     | moves table legacy to ENGINE=MEMORY
+          ALTER TABLE t MODIFY b INT AS (a * 2) STORED         | replaces the values of column t.b
+          ALTER TABLE t MODIFY g INT AS (a * 2) STORED         | replaces the values of column t.g
+          ALTER TABLE t MODIFY g INT                           | stops computing column t.g
+          ALTER TABLE p MODIFY id INT AUTO_INCREMENT           | replaces 0 and NULL in column p.id
+          ALTER TABLE t ALTER b SET INVISIBLE                  | hides column t.b
+          ALTER TABLE t MODIFY location POINT SRID 4326        | SRID of column t.location
+          ALTER TABLE t MODIFY location POLYGON                | geometry type
+          ALTER TABLE t DROP FOREIGN KEY t_ibfk_1              | no longer cascade
+          ALTER TABLE t ADD FOREIGN KEY (b) REFERENCES p (id)  | adds FOREIGN KEY (`b`)
+          ALTER TABLE t ADD x INT, ADD FOREIGN KEY (x) REFERENCES p (id) ON DELETE SET NULL | adds FOREIGN KEY (`x`)
+          ALTER TABLE t ADD CHECK (B > 0)                      | adds CHECK
+          ALTER TABLE t ALTER CHECK c ENFORCED                 | adds CHECK
+          ALTER TABLE t ADD x INT AS (b * 2) UNIQUE            | adds the unique key x
+          DROP INDEX words ON t                                | FULLTEXT index words
+          ALTER TABLE t RENAME COLUMN pid TO parent_id         | renames column
+          RENAME TABLE t TO u                                  | renames table
+          """)
+  void namesBreakingChange(String sql, String description) {
+    assertThat(listBreakingNotes(sql)).singleElement().asString().contains(description);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE legacy ENGINE=InnoDB",
+        "ALTER TABLE t MODIFY g INT GENERATED ALWAYS AS ((`a`+1)) STORED COMMENT 'next'",
+        "ALTER TABLE t ADD x INT AS (a + 2) NOT NULL",
+        "ALTER TABLE t MODIFY location GEOMETRY",
+        "ALTER TABLE t DROP FOREIGN KEY plain, DROP CHECK c, RENAME INDEX words TO terms",
+        "ALTER TABLE t ADD x INT CHECK (x > 0), ADD CHECK (b > 0) NOT ENFORCED",
+        "ALTER TABLE t ADD x INT; ALTER TABLE t ADD FOREIGN KEY (x) REFERENCES p (id)",
+        """
+        CREATE TABLE tree (id INT PRIMARY KEY, n INT, FOREIGN KEY (n) REFERENCES tree (id));
+        ALTER TABLE tree ADD FOREIGN KEY (id) REFERENCES p (id) ON DELETE CASCADE
+        """
+      })
+  void expansionIsNotBreaking(String sql) {
+    assertThat(listBreakingNotes(sql)).isEmpty();
+  }
+
+  @Test
+  void dumpThatCreatesAChildBeforeItsParentIsRefused() {
+    String dump =
+        """
+        /*!40014 SET @OLD_FOREIGN_KEY_CHECKS=@@FOREIGN_KEY_CHECKS, FOREIGN_KEY_CHECKS=0 */;
+        CREATE TABLE address (n INT, FOREIGN KEY (n) REFERENCES vendor (id));
+        CREATE TABLE vendor (id INT PRIMARY KEY);
+        """;
+    assertThatThrownBy(() -> listBreakingNotes(dump))
+        .hasMessageContainingAll("line 2", "create table vendor before");
+  }
+
+  private static List<String> listBreakingNotes(String sql) {
+    InMemorySchema schema = new InMemorySchema(Map.of());
+    ScriptAnalysis.analyze(MigrationScript.parse(SCHEMA), schema, DdlRules.OFFLINE, false);
+    return ScriptAnalysis.analyze(MigrationScript.parse(sql), schema, DdlRules.OFFLINE, false)
+        .listNotes(Integer.MAX_VALUE)
+        .stream()
+        .filter(note -> note.startsWith("breaking"))
+        .toList();
+  }
+}

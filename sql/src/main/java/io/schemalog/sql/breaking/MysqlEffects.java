@@ -1,0 +1,97 @@
+package io.schemalog.sql.breaking;
+
+import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the breaking changes of properties that only MySQL's tables have. */
+final class MysqlEffects {
+  private MysqlEffects() {}
+
+  /** Returns null if the column keeps its values, and its meaning for existing statements. */
+  static @Nullable String describeColumnChange(String name, Column old, Column current) {
+    if (!Objects.equals(old.generation(), current.generation())) {
+      return current.generation() == null
+          ? "stops computing column " + name
+          : "replaces the values of column " + name + " with those of an expression";
+    } else if (current.autoIncrement() && !old.autoIncrement()) {
+      return "replaces 0 and NULL in column " + name + " with AUTO_INCREMENT values";
+    }
+    return current.invisible() && !old.invisible()
+        ? "hides column " + name + " from SELECT * and from an INSERT that names no columns"
+        : null;
+  }
+
+  static List<String> describeTableChanges(
+      String table, TableDefinition old, TableDefinition current) {
+    List<String> found = new ArrayList<>();
+    for (Constraint constraint : current.constraints()) {
+      if (!hasConstraint(old, constraint) && affectsExistingWrites(constraint, old, current)) {
+        found.add(
+            constraint.kind() == Constraint.Kind.ENGINE
+                ? "moves table %s to %s, which can lose its rows".formatted(table, constraint.sql())
+                : "adds %s to table %s, so that existing writes can fail or change other rows"
+                    .formatted(constraint.sql(), table));
+      }
+    }
+    for (Constraint constraint : old.constraints()) {
+      if (constraint.cascades() && !hasConstraint(current, constraint)) {
+        found.add(
+            "removes the foreign key %s of table %s, so that its parent's changes no longer cascade"
+                .formatted(constraint.name(), table));
+      }
+    }
+    for (IndexDefinition index : old.indexes()) {
+      if (index.kind() == IndexDefinition.Kind.FULLTEXT
+          && current.indexes().stream()
+              .noneMatch(
+                  other -> other.kind() == index.kind() && other.parts().equals(index.parts()))) {
+        found.add(
+            "removes the FULLTEXT index %s of table %s, which MATCH needs"
+                .formatted(index.name(), table));
+      }
+    }
+    return found;
+  }
+
+  /** The text of a foreign key follows a renamed column, and its name a renamed table. */
+  private static boolean hasConstraint(TableDefinition table, Constraint constraint) {
+    return table.constraints().stream()
+        .filter(other -> other.kind() == constraint.kind())
+        .anyMatch(other ->
+            other.sql().equals(constraint.sql())
+                || (other.kind() == Constraint.Kind.FOREIGN_KEY
+                    && other.name().equals(constraint.name())
+                    && other.cascades() == constraint.cascades()));
+  }
+
+  private static boolean affectsExistingWrites(
+      Constraint added, TableDefinition old, TableDefinition current) {
+    String sql = added.sql().toLowerCase(Locale.ROOT);
+    return switch (added.kind()) {
+      case ENGINE -> true;
+      // A cascade also stops the table's stream readers, since it has no events.
+      case FOREIGN_KEY ->
+          added.cascades()
+              || ForeignKeySpec.parse(added.sql()).columns().stream()
+                  .map(current::findColumn)
+                  .noneMatch(column -> WriteEffects.isNullInExistingWrites(column, old));
+      case CHECK ->
+          !sql.endsWith("not enforced")
+              && current.columns().stream()
+                  .filter(column ->
+                      column.generation() != null || old.findColumnById(column.id()) != null)
+                  .anyMatch(column ->
+                      sql.contains(quoteIdentifier(column.name()).toLowerCase(Locale.ROOT)));
+    };
+  }
+}
