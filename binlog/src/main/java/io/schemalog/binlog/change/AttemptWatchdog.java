@@ -82,6 +82,13 @@ final class AttemptWatchdog implements AutoCloseable {
     return row.getFirst().isEmpty() ? null : row.getLast();
   }
 
+  /** Ends {@code attempt}, unless the server of {@code observer} no longer has it. */
+  static void killAttempt(MysqlSession observer, StatementAttempt attempt) throws SQLException {
+    if (findState(observer, attempt) != null) {
+      observer.execute("KILL CONNECTION " + attempt.connectionId());
+    }
+  }
+
   private void abortWhenEnded(MysqlSession session) {
     try {
       do {
@@ -95,11 +102,14 @@ final class AttemptWatchdog implements AutoCloseable {
     }
   }
 
-  /** Returns false if the server does not answer. */
+  /** Returns false if the server does not answer or is replaced. */
   private boolean observeUntilEnded() throws InterruptedException {
     try (MysqlSession observer = new MysqlSession(connector)) {
       boolean wasWaiting = false;
       for (String state; (state = findState(observer, attempt)) != null; ) {
+        if (isServerReplaced.getAsBoolean()) {
+          return false;
+        }
         Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
         boolean isStarting = limits.shortensLockWait() && elapsed.compareTo(STARTUP_DURATION) < 0;
         boolean isWaiting = isStarting && state.endsWith("metadata lock");

@@ -227,6 +227,7 @@ final class BatchRun {
       try (PrimarySession primary = new PrimarySession(shard, monitor)) {
         // A run sends its next statement only when the previous one has returned.
         StatementAttempt last = log.applied().get().attempts().listOpen(rolloutId).getLast();
+        primary.killOnFormerPrimary(last);
         while (primary.isRunning(last)) {
           waitReason =
               "%s is executing a statement of the rollout, in connection %d"

@@ -58,7 +58,9 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
     for (SchemaChange change : changes) {
       try {
         if (!deadline.hasPassed() && history.check(change) instanceof ChangeCheck.Applicable) {
-          new ValueCheck(history, change).checkRows(primary.getSession());
+          ValueCheck check = new ValueCheck(history, change);
+          check.checkRows(primary.getSession());
+          check.checkOverflows(primary.getSession());
         }
         outcomes.add(new ChangeOutcome.NoEffect());
       } catch (SqlException refusal) {

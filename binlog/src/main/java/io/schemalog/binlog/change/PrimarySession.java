@@ -6,6 +6,7 @@ import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
+import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.protocol.cluster.Address;
@@ -120,7 +121,28 @@ final class PrimarySession implements AutoCloseable {
 
   /** Returns whether the connection of {@code attempt} still exists on this server. */
   boolean isRunning(StatementAttempt attempt) throws SQLException {
+    if (isReplaced()) {
+      throw new SQLTransientException(getAddress() + " is no longer the primary");
+    }
     return attempt.serverUuid().equals(uuid) && AttemptWatchdog.findState(session, attempt) != null;
+  }
+
+  /**
+   * Ends {@code attempt} on a former primary that answers, where it would delay {@code read_only}
+   * and commit a transaction that the other servers lack.
+   */
+  void killOnFormerPrimary(StatementAttempt attempt) {
+    Topology topology = monitor.getTopology();
+    for (int other = 0; other < topology.servers().size(); other++) {
+      ServerState state = topology.findState(other);
+      if (other != server && state != null && state.uuid().equals(attempt.serverUuid())) {
+        try (MysqlSession former = new MysqlSession(shard.getConnector(other, SERVER_TIMEOUT))) {
+          AttemptWatchdog.killAttempt(former, attempt);
+        } catch (SQLException _) {
+          // A failover must not depend on the former primary.
+        }
+      }
+    }
   }
 
   /** Makes this connection's next statement recognizable, in MySQL and in its binary log. */
@@ -147,9 +169,13 @@ final class PrimarySession implements AutoCloseable {
         session,
         attempt,
         limits,
-        () ->
-            monitor.getSource() != server
-                && monitor.getTopology().hasReplicas(monitor.getSource()));
+        this::isReplaced);
+  }
+
+  /** Thread-safe. */
+  private boolean isReplaced() {
+    int source = monitor.getSource();
+    return source != server && monitor.getTopology().hasReplicas(source);
   }
 
   @Override

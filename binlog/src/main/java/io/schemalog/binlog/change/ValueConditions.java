@@ -1,0 +1,143 @@
+package io.schemalog.binlog.change;
+
+import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.history.DataLoss;
+import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.catalog.value.ValueText;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** SQL conditions for the rows whose value a change of a column would not keep. */
+final class ValueConditions {
+  private ValueConditions() {}
+
+  /** Collations and the conversions of MySQL's comparisons must not hide a difference. */
+  static String formatDifference(Column column, @Nullable Object value) {
+    String name = quoteIdentifier(column.name());
+    ColumnType type = column.type();
+    if (value == null) {
+      return name + " IS NOT NULL";
+    } else if (DataLoss.NO_VALUE.equals(value)) {
+      return "TRUE";
+    }
+    String equality =
+        switch (type.kind().family()) {
+          case BYTES -> "CAST(%s AS BINARY) <=> %s".formatted(name, formatBytes((byte[]) value));
+          case BIT -> name + " <=> " + Long.toUnsignedString(((Number) value).longValue());
+          case INTEGER, DECIMAL, YEAR -> name + " <=> " + ValueText.format(value, type);
+          case FLOAT, DOUBLE -> "%s <=> CAST('%s' AS %s)".formatted(name, value, type.kind());
+          case STRING, DATE, TIME, DATETIME, ENUM, SET, JSON ->
+              "CAST(CONVERT(%s USING utf8mb4) AS BINARY) <=> %s"
+                  .formatted(name, formatBytes(ValueText.format(value, type).getBytes(UTF_8)));
+        };
+    return "NOT (" + equality + ")";
+  }
+
+  /** Returns null if MySQL's strict mode refuses every value that the conversion would change. */
+  static @Nullable String findRoundingCondition(Column from, Column to) {
+    String name = quoteIdentifier(from.name());
+    ColumnType source = from.type();
+    ColumnType target = to.type();
+    TypeKind.Family family = target.kind().family();
+    List<String> conditions = new ArrayList<>();
+    if (from.nullable() && !to.nullable() && target.kind() == TypeKind.TIMESTAMP) {
+      conditions.add(name + " IS NULL");
+    }
+    if (to.autoIncrement() && !from.autoIncrement()) {
+      conditions.add("IFNULL(%s, 0) = 0".formatted(name));
+    }
+    if (to.generation() != null) {
+      conditions.add("TRUE");
+    } else if (!TypeConversion.isWidening(source, target)) {
+      boolean isSameFamily = source.kind().family() == family;
+      if (isExactNumber(source) && isExactNumber(target)) {
+        if (source.scale() > target.scale()) {
+          conditions.add("%s <> ROUND(%1$s, %d)".formatted(name, target.scale()));
+        }
+      } else if (isSameFamily && family == TypeKind.Family.STRING) {
+        // Trailing white space is cut without an error.
+        conditions.add(
+            target.kind() == TypeKind.VARCHAR
+                ? "CHAR_LENGTH(%s) > %d".formatted(name, target.length())
+                : "ORD(CONVERT(RIGHT(%s, 1) USING utf8mb4)) IN (9, 10, 11, 12, 13, 32)"
+                    .formatted(name));
+      } else if (source.kind() == target.kind()
+          && source.scale() > target.scale()
+          && (family == TypeKind.Family.DATETIME || family == TypeKind.Family.TIME)) {
+        conditions.add("MICROSECOND(%s) %% 1e%d <> 0".formatted(name, 6 - target.scale()));
+      } else if (!isSameFamily || !isCheckedByStrictMode(target)) {
+        conditions.add(name + " IS NOT NULL");
+      }
+    }
+    return conditions.isEmpty() ? null : String.join(" OR ", conditions);
+  }
+
+  /** Returns a condition for values that strict mode refuses; it covers the usual types. */
+  static @Nullable String findOverflowCondition(Column from, Column to) {
+    String name = quoteIdentifier(from.name());
+    ColumnType source = from.type();
+    ColumnType target = to.type();
+    List<String> conditions = new ArrayList<>();
+    if (from.nullable() && !to.nullable()) {
+      conditions.add(name + " IS NULL");
+    }
+    boolean narrows = !TypeConversion.isWidening(source, target);
+    if (narrows && isExactNumber(source) && isExactNumber(target)) {
+      BigDecimal max =
+          (target.kind() == TypeKind.DECIMAL
+                  ? BigDecimal.TEN.pow(target.length())
+                  : BigDecimal.TWO.pow(target.magnitudeBitCount()))
+              .subtract(BigDecimal.ONE)
+              .movePointLeft(target.scale());
+      BigDecimal min = target.kind() == TypeKind.DECIMAL ? max : max.add(BigDecimal.ONE);
+      conditions.add(
+          "%s NOT BETWEEN -%s AND %s"
+              .formatted(name, target.unsigned() ? "0" : min.toPlainString(), max.toPlainString()));
+    } else if (narrows && source.family() == target.family()) {
+      switch (target.kind()) {
+        case CHAR -> conditions.add("CHAR_LENGTH(%s) > %d".formatted(name, target.length()));
+        case VARBINARY -> conditions.add("LENGTH(%s) > %d".formatted(name, target.length()));
+        case BIT -> conditions.add("%s >> %d <> 0".formatted(name, target.length()));
+        case ENUM, SET -> {
+          Comparator<String> order = requireNonNull(target.collation()).getLabelOrder();
+          for (int index = 0; index < source.labels().size(); index++) {
+            String label = source.labels().get(index);
+            if (target.labels().stream().noneMatch(other -> order.compare(label, other) == 0)) {
+              conditions.add(
+                  target.kind() == TypeKind.ENUM
+                      ? "%s = %d".formatted(name, index + 1)
+                      : "%s >> %d & 1".formatted(name, index));
+            }
+          }
+        }
+        default -> {}
+      }
+    }
+    return conditions.isEmpty() ? null : String.join(" OR ", conditions);
+  }
+
+  private static boolean isExactNumber(ColumnType type) {
+    return type.kind().family() == TypeKind.Family.INTEGER || type.kind() == TypeKind.DECIMAL;
+  }
+
+  private static boolean isCheckedByStrictMode(ColumnType target) {
+    return switch (target.kind()) {
+      case ENUM, SET, BIT, VARBINARY -> true;
+      default -> false;
+    };
+  }
+
+  private static String formatBytes(byte[] bytes) {
+    return "X'" + HexFormat.of().formatHex(bytes) + "'";
+  }
+}
