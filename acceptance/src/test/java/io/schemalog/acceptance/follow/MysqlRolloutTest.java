@@ -75,6 +75,7 @@ final class MysqlRolloutTest {
     assertRefused("pass --allow-breaking", rename);
     assertRefused("mysql.extra, which is not in database shop", "CREATE TABLE mysql.extra (n INT)");
     assertRefused("CREATE TABLE ... SELECT", "CREATE TABLE copy SELECT * FROM item");
+    assertRefused("not in database shop", "ALTER TABLE item EXCHANGE PARTITION p WITH TABLE a.b");
     assertRefused("temporary tables", "CREATE TEMPORARY TABLE scratch (n INT)");
     assertThat(runStart(rename, "--dry-run").output())
         .contains("unknown: all queries")

@@ -146,7 +146,7 @@ final class BatchRun {
     primary.useDatabase();
     if (Revert.isUndo(change.changeId())) {
       // The text is derived from the definitions, so no other DDL may precede it.
-      waitReason = describeReplicaWait(primary);
+      waitReason = "waiting for other DDL on " + primary.getAddress() + ", and for its replicas";
       primary.lockDefinitions(log.applied());
     }
     StatementAttempt attempt = primary.createAttempt(rolloutId, change);
@@ -261,12 +261,8 @@ final class BatchRun {
   }
 
   private void waitUntilSaved(PrimarySession primary) throws SQLException, InterruptedException {
-    waitReason = describeReplicaWait(primary);
+    waitReason = "no MySQL replica has executed the last transactions of " + primary.getAddress();
     primary.waitUntilSaved(log.applied());
-  }
-
-  private static String describeReplicaWait(PrimarySession primary) {
-    return "no MySQL replica has executed the last transactions of " + primary.getAddress();
   }
 
   private static boolean isConnectionFailure(SQLException failure) {

@@ -73,12 +73,12 @@ public final class ValueCheck {
     }
   }
 
-  boolean needsLock() {
+  public boolean needsLock() {
     return !conditions.isEmpty();
   }
 
   /** The tables stay locked until {@code session} ends. */
-  void lockAndCheck(MysqlSession session) throws SQLException {
+  public void lockAndCheck(MysqlSession session) throws SQLException {
     session.execute(
         Stream.concat(
                 conditions.stream().map(condition -> quoteIdentifier(condition.table()) + " WRITE"),
@@ -89,7 +89,7 @@ public final class ValueCheck {
   }
 
   /** Throws an {@link SqlException} unless the rows show in time that they lose no value. */
-  public void checkRows(MysqlSession session) throws SQLException {
+  void checkRows(MysqlSession session) throws SQLException {
     try {
       String subject = findMatch(session, conditions);
       if (subject != null) {
@@ -104,7 +104,7 @@ public final class ValueCheck {
   }
 
   /** Throws an {@link SqlException} if it finds in time a value for which the statement fails. */
-  void checkOverflows(MysqlSession session) throws SQLException {
+  public void checkOverflows(MysqlSession session) throws SQLException {
     try {
       String subject = findMatch(session, overflows);
       if (subject != null) {

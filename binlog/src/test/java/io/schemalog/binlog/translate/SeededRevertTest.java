@@ -81,16 +81,27 @@ final class SeededRevertTest {
     for (Revert.Change undo : revert.changes()) {
       SchemaChange change = undo.toSchemaChange("r2");
       executed.add(change.ddl());
+      ValueCheck check = new ValueCheck(database.history, change);
+      SqlException overflow = null;
       try {
-        new ValueCheck(database.history, change).checkRows(database.session);
+        check.checkOverflows(database.session);
+      } catch (SqlException failure) {
+        overflow = failure;
+      }
+      try {
+        if (check.needsLock()) {
+          check.lockAndCheck(database.session);
+        }
+        database.execute(change.ddl());
       } catch (SqlException _) {
         return "would discard values";
-      }
-      try {
-        database.execute(change.ddl());
       } catch (SQLException failure) {
+        assertThat(failure.getMessage()).doesNotContain("LOCK");
         return "MySQL error " + failure.getErrorCode();
+      } finally {
+        database.session.execute("UNLOCK TABLES");
       }
+      assertThat(overflow).as("a value that MySQL has accepted").isNull();
       database.follow(Integer.MAX_VALUE);
     }
     assertThat(readDefinitions(database)).containsExactlyEntriesOf(original);

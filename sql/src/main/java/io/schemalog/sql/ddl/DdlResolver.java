@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,13 +95,25 @@ public final class DdlResolver implements ChangeResolver {
       case Temporary _ -> Optional.of("temporary tables");
       case CreateTableAsSelect _ -> Optional.of("CREATE TABLE ... SELECT");
       default ->
-          statement.listTables().stream()
+          Stream.concat(statement.listTables().stream(), listExchangedTables().stream())
               .filter(table -> table.database() != null && !table.database().equals(database))
               .map(table ->
                   "table %s.%s, which is not in database %s"
                       .formatted(table.database(), table.name(), database))
               .findFirst();
     };
+  }
+
+  private List<TableName> listExchangedTables() {
+    List<TableName> tables = new ArrayList<>();
+    if (statement instanceof AlterTable alter) {
+      for (TableClause clause : alter.clauses()) {
+        if (clause instanceof TableClause.ReplaceRows(String _, TableName other) && other != null) {
+          tables.add(other);
+        }
+      }
+    }
+    return tables;
   }
 
   public boolean renamesTable() {
