@@ -67,3 +67,14 @@ Its first load, 800 writes/s, was more than the replicas could apply on two shar
 Without the wait for a running attempt, shard 1 executed its statement a second time, and the test failed by a timeout before it counted.
 That run also showed that shard 0 did not test what it claimed: `ReplicaSet.failOver` changes the source while both replication threads are stopped,
 which discards the relay log. The test now lets the replicas apply it first, so that the statement is attributed from a promoted replica's log.
+
+## What a review found
+
+- The check knew only what stand-in tables have. `ENGINE=BLACKHOLE`, and `MODIFY` to a generated column, discarded stored values without
+  `--allow-breaking`. `MysqlEffects` now covers each property that only MySQL has.
+- After a failover with a live former primary, the statement ran on there for 16 s, held up `super_read_only`, and committed an errant GTID.
+  Ending an attempt now kills it there. MySQL notices a kill after each row of a copy, but one in-place build of a functional index
+  ignored it for six minutes.
+- Leaving overflows to strict mode lost no value, but failed a revert on one shard after others had run it. The check before a revert now
+  looks for them too, without a lock, and ignores a timeout. Dates, character sets and duplicates are still left to MySQL.
+- Under `LOCK TABLES`, adding a foreign key needs a lock on its parent (error 1100).

@@ -144,7 +144,8 @@ public final class ScriptAnalysis {
           default -> List.of();
         };
     for (TableClause clause : clauses) {
-      if (clause instanceof TableClause.AddForeignKey add && add.key().parent().database() == null) {
+      if (clause instanceof TableClause.AddForeignKey add
+          && add.key().parent().database() == null) {
         String parent = add.key().parent().name();
         if (scriptTables.contains(parent)
             && !tables.containsKey(parent)

@@ -165,11 +165,7 @@ final class PrimarySession implements AutoCloseable {
       throws SQLException {
     session.getConnection().setNetworkTimeout(Runnable::run, 0);
     return new AttemptWatchdog(
-        shard.getConnector(server, SERVER_TIMEOUT),
-        session,
-        attempt,
-        limits,
-        this::isReplaced);
+        shard.getConnector(server, SERVER_TIMEOUT), session, attempt, limits, this::isReplaced);
   }
 
   /** Thread-safe. */

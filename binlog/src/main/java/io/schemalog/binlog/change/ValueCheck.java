@@ -62,7 +62,9 @@ public final class ValueCheck {
             .filter(key -> key.kind() == Constraint.Kind.FOREIGN_KEY)
             .filter(key -> !source.constraints().contains(key))
             .map(key -> ForeignKeySpec.parse(key.sql()).parent())
-            .filter(parent -> parent.database() != null || !List.of(alter.sourceName(), alter.name()).contains(parent.name()))
+            .filter(parent ->
+                parent.database() != null
+                    || !List.of(alter.sourceName(), alter.name()).contains(parent.name()))
             .forEach(parents::add);
         for (Column column : source.columns()) {
           if (column.generation() == null) {
@@ -148,7 +150,8 @@ public final class ValueCheck {
     Column target = alter.definition().findColumnById(column.id());
     String condition =
         target == null
-            ? ValueConditions.formatDifference(column, DataLoss.findUnwrittenValue(history, table, column))
+            ? ValueConditions.formatDifference(
+                column, DataLoss.findUnwrittenValue(history, table, column))
             : ValueConditions.findRoundingCondition(column, target);
     if (condition != null) {
       conditions.add(new Condition(table, "(" + condition + ")", "The values of column " + name));
@@ -157,12 +160,15 @@ public final class ValueCheck {
     if (overflow != null) {
       overflows.add(
           new Condition(
-              table, "(" + overflow + ")", "A value of column " + name + " does not fit its restored definition"));
+              table,
+              "(" + overflow + ")",
+              "A value of column " + name + " does not fit its restored definition"));
     }
   }
 
   private static String formatName(TableName table) {
     String database = table.database();
-    return (database == null ? "" : quoteIdentifier(database) + ".") + quoteIdentifier(table.name());
+    return (database == null ? "" : quoteIdentifier(database) + ".")
+        + quoteIdentifier(table.name());
   }
 }

@@ -40,7 +40,8 @@ final class RevertNotes {
       if (column == null) {
         notes.add("the values of the dropped column " + name + " cannot be restored");
       } else if (oldColumn.generation() == null && column.generation() != null) {
-        notes.add("the values that column " + name + " had before its expression cannot be restored");
+        notes.add(
+            "the values that column " + name + " had before its expression cannot be restored");
       } else if (!TypeConversion.isWidening(oldColumn.type(), column.type())) {
         notes.add(
             "values of column %s that the conversion to %s changed cannot be restored"
