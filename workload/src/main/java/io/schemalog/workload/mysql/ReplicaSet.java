@@ -97,10 +97,14 @@ public final class ReplicaSet implements AutoCloseable {
     former.kill();
     List<LocalMysql> replicas = getReplicas();
     for (LocalMysql replica : replicas) {
-      replica.execute("STOP REPLICA IO_THREAD");
+      // CHANGE REPLICATION SOURCE deletes the relay log once both threads are stopped.
+      if (!queryReplicaStatus(replica, "SQL_Delay").equals("0")) {
+        setDelay(replica, 0);
+      }
+      replica.execute("STOP REPLICA IO_THREAD", "START REPLICA SQL_THREAD");
     }
     for (LocalMysql replica : replicas) {
-      drainRelayLog(replica);
+      waitUntilExecuted(replica, GtidSet.parse(queryReplicaStatus(replica, "Retrieved_Gtid_Set")));
     }
     int best =
         queryExecutedSet(replicas.get(0)).containsAll(queryExecutedSet(replicas.get(1))) ? 0 : 1;
@@ -158,15 +162,13 @@ public final class ReplicaSet implements AutoCloseable {
     servers.forEach(LocalMysql::close);
   }
 
-  private static void drainRelayLog(LocalMysql replica) throws SQLException {
-    setDelay(replica, 0);
-    String received;
+  /** Returns the empty string if {@code replica} has no source. */
+  private static String queryReplicaStatus(LocalMysql replica, String column) throws SQLException {
     try (Connection connection = replica.connect();
         Statement statement = connection.createStatement()) {
       ResultSet status = statement.executeQuery("SHOW REPLICA STATUS");
-      received = status.next() ? status.getString("Retrieved_Gtid_Set") : "";
+      return status.next() ? status.getString(column) : "";
     }
-    waitUntilExecuted(replica, GtidSet.parse(received));
   }
 
   private LocalMysql startServer(int port) throws IOException, InterruptedException {
