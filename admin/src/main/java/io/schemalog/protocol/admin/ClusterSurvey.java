@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.cluster.ClusterConfig;
-import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * What the servers report at one moment: their states, and the tables of each shard.
@@ -30,11 +30,11 @@ public record ClusterSurvey(
     Map<NodeName, ControlResponse.Status> statuses,
     NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard) {
   private static final int MAX_CONCURRENT_REQUESTS = 16;
+  private static final int STATUS_ATTEMPT_COUNT = 3;
 
   /** Fetches the tables once for each distinct catalog hash, not once for each shard. */
   public static ClusterSurvey collect(ControlClient control, ClusterConfig config) {
-    Map<NodeName, ControlResponse.Status> statuses =
-        control.getStatuses(config.servers().stream().map(NodeConfig::name).toList());
+    Map<NodeName, ControlResponse.Status> statuses = fetchStatuses(control, config);
     Map<Fingerprint, List<NodeName>> serversByHash = new HashMap<>();
     for (int shard = 0; shard < config.shardCount(); shard++) {
       NodeName.serversOf(shard).stream()
@@ -56,6 +56,25 @@ public record ClusterSurvey(
             group -> fetchTables(control, group.getValue(), statuses))
         .forEach(tablesByShard::putAll);
     return new ClusterSurvey(statuses, tablesByShard);
+  }
+
+  /**
+   * Asks a shard again if none of its servers has answered: on a busy machine, this process's first
+   * TLS handshakes alone can take longer than the timeout.
+   */
+  private static Map<NodeName, ControlResponse.Status> fetchStatuses(
+      ControlClient control, ClusterConfig config) {
+    Map<NodeName, ControlResponse.Status> statuses = new TreeMap<>();
+    for (int attempt = 0; attempt < STATUS_ATTEMPT_COUNT; attempt++) {
+      statuses.putAll(
+          control.getStatuses(
+              IntStream.range(0, config.shardCount())
+                  .mapToObj(NodeName::serversOf)
+                  .filter(servers -> servers.stream().noneMatch(statuses::containsKey))
+                  .flatMap(List::stream)
+                  .toList()));
+    }
+    return statuses;
   }
 
   /** Asks {@code servers} in turn until one still has the catalog that they all reported. */
