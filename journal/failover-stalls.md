@@ -61,9 +61,10 @@ In the first row's power loss, all routers saw one stall of a second after the e
 
 ## What is left
 
-After a silent loss, writes waited 350 to 400 for detection, 100 to 130 for the election and 50 to 150 to be sent and run again. Detection now takes four pings instead of five, and
-the second replica joins the first without waiting for its own last ping. In `silent-primary.sh 4 1400 8`, side by side on a busy machine, the slowest write took 420 against 510, and neither
-run had another election. Three pings would end within one TCP retransmission or a full collection, so they were not tried.
+After a silent loss, writes waited 350 to 400 for detection, 100 to 130 for the election and 50 to 150 to be sent and run again. fc3fb7f6 made detection four pings instead of five, and
+let the second replica join the first without waiting for its own last ping. In `silent-primary.sh 4 1400 8`, side by side on a busy machine, the slowest write took 420 against 510, and neither
+run had another election. Three pings would end within one TCP retransmission or a full collection, so they were not tried. **That commit was reverted**: its gain was not visible on separate machines, and
+the run of 512 shards had elections that no fault caused (`growth.md`). Whether five pings would have avoided them was not measured.
 
 An election is three round trips and eight syncs on the two loops: each saves its term by a rename, and starts a segment. That was 40 on one machine, and was left alone, as were the formats that it needs.
 Reads still wait behind the writes that a new primary gets at once: 50 for 22 writes on a busy machine.

@@ -11,8 +11,7 @@ import io.schemalog.replication.ReplicationSettings;
  * and more of them are required after the leader has been slow.
  */
 final class FailureDetector {
-  /** With the early silence, these outlast one TCP retransmission at the default timeout. */
-  private static final int MIN_PING_COUNT = 4;
+  private static final int MIN_PING_COUNT = 5;
 
   /** The silence before the first ping while a client waits. It exceeds a standby's batching. */
   private static final int EARLY_SILENCE_INTERVALS = 2;

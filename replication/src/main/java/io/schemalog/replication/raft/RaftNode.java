@@ -299,10 +299,6 @@ public final class RaftNode {
       suspectIfLeader(sender);
       // The candidate may be the only one that a waiting client can reach.
       checkLeader();
-      if (election.hasLiveLeader() && detector.hasExpired(context.nowMillis())) {
-        // The candidate's last ping has timed out, so this member need not wait for its own.
-        election.suspectLeader();
-      }
     }
     election.answerVoteRequest(sender, incarnation, request);
   }
