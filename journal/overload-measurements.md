@@ -122,4 +122,39 @@ Three rounds on a machine of 32 cores with hardly any steal time, three cases at
 All are 1870f422 before its rebase; the last three rows had a warm-up of 30 s. The two router rows differ in host and warm-up, so they do not show what nice 7 costs. The loss with 3,000 connections is still not profiled.
 
 **Scans miss both parts of target 4:** a scan costs about 0.3 s, so the limit is 1.2 s. Single pairs range from 67 to 100%, with about 30 answers in each run. That is worse than on ef571ac4 (97, 98, 89%, within 1.1 s), on another host.
-It was not traced. The shorter slices, the young generation's resizing and `PerMethodTrapLimit=0` came in between, and should be switched off one at a time.
+The shorter slices, the young generation's resizing and `PerMethodTrapLimit=0` came in between.
+
+## Switching the suspects off
+
+Variants of bff1ea11 ran side by side on one machine of 32 cores, one cluster each, so a variant's cores and compiled code are not controlled for.
+The scans case had six cores instead of ten, four of them for servers, and three pairs of runs of 24 s, with about 50 answers in a run.
+Beside scans, a cluster had seven cores and 16 cycles, and only the 36 to 39 s a condition without steal time count.
+
+| Variant | Scans' best rate | Answered at 4x, % | Slowest attempt, ms | Beside scans: reads' p50 and p99, ms | The 64, a second |
+|---|---|---|---|---|---|
+| Unchanged | 3.0, 3.1, 3.4 | 96, 70, 80 | 1,524 | 0.43 to 0.47; 0.81 to 1.12 (1.38x) | 6.2 |
+| Slices of 100 µs | (1.3), 3.1, 3.3 | (238), 88, 92 | 1,835 | 0.43 to 0.57; 0.77 to 1.52 (1.97x) | 6.3 |
+| A young generation of 8 MB | 2.9, 2.9, 2.7 | 87, 55, 58 | 1,942 | | |
+| Default trap limits | 4.4, 3.8, 4.1 | 90, 75, 80 | 1,286 | 0.42 to 0.45; 0.74 to 1.10 (1.49x) | 8.3 |
+| All three | (1.3), 3.8, 3.3 | (243), 70, 85 | 1,237 | | |
+
+In the pairs in parentheses the first run was slow, probably because it was not optimized yet; the warm-up was 15 s. All four mechanisms stay:
+
+- **The short slices** cost no measurable scan rate, and are what brings reads beside scans under 1.5x. **Without the sizer** scans are slower and fewer are answered.
+- **Code without traps costs scans a quarter of their rate,** where lookups lose 5%. That explains most of the lower rate beside other traffic. `CompileCommand` has no trap limit for a single method,
+  and the option removes a failover's stall (`failover-stalls.md`). With HotSpot's default inlining limits, one cluster's last best rate was 3.9 against 3.4 to 3.8 in four others, which decides nothing.
+- **Nice 7 costs a saturated router nothing.** In one router, the priority of those 20 threads alternated with each of 16 cycles. It answered 98 and 104% of 35,000 a second with nice 7, and 95 and 97% with nice 0.
+- **The share of scans answered also misses with all three reverted,** so they are not its only cause, and single pairs vary too much to rank the slices. That loss is not traced. There are two candidates: shards that follow `Cancel` all wait for the slowest one,
+  and the generator does not count an answer that arrives over 10 s after its request was due, which retries make common. A control on 66174442 could not separate them, because the host's speed rose meanwhile: 95 to 140% with retries, 91 to 139% without.
+  An earlier attempt at that control lost half of its CPU time to the host, and was discarded.
+
+Then `benchmarks/overload.py` ran unchanged on 66174442, with `CYCLE_COUNT=8`, three cases at once and hardly any steal time. No answer was wrong, and no request of the router's or the shard's case failed.
+
+| Four times the best rate | Best rate | Answered, % | A/A, % | In two separate runs, % | Slowest attempt, ms |
+|---|---|---|---|---|---|
+| Router | 38,056, 42,058, 43,823 | 95, 91, **89** | 99, 93, 102 | **82**, 110, 99 | 672, 250, 238 |
+| Shard | 133,114, 131,889, 132,344 | 101, 120, 115 | 103, 105, 106 | 121, 125, 114 | 203, 175, 475 |
+| Scans, two pairs of runs a round | 2.5, 3.0, 3.0 | 100, 98, 105 | | | 1,556, **1,425, 1,384** |
+
+Taking a scan's cost as the inverse of the best rate, the slowest attempts took 3.8, 4.2 and 4.2 times that; their p99 in the variants above was about 0.8 s. No scan code was changed for these rounds,
+so their difference from 81, 94 and 87% is not a gain. The router stays near 90% with 3,000 connections.
