@@ -65,3 +65,52 @@ under five minutes, and both rollouts reached all 512 shards. No answer was wron
 One thread saves a fifth of the routers' CPU but leaves a slow machine less slack, so the default stays. The limit is the same as in the flash sale: at 12,500 to 15,000 queries/s, a few
 routers' machines cannot keep up. Nothing that grows with the number of shards showed as a limit, but no profile was taken, and the status page was not opened. The floor was 123 and 130
 for the median machine, with a p50 of 35: its 12 targets each get 83,000 requests a second. No source was changed for growth.
+
+## Builds of the first full-size runs
+
+| | 7bfe812 | 3764489, right before it | Routers of 9764a00, 35 minutes later |
+|---|---|---|---|
+| Main run: read p99, merged; median router | 1,565; 32 | 44; 30 | 47; 27 |
+| Write p99 | 2,834; 58 | 73; 63 | 64; 43 |
+| Server + router cores | 95 + 41 | 91 + 35 | 81 + 39 |
+| Flash sale: failed; read p99, merged; median router | 4.7 million; timeouts | 30; 3,260; 74, with a floor of 36 | |
+
+The 20-minute run with the migration and the catch-up was 3764489, and the saturated router 45a404f. All precede the fix of stale reads in c7df853. After that migration a server had 143 MB.
+
+## A machine fails, after the work of `failover-stalls.md`
+
+Small size, 384 connections a router in pools of 10. Each cell is the worst second's p99 of all reads, and the slowest write. No request failed. Runs are in order.
+
+| Build | Before any fault | Kill | Cut | Slowed by 100 ms | Power | Read p99; write p99, of the shards in failover |
+|---|---|---|---|---|---|---|
+| ff02c32 | 27 | 248; 786 | 58; 684 | 29 | 373; 1,434 | 162; 754 |
+| Old | 19 | 428; 836 | 84; 651 | 104 | 76; 528 | 187; 506 |
+| fa39f1d | 84 | 97; 684 | 64; 856 | 56 | 103; 840 | 94; 569 |
+| Old | 32 | 180; 774 | 71; 498 | 109 | 43; 506 | 168; 438 |
+| fa39f1d | 32 | 31; 268 | 38; 520 | 29 | 42; 569 | 42; 471 |
+| fc3fb7f | 41 | 100; 598 | 42; 758 | 54 | 29; 461 | 59; 500 |
+| Old | 25 | 39; 244 | 34; 114 | 105 | 42; 428 | 98; 352 |
+| edbe445 | 18 | 90; 489 | 36; 684 and 146; 590 | | 38; 561 | 53; 440 |
+| Old | 61 | 438; 1,004 | 72; 836 and 61; 506 | | 350; 1,139 | 307; 713 |
+
+Neither comparison is clean. Old's first three runs shared processes, which earlier failovers had warmed and which had fewer primaries left on the failing machines, while each new build was minutes old.
+For the last pair both were restarted, but old ran in a noisier minute and lost other machines to the kill and the power loss. The affected reads are better in every pair; writes are not clearly better or worse.
+fc3fb7f and edbe445 detect silence 50 ms sooner than the release does.
+
+Three more alternations of the steady load (edbe445) were spoiled by the schedule: each next generator started on the routers' machines during the last 9 s of a measurement. Merged read p99 was 70, 118 and 130 against
+old's 68, 72 and 52, and the median router's 51, 37 and 40 against 70, 62 and 54, with send delays of 27 to 104. They say only that the worst router is no better than old's beside a starting JVM.
+
+## The full size with bc26861
+
+One cluster, in this order. No answer was wrong, no request failed, and all 5,000 tables were audited in each run. 11 to 16 machines had over 10% steal time.
+
+| Run | Read p99: merged; median; worst router | Write p99: merged; median | Server + router cores | Floor: merged; median |
+|---|---|---|---|---|
+| 20 shards' replicas 90 s behind, on processes three minutes old | 44; 32; 104 | 60; 49 | 99 + 39 | |
+| The main run | 68; 25; 1,663 | 105; 38 | 91 + 38 | 22; 20 |
+| The 60 s of a flash sale | 561; 118; 1,131 | 676; 160 | | 30; 29 |
+
+In the main run the merged p99 was about 40 except for 20 s, in which one router fell behind; its machine lost 1.25 cores to its host. In the flash sale no router formed a lasting backlog, but the median one was slower
+than with 3764489 (118 against 74). Other machines and other changes lie between the two, and the cause was not traced.
+
+A fourth run measured the first 28 shards of a migration against an equal time before. **Its routers' results were lost** with the machines, so target 9's p99 has no full-size figure after the attempts.

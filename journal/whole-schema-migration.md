@@ -75,6 +75,11 @@ The machines' own variation, a factor of two between windows, is larger than the
 **Attempt 2 first raised the bytes from 82 to 97 KB.** A query that finds its router behind renews the subscription, which repeats the changes in flight. The router had always
 declined such a compact delta and then received eight in full, and those were now twice as large. It now accepts a delta that overlaps its view.
 
+With all three attempts and that fix (fc3fb7f), the driving router had 19.5 before and 20.5 in the first window, then 13 to 17. The others had 20 before, 57 and 27 in the first window, then 12 to 27.
+A server machine was lost during that run, and every shard still reported the rollout saved. The bytes were 95 KB, so the fix did not bring back the 82. This was the tables' third migration, and the rest was not traced.
+
+**The measured limit** is thus the machines' noise for other shards, and the changing shard's own pauses below.
+
 ## What remains
 
 - The changing shard's own queries: a read p99 of 41 ms against 18, and a write p99 of 140 to 200. The history that a step adds, and the layouts that it replaces, take most
