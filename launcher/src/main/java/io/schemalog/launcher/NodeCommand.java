@@ -59,8 +59,9 @@ final class NodeCommand {
           "-XX:FreqInlineSize=100",
           "-XX:MaxInlineLevel=9",
           "-XX:LoopUnrollLimit=0",
-          // A failover takes branches that a replica never has. Compiling them too costs 5% more
-          // CPU, and avoids 100 deoptimizations at that moment; see journal/failover-stalls.md.
+          // A failover takes branches that a replica never has. Compiling them too avoids 100
+          // deoptimizations at that moment, for 5% more CPU and a quarter of the rate of scans; see
+          // journal/failover-stalls.md and journal/overload-measurements.md.
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
           // Without traps, compiled code would throw its exceptions without a stack trace.
