@@ -44,11 +44,11 @@ A pass runs six clusters of two shards in parallel, for four to six minutes:
 
 **The checker can fail.** It reported each of 29 kinds of corruption, planted in the second pass's records: 26 in a stand-in record and 19 in the MySQL one.
 
-## Results
+## The first three passes
 
-Other work shared the machine, at load averages of up to 280 on 32 cores, so latencies say little. The last two passes had 24 cores.
+Other work shared the machine, at load averages of up to 280 on 32 cores, so latencies say little. The second and third passes had 24 cores.
 
-| | `4972c53e` | `5b289dec` | `c7df853f`, the last pass |
+| | `4972c53e` | `5b289dec` | `c7df853f`, the third pass |
 |---|---|---|---|
 | Requests | 1,179,453 | 705,475 | 866,068 |
 | Faults, with the upgrades' restarts | 117 | 112 | 146 |
@@ -74,21 +74,62 @@ so MySQL's replication broke. That part was repeated, with a third stand-in run.
 | Failed requests | 19,847 | 286 | 126 |
 | Violations | **740 `BLOCKED_QUERY`**, exit status 1 | 0 | 0 |
 
-## Findings
+### Findings
 
 - **`bench faults` failed on the saturated machine.** It counted 740 blocked requests on unchanged tables, and no violation of another kind. It prints
   only eight: each was a transaction that succeeded after 2 to 4 s, in the first 10 s of load, while seven clusters were starting. CPU starvation
   is the likely cause, since the generator itself was seconds late. That is an inference: the other 732 were not examined, and later runs do not cancel the first.
 - **This check missed a stale read**, which [the overload benchmark](overload-measurements.md#stale-reads-on-a-saturated-shard) found and `c7df853f` fixes:
   a primary read that is older than an earlier replica read. The checker had no such rule. With one added, which reports a planted case, the records of all three passes
-  still show none. So this load does not reach that fault, and the last pass does not confirm its fix.
+  still show none. So this load does not reach that fault, and the third pass does not confirm its fix. The saturation part below does.
 - **A paused router keeps its transactions' locks.** Autocommit writes of those rows get 1213 after the documented 5 s. The checker
   did not expect that. After the first pass it was allowed while a router is paused; the later passes' 14 were behind transactions of the throttled router.
 - A statement that changes no definition has no history entry and no event, on either backend. A trial run flagged that, and the
   workload now avoids such statements.
 
+## After the round's last changes
+
+Since `c7df853f` the round added rollouts on MySQL, two-replica reads during elections, faster elections, omitted heartbeats, overlapping
+deltas and another order of stream delivery. The recorder got five more parts for them and for the missed read.
+
+| Part | Load and faults | The record must show |
+|---|---|---|
+| Saturation | One shard, whose primary shares one core with a busy process; that core is at most 6% idle. 48 keys with one writer each, 6 writers of 100 rows, and 192 readers that go from a replica to the primary. Pauses, kills and promotions. | A primary read is no older than any earlier write or read, also one on a replica. Only written values, and no error but 9004. |
+| Saturation, mixed | The same with one router and two servers, later one, of 0.3.0 | The same |
+| Elections | The stand-in's load, with a fault every 3 to 6 s: pauses of the primary from 0.1 s, some with a pause of a replica; kills and promotions | The stand-in's rules |
+| 256 shards | Three packed processes, so heartbeats are omitted. Rollouts of 12 statements beside DDL on single shards. Processes and routers are paused for up to 13 s, or killed. | Promise 4; one catalog hash for each catalog; each DDL and write once; a restarted consumer's order on each shard |
+| Rollouts on MySQL | Three loops start, pause, cancel and revert rollouts; most statements could apply twice. Failovers, a restarted primary, and killed or paused leaders and routers, timed to hit a running statement. Stopped appliers and metadata locks. | All three binary logs have exactly the statements reported as `saved`, in order. Two servers have each when `show` says so (one during a failover). `SHOW CREATE TABLE` agrees with `done` and `paused`, and is restored by a revert. Without `--allow-breaking`, no written value is dropped. |
+
+**The saturation part finds the missed fault:** 870 stale reads in 436,743 requests on `2415c873`, the parent of `c7df853f`, and none in 5.1 million on the three commits below.
+What it needed was a preempted primary beside replicas that are not, and entries that are slow to apply.
+
+Each of 66 corruptions, planted in the last pass's records, was reported by its rule. One was missed at first, because that rule reread the file instead of the changed record.
+
+| | `1870f422` | `bff1ea11` | `61d7a217`, the last pass |
+|---|---|---|---|
+| Runs, of 1 to 5 minutes | 8 | 11 | 10 |
+| Requests; those of the saturation parts | 3,048,333; 2,551,784 | 2,395,773; 1,735,928 | 1,198,393; 805,633 |
+| Faults, with the upgrades' restarts | 118 | 150 | 93 |
+| Schema changes, counted on each shard | 35,522 | 37,394 | 32,941 |
+| Consumer runs; their events | 215; 1,519,235 | 336; 2,280,168 | 288; 1,235,254 |
+| Rollouts on MySQL; reverts; their statements in the binary logs | 30; 21; 102 | 108; 76; 352 | 14; 10; 46 |
+| Faults during such a statement; statements that a failover lost | 4; 1 | 12; 2 | 2; 1 |
+| The stalest connected view of 256 shards | 0.7 s | 0.1 s | 0.6 s |
+| Wrong answers, wrong events, lost or repeated writes or statements | 0 | 0 | 0 |
+| Unexpected errors | 0 | 0 | 11 |
+
+- **The 11 errors** are the lock timeouts described above. Each waited 5 s for a row of an open transaction on the throttled router.
+- **The last pass is the thinnest.** It had ten cores, of which the host stole 40 to 55% in one sample, so restarts were slow and fewer faults fit.
+  The stand-in part had 6 faults, with TLS only, and the 256 shards had 2. Paused routers and majorities there, and MySQL's switchovers and stopped appliers, ran only on the earlier commits.
+- **Two more runs on `1870f422` ended without a complete record,** and are not counted. In one, `status --json` gave `"open_rollouts":null` at a load average over 100 although
+  shard 0 had a primary, which the recorder did not expect. In the other, MySQL's `STOP REPLICA` outlasted the recorder's timeout of 60 s, so the new primary had no replica and the shard rightly waited.
+
+`bench faults --duration 4m` on `61d7a217`, with seed 3767053 and the same cores, had 43 faults, 245,622 checked answers and no violation. 1,677 requests failed, against 126 and 286 above.
+This run cut a router off from a shard twice for longer than `query_timeout`, which is the likely cause; the failures were not examined.
+
 ## Not checked
 
-Prepared statements and other drivers; the stream library and Kafka; several machines; packed servers; power loss; `--transaction-mode multi`; `rollout cancel`;
-pruning under load; deletes and key updates; types other than integers and text; MySQL's XA and large transactions. Only `bench faults`
-covered partitions and damaged files. The clients are closed-loop, and promise 5's latency rule covers only the time between faults.
+Prepared statements and other drivers; the stream library, `ChangePassed` and Kafka; several machines; power loss; `--transaction-mode multi`; `rollout cancel` on the stand-in;
+pruning under load; deletes and key updates; types other than integers and text; MySQL's XA and large transactions. On MySQL, rollouts of several statements, and a former primary
+that keeps running a statement. Only `bench faults` covered partitions and damaged files. The record does not show whether a delta overlapped a view, or which reads two replicas answered.
+The clients are closed-loop, and promise 5's latency rule covers only the time between faults.
