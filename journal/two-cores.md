@@ -13,6 +13,16 @@ The demo passed. `./mvnw verify` took 85 minutes with every optional tool instal
 | `DemoTest` | Cold routers and their optimizing compilers held transactions for over 2 s | `cold-start.md` |
 | `LargeResultTest` | Servers fell silent while they built results of 28 MB, and lost their role | `large-results.md` |
 
+## 61d7a21, in nine parts
+
+A whole run did not fit, so nine clones each ran a ninth of the acceptance tests on its own two cores, all at once. The host took up to half of some cores' time. The demo itself and the other modules'
+formatter, linters and tests passed in a tenth clone. Of 101 classes, two failed, and **neither is fixed**:
+
+| Test | Failure | What is known |
+|---|---|---|
+| `DemoTest.passesAndCleansUp` | Three transactions took 2.03 to 2.17 s, against the limit of 2 | The rollout begins 1.2 s after the first query. In another demo, the slowest write took 1.4 s; of 12 s of CPU time until the kill, servers' loops took 3.2, routers' 2.5, the nodes' C1 2.7, and the demo's own C2 1.3. Turning that last one off was not tried. |
+| `MysqlRolloutFaultTest` | The third shard's statement did not begin within 120 s | The second shard's index is meant to take 10 s, on its primary and then on a replica. Repeated beside four busy loops, the first shard's, meant to take 2 s, took MySQL's servers minutes, while the rollout reported each wait correctly and then went on. So the time is probably MySQL's, but the failed run left no logs. |
+
 ## A command that blamed a healthy cluster
 
 In a run of all tests at a load average of 150, `schema diff` printed nothing. With twelve busy loops on its one core and TLS, it said that all seven shards "do not answer": the 2 s for a status also
