@@ -11,6 +11,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ChangeOutcome;
 import java.util.Optional;
@@ -26,6 +27,11 @@ import java.util.function.Supplier;
 record AttemptLog(AgentContext context, PrimaryTerm term, Supplier<AppliedSource> applied) {
   SchemaHistory getHistory() throws InterruptedException {
     return callOnLoop(result -> result.accept(context.state().getHistory()));
+  }
+
+  /** Has the rollouts' changes that an earlier result of {@link #getHistory} has pruned. */
+  RolloutArchive getRolloutArchive() throws InterruptedException {
+    return callOnLoop(result -> result.accept(context.state().getRolloutArchive()));
   }
 
   Optional<ChangeOutcome> findSaved(SchemaChange change) throws InterruptedException {

@@ -167,7 +167,9 @@ final class BatchRun {
   private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
       throws SQLException, InterruptedException {
     ValueCheck check =
-        request.requiresExactValues() ? new ValueCheck(log.getHistory(), change) : null;
+        request.requiresExactValues()
+            ? new ValueCheck(log.getHistory(), log.getRolloutArchive(), change)
+            : null;
     boolean locksTable = check != null && check.needsLock();
     AttemptWatchdog watchdog =
         primary.watchAttempt(

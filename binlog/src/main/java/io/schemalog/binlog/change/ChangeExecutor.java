@@ -11,6 +11,7 @@ import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.control.ChangeOutcome;
@@ -93,9 +94,11 @@ public final class ChangeExecutor implements AutoCloseable {
       onFinished.accept(null);
     } else if (request.validateOnly()) {
       SchemaHistory history = context.state().getHistory();
+      RolloutArchive archive = context.state().getRolloutArchive();
       Thread.startVirtualThread(() -> {
         List<ChangeOutcome> outcomes =
-            new ChangeValidator(shard, monitor, log.applied()).validateChanges(history, changes);
+            new ChangeValidator(shard, monitor, log.applied())
+                .validateChanges(history, archive, changes);
         context.loop().execute(() -> onFinished.accept(outcomes));
       });
     } else if (changes.isEmpty() || changes.getFirst().rolloutId() == null) {

@@ -8,6 +8,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.rpc.Deadline;
@@ -27,7 +28,8 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** Blocks. Returns at least one outcome if the shard as a whole is refused. */
-  List<ChangeOutcome> validateChanges(SchemaHistory history, List<SchemaChange> changes) {
+  List<ChangeOutcome> validateChanges(
+      SchemaHistory history, RolloutArchive archive, List<SchemaChange> changes) {
     Deadline deadline = Deadline.after(TIMEOUT);
     String problem = applied.get().stopReason();
     problem = problem == null ? null : "the shard is stopped: " + problem;
@@ -36,7 +38,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
         List<String> grants =
             ServerRequirements.findRolloutGrants(primary.getSession(), shard.getDatabase());
         if (grants.isEmpty()) {
-          return checkRows(primary, history, changes, deadline);
+          return checkRows(primary, history, archive, changes, deadline);
         }
         problem = "rollouts need more privileges: " + String.join("; ", grants);
       } catch (SQLException failure) {
@@ -51,14 +53,18 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
 
   /** A change that is skipped here is still checked when it runs, as all are. */
   private static List<ChangeOutcome> checkRows(
-      PrimarySession primary, SchemaHistory history, List<SchemaChange> changes, Deadline deadline)
+      PrimarySession primary,
+      SchemaHistory history,
+      RolloutArchive archive,
+      List<SchemaChange> changes,
+      Deadline deadline)
       throws SQLException {
     primary.useDatabase();
     List<ChangeOutcome> outcomes = new ArrayList<>();
     for (SchemaChange change : changes) {
       try {
         if (!deadline.hasPassed() && history.check(change) instanceof ChangeCheck.Applicable) {
-          ValueCheck check = new ValueCheck(history, change);
+          ValueCheck check = new ValueCheck(history, archive, change);
           check.checkRows(primary.getSession());
           check.checkOverflows(primary.getSession());
         }

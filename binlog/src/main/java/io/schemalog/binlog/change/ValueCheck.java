@@ -13,6 +13,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.history.DataLoss;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.parser.TableName;
@@ -46,7 +47,7 @@ public final class ValueCheck {
   private final Set<TableName> parents = new LinkedHashSet<>();
 
   /** {@code change} must apply to {@code history}. */
-  public ValueCheck(SchemaHistory history, SchemaChange change) {
+  public ValueCheck(SchemaHistory history, RolloutArchive archive, SchemaChange change) {
     for (String table : DataLoss.listDiscardedTables(change.tables())) {
       conditions.add(new Condition(table, "TRUE", "The rows of table " + table));
     }
@@ -68,7 +69,7 @@ public final class ValueCheck {
             .forEach(parents::add);
         for (Column column : source.columns()) {
           if (column.generation() == null) {
-            addColumn(history, alter, column);
+            addColumn(history, archive, alter, column);
           }
         }
       }
@@ -144,14 +145,17 @@ public final class ValueCheck {
             .formatted(SCAN_TIMEOUT.toSeconds()));
   }
 
-  private void addColumn(SchemaHistory history, TableChange.Alter alter, Column column) {
+  private void addColumn(
+      SchemaHistory history, RolloutArchive archive, TableChange.Alter alter, Column column) {
     String table = alter.sourceName();
     String name = table + "." + column.name();
     Column target = alter.definition().findColumnById(column.id());
     String condition =
         target == null
             ? ValueConditions.formatDifference(
-                column, DataLoss.findUnwrittenValue(history, table, column))
+                column,
+                DataLoss.findUnwrittenValue(
+                    history, archive, requireNonNull(history.findCurrent(table)), column))
             : ValueConditions.findRoundingCondition(column, target);
     if (condition != null) {
       conditions.add(new Condition(table, "(" + condition + ")", "The values of column " + name));

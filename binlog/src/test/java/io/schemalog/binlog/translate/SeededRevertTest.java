@@ -9,6 +9,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.revert.Revert;
@@ -81,7 +82,7 @@ final class SeededRevertTest {
     for (Revert.Change undo : revert.changes()) {
       SchemaChange change = undo.toSchemaChange("r2");
       executed.add(change.ddl());
-      ValueCheck check = new ValueCheck(database.history, change);
+      ValueCheck check = new ValueCheck(database.history, RolloutArchive.EMPTY, change);
       SqlException overflow = null;
       try {
         check.checkOverflows(database.session);

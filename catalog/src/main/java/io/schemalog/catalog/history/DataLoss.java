@@ -1,5 +1,7 @@
 package io.schemalog.catalog.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.FillValue;
@@ -28,14 +30,17 @@ public final class DataLoss {
   private final String table;
   private final List<DroppedColumn> droppedColumns = new ArrayList<>();
 
-  /** Prepares to check rows in definition {@code source} for values that {@code alter} drops. */
-  public DataLoss(SchemaHistory history, TableDefinition source, TableChange.Alter alter) {
+  /** Prepares to check rows of version {@code source} for values that {@code alter} drops. */
+  public DataLoss(
+      SchemaHistory history, RolloutArchive archive, TableVersion source, TableChange.Alter alter) {
     this.table = alter.sourceName();
-    for (int ordinal = 0; ordinal < source.columns().size(); ordinal++) {
-      Column column = source.columns().get(ordinal);
+    List<Column> columns = source.definition().columns();
+    for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
+      Column column = columns.get(ordinal);
       if (alter.definition().findColumnById(column.id()) == null) {
         droppedColumns.add(
-            new DroppedColumn(ordinal, column, findUnwrittenValue(history, table, column)));
+            new DroppedColumn(
+                ordinal, column, findUnwrittenValue(history, archive, source, column)));
       }
     }
   }
@@ -94,27 +99,48 @@ public final class DataLoss {
   }
 
   /**
-   * Returns the value that the column was added with or, failing that, its earliest known constant
-   * default. A later default is a value that a statement may have set.
+   * Returns the value that existing rows got when {@code column} of {@code version} was added, or
+   * {@link #NO_VALUE} if that change is unknown. A later default is a value that a statement may
+   * have set.
    */
   public static @Nullable Object findUnwrittenValue(
-      SchemaHistory history, String table, Column column) {
-    Column added = column;
-    long addedIndex = 0;
-    for (TableVersion version : history.getVersions(table)) {
-      Column earlier = version.definition().findColumnById(column.id());
-      if (earlier != null) {
-        added = earlier;
-        addedIndex = version.index();
-      } else if (addedIndex != 0) {
-        break;
+      SchemaHistory history, RolloutArchive archive, TableVersion version, Column column) {
+    for (TableVersion later = version; ; ) {
+      SavedChange retained = history.findChange(later.index());
+      SavedChange change = retained != null ? retained : archive.findLatestChange(later);
+      if (change == null) {
+        return NO_VALUE;
       }
+      TableTransition transition = getTransition(change, later.tableId());
+      TableDefinition definition = requireNonNull(transition.after()).definition();
+      Column added = definition.findColumnById(column.id());
+      String sourceName = transition.sourceName();
+      TableVersion earlier =
+          (sourceName == null ? transition : requireNonNull(change.findTable(sourceName))).before();
+      boolean continuesColumns =
+          earlier != null && (sourceName != null || earlier.definition().equals(definition));
+      // A table that no rollout has created may have been read from MySQL, with its rows.
+      if (added == null || (!continuesColumns && change.rolloutId() == null)) {
+        return NO_VALUE;
+      } else if (earlier == null || earlier.definition().findColumnById(column.id()) == null) {
+        return convertFillValue(transition, added, column);
+      }
+      later = earlier;
     }
+  }
+
+  private static TableTransition getTransition(SavedChange change, long tableId) {
+    return change.tables().stream()
+        .filter(table -> table.after() != null && table.after().tableId() == tableId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static @Nullable Object convertFillValue(
+      TableTransition addition, Column added, Column column) {
     Object value =
         added.defaultValue() instanceof ColumnDefault.Literal literal ? literal.value() : null;
-    SavedChange addition = history.findChange(addedIndex);
-    TableTransition transition = addition == null ? null : addition.findTable(table);
-    for (FillValue fill : transition == null ? List.<FillValue>of() : transition.fillValues()) {
+    for (FillValue fill : addition.fillValues()) {
       if (fill.columnId() == column.id()) {
         value = fill.value();
       }

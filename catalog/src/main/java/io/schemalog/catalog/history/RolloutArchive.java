@@ -1,11 +1,13 @@
 package io.schemalog.catalog.history;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,27 +23,43 @@ import org.pcollections.TreePMap;
  * is released, so pruning affects neither the progress of a rollout nor its revert. Immutable.
  */
 public final class RolloutArchive {
-  public static final RolloutArchive EMPTY =
-      new RolloutArchive(TreePMap.empty(), HashTreePMap.empty(), 0);
+  public static final RolloutArchive EMPTY = new RolloutArchive(0);
 
   private static final int MAX_DDL_CHARACTERS = 160;
 
+  private record VersionKey(long tableId, long index) implements Comparable<VersionKey> {
+    @Override
+    public int compareTo(VersionKey other) {
+      return tableId != other.tableId
+          ? Long.compare(tableId, other.tableId)
+          : Long.compare(index, other.index);
+    }
+  }
+
   private final PSortedMap<Long, SavedChange> changes;
+  private final PSortedMap<VersionKey, SavedChange> changesByVersion;
   private final PMap<String, LogPosition> changePositions;
   private final long floorIndex;
 
+  private RolloutArchive(long floorIndex) {
+    this(TreePMap.empty(), TreePMap.empty(), HashTreePMap.empty(), floorIndex);
+  }
+
   private RolloutArchive(
       PSortedMap<Long, SavedChange> changes,
+      PSortedMap<VersionKey, SavedChange> changesByVersion,
       PMap<String, LogPosition> changePositions,
       long floorIndex) {
     this.changes = changes;
+    this.changesByVersion = changesByVersion;
     this.changePositions = changePositions;
     this.floorIndex = floorIndex;
   }
 
   /** Adds the rollouts' changes through {@code index}. Precedes pruning {@code history} there. */
   public RolloutArchive addThrough(SchemaHistory history, long index) {
-    return new RolloutArchive(changes, changePositions, Math.max(floorIndex, index))
+    return new RolloutArchive(
+            changes, changesByVersion, changePositions, Math.max(floorIndex, index))
         .addAll(
             history.getChangesAfter(floorIndex).stream()
                 .takeWhile(change -> change.index() <= index)
@@ -53,7 +71,7 @@ public final class RolloutArchive {
   /** Removes the changes of {@code rolloutIds}, which can no longer be resumed or reverted. */
   public RolloutArchive release(Collection<String> rolloutIds) {
     Set<String> released = new HashSet<>(rolloutIds);
-    return new RolloutArchive(TreePMap.empty(), HashTreePMap.empty(), floorIndex)
+    return new RolloutArchive(floorIndex)
         .addAll(
             changes.values().stream()
                 .filter(change -> !released.contains(change.rolloutId()))
@@ -99,24 +117,37 @@ public final class RolloutArchive {
         .toList();
   }
 
+  /** Returns the latest change that made {@code version} or an earlier one with its table id. */
+  @Nullable SavedChange findLatestChange(TableVersion version) {
+    Map.Entry<VersionKey, SavedChange> entry =
+        changesByVersion.floorEntry(new VersionKey(version.tableId(), version.index()));
+    return entry != null && entry.getKey().tableId() == version.tableId() ? entry.getValue() : null;
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeVarLong(floorIndex);
     SavedChangeFormat.encode(changes.values(), writer);
   }
 
   public static RolloutArchive decode(ByteReader reader) {
-    return new RolloutArchive(TreePMap.empty(), HashTreePMap.empty(), reader.readVarLong())
-        .addAll(SavedChangeFormat.decode(reader));
+    return new RolloutArchive(reader.readVarLong()).addAll(SavedChangeFormat.decode(reader));
   }
 
   private RolloutArchive addAll(List<SavedChange> added) {
     PSortedMap<Long, SavedChange> nextChanges = changes;
+    PSortedMap<VersionKey, SavedChange> nextByVersion = changesByVersion;
     PMap<String, LogPosition> nextPositions = changePositions;
     for (SavedChange change : added) {
       nextChanges = nextChanges.plus(change.index(), change);
       nextPositions = nextPositions.plus(change.requestedId(), change.position());
+      for (TableTransition table : change.tables()) {
+        if (table.after() != null) {
+          nextByVersion =
+              nextByVersion.plus(new VersionKey(table.after().tableId(), change.index()), change);
+        }
+      }
     }
-    return new RolloutArchive(nextChanges, nextPositions, floorIndex);
+    return new RolloutArchive(nextChanges, nextByVersion, nextPositions, floorIndex);
   }
 
   private static SavedChange abbreviateDdl(SavedChange change) {

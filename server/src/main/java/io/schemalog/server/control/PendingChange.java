@@ -123,7 +123,10 @@ final class PendingChange {
                   alter,
                   requiresExactValues
                       ? new DataLoss(
-                          state.getHistory(), getSource(alter).getVersion().definition(), alter)
+                          state.getHistory(),
+                          state.getRolloutArchive(),
+                          getSource(alter).getVersion(),
+                          alter)
                       : null);
       if (validation != null) {
         validations.add(validation);

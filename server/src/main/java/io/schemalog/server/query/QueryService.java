@@ -87,7 +87,9 @@ public final class QueryService {
   public void abortLosingTransactions(SchemaChange applied) {
     for (TableChange change : applied.tables()) {
       if (writePath != null && change instanceof TableChange.Alter alter) {
-        writePath.getTransactions().abortLosing(context.state().getHistory(), alter);
+        writePath
+            .getTransactions()
+            .abortLosing(context.state().getHistory(), context.state().getRolloutArchive(), alter);
       }
     }
   }

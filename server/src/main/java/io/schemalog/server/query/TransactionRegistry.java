@@ -9,6 +9,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.DataLoss;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.catalog.row.RowConverter;
@@ -149,23 +150,26 @@ final class TransactionRegistry {
   }
 
   /** Aborts the transactions whose rows have a value in a column that {@code alter} has dropped. */
-  void abortLosing(SchemaHistory history, TableChange.Alter alter) {
+  void abortLosing(SchemaHistory history, RolloutArchive archive, TableChange.Alter alter) {
     for (OpenTransaction transaction : List.copyOf(open)) {
       if (transaction.getTableWrites().stream()
           .anyMatch(writes ->
-              writes.table().equals(alter.name()) && losesValue(writes, history, alter))) {
+              writes.table().equals(alter.name()) && losesValue(writes, history, archive, alter))) {
         transaction.abort(OpenTransaction.createTableChangedError(alter.name()));
       }
     }
   }
 
   private static boolean losesValue(
-      OpenTransaction.TableWrites writes, SchemaHistory history, TableChange.Alter alter) {
+      OpenTransaction.TableWrites writes,
+      SchemaHistory history,
+      RolloutArchive archive,
+      TableChange.Alter alter) {
     if (!(history.findVersion(writes.table(), writes.versionIndex())
         instanceof VersionLookup.Found(TableVersion version))) {
       return true;
     }
-    DataLoss loss = new DataLoss(history, version.definition(), alter);
+    DataLoss loss = new DataLoss(history, archive, version, alter);
     return writes.changes().stream()
         .flatMap(change -> Stream.ofNullable(change.after()))
         .anyMatch(row -> loss.findViolation(new RowCursor().reset(row)) != null);
