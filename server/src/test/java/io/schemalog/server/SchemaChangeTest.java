@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ChangeOutcome.Absent;
 import io.schemalog.protocol.control.ChangeOutcome.Fenced;
@@ -15,6 +16,8 @@ import io.schemalog.protocol.control.ChangeOutcome.Stale;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.server.storage.RowStore;
+import io.schemalog.server.storage.Validation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -237,6 +240,30 @@ class SchemaChangeTest {
     server.applyDdl("RENAME TABLE item TO hold, other TO item, hold TO other");
     assertThat(router.queryRows("SELECT * FROM other WHERE id = 1")).containsExactly("1|1|7");
     assertThat(router.queryRows("SELECT * FROM item")).isEmpty();
+  }
+
+  @Test
+  void formerPrimaryBuildsTheIndexThatItsDryRunOnlyMeasured() {
+    ServerFixture primary =
+        ServerFixture.startPrimary("CREATE TABLE invoice (id INT PRIMARY KEY, status INT)");
+    new RouterFixture(primary).insertRows("invoice", 10, "%1$d, 1");
+    ServerFixture formerPrimary = ServerFixture.startReplica();
+    formerPrimary.replicateFrom(primary);
+    SchemaChange change = primary.resolveDdl("ALTER TABLE invoice ADD INDEX (status)");
+    RowStore rows = formerPrimary.context.rows();
+    Validation dryRun =
+        rows.startValidation(
+            rows.findTable("invoice"), (TableChange.Alter) change.tables().getFirst(), null);
+    dryRun.markDryRun();
+    assertThat(dryRun.runStep()).isTrue();
+
+    primary.await(primary.submitChange(change, 0));
+    formerPrimary.replicateFrom(primary);
+    formerPrimary.runUntilIdle();
+
+    assertThat(
+            new RouterFixture(formerPrimary).queryRows("SELECT id FROM invoice WHERE status = 1"))
+        .hasSize(10);
   }
 
   @Test

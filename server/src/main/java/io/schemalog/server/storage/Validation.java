@@ -178,6 +178,7 @@ public final class Validation {
     Map<String, SecondaryIndex> taken = new HashMap<>();
     if (nextKey == null
         && violation == null
+        && !measuresIndexes
         && applied.equals(alter)
         && !plan.changesPrimaryKey()) {
       indexes.forEach(index -> taken.put(index.definition().name(), index));
