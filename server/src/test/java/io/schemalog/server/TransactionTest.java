@@ -18,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest {
   private final ServerFixture server =
@@ -98,6 +101,111 @@ class TransactionTest {
     first.write(createIncrement(1));
     assertThat(first.queryRows("SELECT id, balance FROM account WHERE balance BETWEEN 0 AND 9"))
         .containsExactlyInAnyOrder("1|2", "2|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexScanOfSnapshotFindsOwnUpdateOfNewerRow(boolean convertsWrites) {
+    first.begin().queryRows("SELECT * FROM account WHERE id = 2");
+    second.write(createIncrement(1), "INSERT INTO account VALUES (3, 1, 3)");
+    first.write("UPDATE account SET owner = owner + 10 WHERE balance = 1");
+    if (convertsWrites) {
+      server.applyDdl("ALTER TABLE account ADD note INT");
+    }
+
+    assertThat(first.queryRows("SELECT owner FROM account WHERE balance = 1"))
+        .containsExactly("11", "13");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE account SET owner = 7 WHERE id = 1; SELECT balance FROM account WHERE id = 1",
+        "UPDATE account SET owner = 7 WHERE id = 1; DELETE FROM account WHERE balance = 1",
+        "UPDATE account SET owner = 7 WHERE balance = 1",
+        "UPDATE account SET owner = owner + 7 WHERE balance = 0",
+        "DELETE FROM account WHERE balance = 0 ORDER BY id LIMIT 1"
+      })
+  void outcomeThatDependsOnLostCommitIsNotReturned(String statements) {
+    first.begin().queryRows("SELECT * FROM account WHERE id = 2");
+    second.begin().write(createIncrement(1));
+    second.submitCommit();
+
+    var response = Stream.of(statements.split(";", -1)).map(first::submit).toList().getLast();
+    server.log.completeConfirmations();
+    server.log.becomeReplica();
+    server.log.discardUncommitted();
+
+    assertThat(server.await(response)).isInstanceOf(NotPrimary.class);
+  }
+
+  @Test
+  void readAfterLockSeesLargeCommitOfItsPreviousOwner() {
+    server.applyDdl("CREATE TABLE payout (id INT PRIMARY KEY)");
+    first.begin().queryRows("SELECT * FROM account WHERE id = 1 FOR UPDATE");
+    first.insertRows("payout", 5_000, "%1$d");
+    long lastIndex = server.log.lastIndex();
+    first.submitCommit();
+    server.runWithoutCommitting();
+    assertThat(server.log.lastIndex()).isGreaterThan(lastIndex);
+
+    assertThat(second.begin().submit(createIncrement(1))).isDone();
+    var count = second.submit("SELECT COUNT(*) FROM payout");
+    server.log.completeConfirmations();
+
+    assertThat(second.decodeRows(server.await(count))).containsExactly("5000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          balance | 1 FROM account                                    | false
+          balance | id, owner FROM account                            | false
+          balance | COUNT(balance) FROM account                       | false
+          balance | balance IS NULL FROM account                      | false
+          balance | id FROM account WHERE balance >= 0                | false
+          balance | * FROM account ORDER BY id LIMIT 1 OFFSET 1       | false
+          *       | balance FROM account                              | false
+          balance | balance FROM account                              | true
+          balance | balance FROM account ORDER BY id LIMIT 1 OFFSET 0 | true
+          *       | * FROM account                                    | true
+          *       | balance FROM account; owner FROM account          | true
+          """)
+  void lockingReadPermitsWriteOnlyIfItReturnsTheStaleColumns(
+      String readColumns, String lockingReads, boolean permitsWrite) {
+    first.begin().queryRows("SELECT " + readColumns + " FROM account WHERE id = 1");
+    second.write("UPDATE account SET balance = 50, owner = 7 WHERE id = 1");
+    for (String lockingRead : lockingReads.split(";", -1)) {
+      first.queryRows("SELECT " + lockingRead + " FOR UPDATE");
+    }
+
+    assertThat(first.call("UPDATE account SET balance = 10 WHERE id = 1"))
+        .isInstanceOf(permitsWrite ? Written.class : RolledBack.class);
+  }
+
+  @Test
+  void commitOfBrieflyHeldDuplicateIsRolledBack() {
+    first.begin().write("INSERT INTO account VALUES (3, 0, 9)");
+    second.write("INSERT INTO account VALUES (4, 0, 9)");
+    first.write("UPDATE account SET owner = 3 WHERE id = 3");
+
+    assertRolledBack(first.commit(), "Duplicate entry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitWithoutWritesNeedsConfirmedTerm(boolean isDeposed) {
+    first.begin().queryRows("SELECT * FROM account WHERE id = 1 FOR UPDATE");
+
+    var commit = first.submitCommit();
+    if (isDeposed) {
+      server.log.becomeReplica();
+    }
+
+    assertThat(server.await(commit)).isInstanceOf(isDeposed ? NotPrimary.class : Written.class);
+    assertThat(server.backend.getQueries().getOpenTransactionCount()).isZero();
   }
 
   @Test

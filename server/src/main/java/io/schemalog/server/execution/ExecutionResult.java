@@ -9,7 +9,7 @@ public sealed interface ExecutionResult {
   List<byte[]> lockedKeys();
 
   /** The result of a SELECT, as {@link ResultRows} encodes it. Only FOR UPDATE locks keys. */
-  record Rows(int rowCount, ByteChunks content, List<byte[]> lockedKeys)
+  record Rows(int rowCount, ByteChunks content, List<byte[]> lockedKeys, SelectedColumns columns)
       implements ExecutionResult {}
 
   /**

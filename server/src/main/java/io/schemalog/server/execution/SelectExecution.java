@@ -24,6 +24,7 @@ final class SelectExecution implements Execution, RowSelector.Sink {
   private final StatementMemory memory;
   private final @Nullable RowLocks locks;
   private final EncodedRow row;
+  private final SelectedColumns columns;
   private long aggregateLength;
 
   SelectExecution(Plan.Select plan, CompiledPlan compiled, Evaluator evaluator, TableReader table) {
@@ -49,6 +50,9 @@ final class SelectExecution implements Execution, RowSelector.Sink {
     for (int index = 0; index < aggregateValues.length; index++) {
       aggregateValues[index] = plan.aggregates().get(index).function().getInitialValue();
     }
+    this.columns =
+        new SelectedColumns(
+            plan, offset > 0 || (plan.partial() && plan.selection().limit() != null));
     this.locks = plan.locking() ? new RowLocks(memory) : null;
   }
 
@@ -68,7 +72,7 @@ final class SelectExecution implements Execution, RowSelector.Sink {
       result.addRow(output.array(), 0, output.size());
     }
     return new ExecutionResult.Rows(
-        result.rowCount(), result.finish(), locks == null ? List.of() : locks.getKeys());
+        result.rowCount(), result.finish(), locks == null ? List.of() : locks.getKeys(), columns);
   }
 
   @Override

@@ -14,7 +14,6 @@ import io.schemalog.plan.StatementMemory;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -46,8 +45,9 @@ public final class UniqueKeys {
   }
 
   /**
-   * Checks a transaction's final rows against the unique keys of the rows that others have written
-   * since. Locks are on primary keys, so they do not prevent such a duplicate.
+   * Checks a transaction's changes against the unique keys of the rows that others have written
+   * since. Locks are on primary keys, so they do not prevent such a duplicate. Intermediate rows
+   * count too, because stream readers apply every change in order.
    *
    * @throws SqlException 1062
    */
@@ -57,12 +57,8 @@ public final class UniqueKeys {
       return;
     }
     UniqueKeys rows = new UniqueKeys(table, keys, StatementMemory.UNACCOUNTED);
-    Map<HashedKey, RowChange> lastChanges = new LinkedHashMap<>();
     for (RowChange change : changes) {
-      lastChanges.put(new HashedKey(change.key()), change);
       rows.removeRow(change.key());
-    }
-    for (RowChange change : lastChanges.values()) {
       byte[] row = change.after();
       if (row != null) {
         rows.addRow(new StoredRow(change.key(), row));

@@ -63,7 +63,8 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
     if (conflict != null) {
       connection.respond(new QueryResponse.RolledBack(correlationId, conflict));
     } else if (tableWrites.isEmpty()) {
-      connection.respond(result);
+      confirmLocks(transaction, result);
+      return;
     } else {
       path.commit(
           connection,
@@ -75,6 +76,22 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
     }
     // The next owner of each lock reads this transaction's rows from the overlay.
     transaction.close();
+  }
+
+  /**
+   * A deposed primary's locks have not excluded the next primary's writes. The transaction stays
+   * open until the term is confirmed, so that a handover waits for it.
+   */
+  private void confirmLocks(OpenTransaction transaction, QueryResponse.Written result) {
+    path.getTerm()
+        .confirm(confirmed -> {
+          connection.respond(
+              confirmed
+                  ? result
+                  : QueryService.createNotPrimary(
+                      path.getContext().log(), request.correlationId(), false));
+          transaction.close();
+        });
   }
 
   /** Holds the tables' gates meanwhile, so that the outcome is still true when it returns. */

@@ -1,10 +1,12 @@
 package io.schemalog.server.query;
 
 import io.schemalog.agent.memory.Reservation;
+import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.plan.StatementMemory;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.transport.EventLoop;
@@ -53,6 +55,9 @@ final class OpenTransaction {
 
   /** For each table that a statement has used, the definitions that statements ran on. */
   private final Map<String, List<TableDefinition>> usedTables = new HashMap<>();
+
+  /** For each table, the last log entry from which the written rows may have taken values. */
+  private final Map<String, Long> dependencyIndexes = new HashMap<>();
 
   private final List<TableWrites> tableWrites = new ArrayList<>();
   private final List<LockTable.RowLock> locks = new ArrayList<>();
@@ -141,6 +146,27 @@ final class OpenTransaction {
 
   WriteSet getWrites() {
     return writes;
+  }
+
+  /**
+   * Returns {@code earlier} followed by {@code changes}, to overlay the latest rows or the
+   * snapshot.
+   */
+  WriteSet extendWrites(
+      WriteSet earlier, TableLayout layout, List<RowChange> changes, StatementMemory charged) {
+    WriteSet extended = earlier.plusChanges(layout, changes, charged);
+    return snapshot == null
+        ? extended
+        : extended.plusMissingIndexEntries(layout, changes, snapshot.getStoredView(), charged);
+  }
+
+  void recordDependency(String table, long logIndex) {
+    dependencyIndexes.put(table, logIndex);
+  }
+
+  /** Returns whether the rows written to {@code table} may have values of an unapplied commit. */
+  boolean hasUncommittedValues(String table, ShardState state) {
+    return dependencyIndexes.getOrDefault(table, 0L) > state.getAppliedIndex();
   }
 
   List<TableWrites> getTableWrites() {
@@ -240,7 +266,7 @@ final class OpenTransaction {
     if (snapshot != null) {
       for (byte[] key : primaryKeys) {
         byte[] storageKey = layout.getStorageKey(key);
-        if (!writes.containsKey(storageKey) && snapshot.isStale(layout, storageKey, latest)) {
+        if (!writes.containsKey(storageKey) && snapshot.isStale(layout, key, latest)) {
           return true;
         }
       }
@@ -263,21 +289,17 @@ final class OpenTransaction {
       WriteSet newWrites) {
     sizeBytes += byteCount;
     registry.addBytes(byteCount);
-    boolean forgetsRows = result instanceof ExecutionResult.Rows;
+    if (snapshot != null && result instanceof ExecutionResult.Rows rows) {
+      snapshot.recordColumns(layout, rows, storageKeys);
+    }
     if (storageKeys != null) {
       registry.getLocks().acquireAll(storageKeys, this);
-      if (snapshot != null && forgetsRows) {
-        snapshot.forgetRows(storageKeys);
-      }
     } else {
       for (byte[] key : result.lockedKeys()) {
         byte[] storageKey = layout.getStorageKey(key);
         LockTable.RowLock lock = registry.getLocks().acquire(storageKey, this);
         if (lock != null) {
           locks.add(lock);
-        }
-        if (snapshot != null && forgetsRows) {
-          snapshot.forgetRow(storageKey);
         }
       }
     }

@@ -64,7 +64,10 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       return;
     }
     boolean locking = kind != PlanKind.SELECT;
-    if (!locking && !mayTakeSnapshot && requireNonNull(transaction).getSnapshot() == null) {
+    if (!locking
+        && !mayTakeSnapshot
+        && (requireNonNull(transaction).getSnapshot() == null
+            || transaction.hasUncommittedValues(request.table(), path.getContext().state()))) {
       awaitLoggedWrites();
       return;
     }
@@ -95,7 +98,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
 
   /**
    * A commit releases its locks when it is logged, so this transaction may already have seen writes
-   * that are not applied yet. A snapshot taken before they are would lack them.
+   * that are not applied yet. A snapshot must have them, and a read must not return them earlier.
    */
   private void awaitLoggedWrites() {
     path.awaitStable(stable -> {
@@ -288,12 +291,17 @@ final class PrimaryStatement extends StatementRun implements Runnable {
           .getPredicateLocks()
           .acquire(request.table(), predicate, requireNonNull(transaction));
     }
+    boolean isDirty =
+        transaction != null
+            && result instanceof ExecutionResult.Changes changes
+            && new DirtyReadCheck(path, service.getExecutor(), request, table)
+                .checkWrite(transaction, changes);
     if (transaction != null) {
       transaction.addStatement(request.table(), table.getLayout(), result, keys, byteCount, writes);
     }
     switch (result) {
       case ExecutionResult.Rows rows -> finishRead(rows);
-      case ExecutionResult.Changes changes -> finishWrite(table, changes, writes, memory);
+      case ExecutionResult.Changes changes -> finishWrite(table, changes, writes, memory, isDirty);
     }
   }
 
@@ -341,7 +349,11 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   }
 
   private void finishWrite(
-      StoredTable table, ExecutionResult.Changes result, WriteSet writes, Reservation memory) {
+      StoredTable table,
+      ExecutionResult.Changes result,
+      WriteSet writes,
+      Reservation memory,
+      boolean isDirty) {
     List<RowChange> changes = result.changes();
 
     table.raiseAutoIncrement(result.highestAutoIncrement());
@@ -351,7 +363,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     if (transaction == null && changes.isEmpty()) {
       memory.close();
     }
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() || isDirty) {
       path.respondWhenStable(connection, written);
     } else if (transaction != null) {
       // Provisional: the commit is logged after whatever this has read, and fails if that does.

@@ -1,9 +1,13 @@
 package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.row.RowCodec;
+import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.KeyRange;
 import io.schemalog.server.execution.StoredRow;
@@ -17,9 +21,16 @@ import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.TableView;
 import io.schemalog.server.storage.WriteSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +47,13 @@ final class ReadSnapshot {
   private final StoreSnapshot snapshot;
   private final long layoutEpoch;
   private final LayoutChanges layoutChanges;
-  private final Set<HashedKey> readKeys = new HashSet<>();
+
+  /** For each row read, the ids of the columns that locking reads have returned since. */
+  private final Map<HashedKey, Set<Integer>> readKeys = new HashMap<>();
+
+  /** For each table id, the ids of the columns that plain SELECTs have examined. */
+  private final Map<Long, Set<Integer>> examinedColumnIds = new HashMap<>();
+
   private long readKeyBytes;
   private @Nullable ConvertedSnapshot lastConverted;
 
@@ -48,6 +65,10 @@ final class ReadSnapshot {
 
   void close() {
     snapshot.close();
+  }
+
+  SortedView getStoredView() {
+    return snapshot.view();
   }
 
   long getReadKeyBytes() {
@@ -78,28 +99,74 @@ final class ReadSnapshot {
             : view);
   }
 
-  /** Records that a locking read has returned the row's latest value. */
-  void forgetRow(byte[] storageKey) {
-    if (readKeys.size() < MAX_TRACKED_ROWS) {
-      readKeys.remove(new HashedKey(storageKey));
+  /**
+   * Records the columns that a plain SELECT has examined, or whose latest values a locking read has
+   * returned.
+   *
+   * @param storageKeys the locked keys, if the statement is large enough to have collected them
+   */
+  void recordColumns(
+      TableLayout layout, ExecutionResult.Rows rows, @Nullable Set<HashedKey> storageKeys) {
+    if (readKeys.size() >= MAX_TRACKED_ROWS) {
+      return;
+    } else if (!rows.columns().plan().locking()) {
+      examinedColumnIds
+          .computeIfAbsent(layout.getVersion().tableId(), _ -> new HashSet<>())
+          .addAll(rows.columns().listExaminedIds());
+      return;
     }
-  }
-
-  void forgetRows(Set<HashedKey> storageKeys) {
-    if (readKeys.size() < MAX_TRACKED_ROWS) {
-      readKeys.removeIf(storageKeys::contains);
-    }
+    Set<Integer> returnedIds = rows.columns().listReturnedIds();
+    // Rows share their sets, which are not charged to the transaction.
+    IdentityHashMap<Set<Integer>, Set<Integer>> unions = new IdentityHashMap<>();
+    UnaryOperator<Set<Integer>> addReturnedIds =
+        ids -> Stream.concat(ids.stream(), returnedIds.stream()).collect(toUnmodifiableSet());
+    Stream<HashedKey> lockedKeys =
+        storageKeys != null
+            ? readKeys.keySet().stream().filter(storageKeys::contains)
+            : rows.lockedKeys().stream().map(layout::getStorageKey).map(HashedKey::new);
+    lockedKeys.forEach(key ->
+        readKeys.computeIfPresent(key, (_, ids) -> unions.computeIfAbsent(ids, addReturnedIds)));
   }
 
   /**
-   * Returns whether the transaction has read a value of the row other than that in {@code latest}.
+   * Returns whether the transaction has read a value of the row other than that in {@code latest},
+   * and no locking read has returned the latter since.
    */
-  boolean isStale(TableLayout layout, byte[] storageKey, SortedView latest) {
-    boolean wasRead =
-        readKeys.size() >= MAX_TRACKED_ROWS || readKeys.contains(new HashedKey(storageKey));
+  boolean isStale(TableLayout layout, byte[] primaryKey, SortedView latest) {
+    byte[] storageKey = layout.getStorageKey(primaryKey);
+    Set<Integer> returnedIds =
+        readKeys.size() >= MAX_TRACKED_ROWS ? Set.of() : readKeys.get(new HashedKey(storageKey));
     // An incompatible change of a table that the transaction has read would have aborted it.
-    SortedView view = wasRead ? findView(layout) : null;
-    return view != null && !layout.isSameRow(view.get(storageKey), latest.get(storageKey));
+    SortedView view = returnedIds == null ? null : findView(layout);
+    if (returnedIds == null
+        || view == null
+        || layout.isSameRow(view.get(storageKey), latest.get(storageKey))) {
+      return false;
+    }
+    byte[] latestRow = new TableView(layout, latest, 0).getRow(primaryKey);
+    return returnedIds.isEmpty()
+        || latestRow == null
+        || hasStaleColumn(
+            layout.getVersion(),
+            new TableView(layout, view, 0).getRow(primaryKey),
+            latestRow,
+            returnedIds);
+  }
+
+  private boolean hasStaleColumn(
+      TableVersion version, byte @Nullable [] readRow, byte[] latestRow, Set<Integer> returnedIds) {
+    TableDefinition definition = version.definition();
+    Set<Integer> examinedIds = examinedColumnIds.getOrDefault(version.tableId(), Set.of());
+    @Nullable Object[] latestValues = RowCodec.decode(definition.columnTypes(), latestRow);
+    @Nullable Object[] readValues =
+        readRow == null
+            ? new Object[latestValues.length]
+            : RowCodec.decode(definition.columnTypes(), readRow);
+    return IntStream.range(0, latestValues.length)
+        .filter(ordinal -> !definition.primaryKeyOrdinals().contains(ordinal))
+        .filter(ordinal -> !Objects.deepEquals(readValues[ordinal], latestValues[ordinal]))
+        .map(ordinal -> definition.columns().get(ordinal).id())
+        .anyMatch(id -> examinedIds.contains(id) && !returnedIds.contains(id));
   }
 
   private final class RecordingReader implements TableReader {
@@ -138,7 +205,7 @@ final class ReadSnapshot {
 
     private void recordKey(byte[] key) {
       if (readKeys.size() < MAX_TRACKED_ROWS
-          && readKeys.add(new HashedKey(table.layout().getStorageKey(key)))) {
+          && readKeys.put(new HashedKey(table.layout().getStorageKey(key)), Set.of()) == null) {
         readKeyBytes += KEY_OVERHEAD_BYTES + key.length;
       }
     }

@@ -33,7 +33,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   private static final Logger LOG = LoggerFactory.getLogger(StatementRun.class);
 
   /** Large enough for a typical range read or batch insert to finish in its first step. */
-  private static final int ROWS_PER_STEP = 128;
+  static final int ROWS_PER_STEP = 128;
 
   /** A few milliseconds, against which the two thread switches of a step are negligible. */
   private static final int ROWS_PER_WORKER_STEP = 4096;

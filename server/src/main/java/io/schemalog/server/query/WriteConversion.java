@@ -101,7 +101,7 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
           convertChange(
               batch.changes().get(rowIndex), transaction.findPendingConverter(batch.table()));
       batch.changes().set(rowIndex, change);
-      writes = writes.plusChanges(layout, List.of(change), this);
+      writes = transaction.extendWrites(writes, layout, List.of(change), this);
       entryCount += layout.countEntriesPerRow();
       byteCount += OpenTransaction.measureImages(change);
       if (++rowIndex == batch.changes().size()) {

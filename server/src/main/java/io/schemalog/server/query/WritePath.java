@@ -58,6 +58,13 @@ final class WritePath {
     return transactions;
   }
 
+  /**
+   * Returns the logged, unapplied writes, except the large ones, which hold their tables' gates.
+   */
+  WriteSet getOverlay() {
+    return overlay;
+  }
+
   /** Returns the rows as they will be when everything logged is applied. */
   SortedView getLatestView() {
     return overlay.overlay(context.rows().getCurrentView());
@@ -187,7 +194,7 @@ final class WritePath {
   void awaitStable(ReplicatedLog.Completion completion) {
     var barrier =
         new ReplicatedLog.Completion() {
-          int remaining = overlay.isEmpty() ? 1 : 2;
+          int remaining = unappliedWrites.isEmpty() ? 1 : 2;
           boolean stable = true;
 
           @Override
@@ -198,7 +205,7 @@ final class WritePath {
             }
           }
         };
-    if (!overlay.isEmpty()) {
+    if (!unappliedWrites.isEmpty()) {
       term.awaitLogged(barrier);
     }
     term.confirm(barrier);

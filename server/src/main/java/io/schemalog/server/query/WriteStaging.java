@@ -4,6 +4,7 @@ import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.server.execution.ExecutionResult;
+import io.schemalog.server.execution.RowChange;
 import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.WriteSet;
@@ -87,10 +88,14 @@ final class WriteStaging {
             layout, getNextElements(result.lockedKeys(), rowCount), path.getLatestView())) {
       throw new SqlException(
           SqlError.CONFLICT,
-          "A row of table '%s' changed after this transaction read it; retry, or use SELECT ... FOR UPDATE"
+          "A row of table '%s' changed after this transaction read it; retry, or read its columns with SELECT ... FOR UPDATE"
               .formatted(table));
     }
-    writes = writes.plusChanges(layout, getNextElements(result.changes(), rowCount), memory);
+    List<RowChange> changes = getNextElements(result.changes(), rowCount);
+    writes =
+        transaction == null
+            ? writes.plusChanges(layout, changes, memory)
+            : transaction.extendWrites(writes, layout, changes, memory);
     nextRowIndex += rowCount;
   }
 

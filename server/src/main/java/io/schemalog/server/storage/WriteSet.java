@@ -85,6 +85,30 @@ public final class WriteSet {
         sink.result, growth.plus(new StorageGrowth(sink.growthBytes, addedRowCount)));
   }
 
+  /**
+   * Returns these writes, which end with {@code changes}, plus the index entries of the changed
+   * rows that {@code snapshot} lacks. An update writes only the entries that differ from the latest
+   * row's, and the snapshot may have an older row or none.
+   */
+  public WriteSet plusMissingIndexEntries(
+      TableLayout layout, List<RowChange> changes, SortedView snapshot, StatementMemory memory) {
+    TreePMap<byte[], Write> result = writes;
+    for (RowChange change : changes) {
+      byte[] after = change.after();
+      if (change.before() == null || after == null) {
+        continue;
+      }
+      for (SecondaryIndex index : layout.getIndexes()) {
+        byte[] entry = index.encodeEntry(change.key(), after);
+        if (!result.containsKey(entry) && snapshot.get(entry) == null) {
+          memory.reserve(WRITE_OVERHEAD_BYTES + (long) entry.length);
+          result = result.plus(entry, new Write(Keyspace.EMPTY));
+        }
+      }
+    }
+    return new WriteSet(result, growth);
+  }
+
   /** Returns these writes followed by {@code later}. */
   public WriteSet plus(WriteSet later) {
     return isEmpty() ? later : new WriteSet(writes.plusAll(later.writes), StorageGrowth.NONE);
@@ -107,6 +131,11 @@ public final class WriteSet {
 
   public boolean containsKey(byte[] storageKey) {
     return writes.containsKey(storageKey);
+  }
+
+  public boolean containsRowOf(TableLayout layout) {
+    byte[] key = writes.ceilingKey(layout.getStorageKey(Keyspace.EMPTY));
+    return key != null && layout.getRows().containsKey(key);
   }
 
   /** Returns {@code base} as it will be after these writes. */
