@@ -32,8 +32,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -57,6 +59,9 @@ final class FollowedDatabase implements AutoCloseable {
   private GtidSet resumeSet;
   private long fileOffset;
   private boolean isSkipping;
+
+  /** The tables whose mirror is a snapshot that includes the current transaction. */
+  private final Set<String> reloadedTables = new HashSet<>();
 
   FollowedDatabase(LocalMysql mysql, Path directory) {
     this.mysql = mysql;
@@ -231,6 +236,9 @@ final class FollowedDatabase implements AutoCloseable {
     }
     for (RowBatch batch : record.batches()) {
       assertThat(batch.versionIndex()).isEqualTo(history.findCurrent(batch.table()).index());
+      if (reloadedTables.contains(batch.table())) {
+        continue;
+      }
       List<byte[]> rows = mirror.get(batch.table());
       for (RowImages images : batch.decodeRows()) {
         if (images.before() != null) {
@@ -249,6 +257,9 @@ final class FollowedDatabase implements AutoCloseable {
         }
       }
     }
+    if (record.isLast()) {
+      reloadedTables.clear();
+    }
   }
 
   /** After an unlogged change, which must be the last statement, a consumer takes a snapshot. */
@@ -265,6 +276,7 @@ final class FollowedDatabase implements AutoCloseable {
           if (cause != null) {
             unloggedCauses.add(table.name() + ": " + cause);
             mirror.put(table.name(), readSnapshot().get(table.name()));
+            reloadedTables.add(table.name());
           } else {
             RowConverter converter =
                 RowConverter.between(
