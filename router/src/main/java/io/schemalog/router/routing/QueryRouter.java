@@ -183,7 +183,9 @@ public final class QueryRouter {
   int chooseAnyShard() {
     for (int tried = 0; tried < shards.size(); tried++) {
       lastAnyShard = (lastAnyShard + 1) % shards.size();
-      if (shards.get(lastAnyShard).findPrimary() != null) {
+      // A deposed primary still answers on its link.
+      if (shards.get(lastAnyShard).findPrimary() != null
+          && context.view().getShardStatus(lastAnyShard).primary() != null) {
         break;
       }
     }

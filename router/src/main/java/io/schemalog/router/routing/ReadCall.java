@@ -27,6 +27,12 @@ final class ReadCall extends PlannedCall {
   /** {@link ReadMode#REPLICA} or {@link ReadMode#READ_INDEX}. */
   private final ReadMode mode;
 
+  /**
+   * The mode of the main attempt. A replica read that falls back to the primary uses {@link
+   * ReadMode#READ_INDEX}, since nothing bounds the lag of a deposed primary.
+   */
+  private ReadMode attemptMode = ReadMode.READ_INDEX;
+
   private List<Hedge> hedges = List.of();
 
   /** The server that received the main attempt, while that is a lookup in flight. */
@@ -60,7 +66,7 @@ final class ReadCall extends PlannedCall {
       return;
     }
     if (!getPlan().isPointLookup() || !isRepeatable()) {
-      send(server, createRead(beginAttempt(server), mode));
+      send(server, createRead(beginAttempt(server), attemptMode));
       return;
     }
     sentNanos = shard.getContext().loop().nanoTime();
@@ -69,10 +75,10 @@ final class ReadCall extends PlannedCall {
     long correlationId = beginAttempt(server);
     if (holdsDatagramWindow) {
       carrier = requireNonNull(receiver);
-      sendDatagram(carrier, server, createRead(correlationId, mode));
+      sendDatagram(carrier, server, createRead(correlationId, attemptMode));
     } else {
       carrier = server;
-      server.send(createRead(correlationId, mode));
+      server.send(createRead(correlationId, attemptMode));
     }
     hedgeable = true;
     shard.getHedges().addLookup(this);
@@ -117,14 +123,14 @@ final class ReadCall extends PlannedCall {
       releaseWindow(/* answered= */ false);
       requireNonNull(carrier).backOff(shard.getContext().loop().nanoTime());
       server.probeDatagrams();
-      server.send(createRead(getCorrelationId(), mode));
+      server.send(createRead(getCorrelationId(), attemptMode));
     }
   }
 
   @Override
   boolean isSuperseded(ServerLink current) {
     return mode == ReadMode.REPLICA
-        ? !current.isResponsive() && chooseReplica() != null
+        ? !current.isResponsive() && (chooseReplica() != null || findUntriedPrimary() != null)
         : super.isSuperseded(current);
   }
 
@@ -198,7 +204,9 @@ final class ReadCall extends PlannedCall {
   }
 
   private @Nullable ServerLink takeReplica() {
-    ServerLink server = chooseReplica();
+    ServerLink replica = chooseReplica();
+    ServerLink server = replica != null ? replica : findUntriedPrimary();
+    attemptMode = replica != null ? ReadMode.REPLICA : ReadMode.READ_INDEX;
     if (server == null) {
       // The next tick starts over with all of them.
       triedMembers = 0;
@@ -215,12 +223,11 @@ final class ReadCall extends PlannedCall {
     return null;
   }
 
-  /** Returns an untried replica, or else the primary. */
   private @Nullable ServerLink chooseReplica() {
-    ServerLink replica = shard.getReplicas().chooseReader(triedMembers, getPlan().isPointLookup());
-    if (replica != null) {
-      return replica;
-    }
+    return shard.getReplicas().chooseReader(triedMembers, getPlan().isPointLookup());
+  }
+
+  private @Nullable ServerLink findUntriedPrimary() {
     ServerLink primary = shard.findPrimary();
     return primary == null || (triedMembers & primary.getMemberBit()) != 0 ? null : primary;
   }
@@ -244,7 +251,7 @@ final class ReadCall extends PlannedCall {
         shard.getContext().tracker().fetchDefinition(source.getNode(), fingerprint);
       } else if (getPlan().canRunOn(older)) {
         triedOlderVersion = true;
-        send(source, createRead(beginAttempt(source), mode, fingerprint));
+        send(source, createRead(beginAttempt(source), attemptMode, fingerprint));
         return;
       }
     }
