@@ -5,9 +5,11 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequests {
   static final int MAX_PENDING_COUNT = 4096;
   static final int TIMEOUT_TICKS = 10;
+  static final String NO_TABLE = "";
 
   private record Waiter(long index, long deadlineTick, CompletableFuture<ShardView> result) {}
 
@@ -27,6 +30,13 @@ final class PendingRequests {
   private final int shard;
   private final Map<Long, Confirmation> confirmations = new LinkedHashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
+
+  /** The tables with an unanswered request that was made since the last tick. */
+  private final Set<String> tablesInFlight = new HashSet<>();
+
+  /** The confirmations that no server has received yet, so that further callers can share them. */
+  private final Map<String, Confirmation> deferredByTable = new LinkedHashMap<>();
+
   private long nextRequestId;
   private long tick;
 
@@ -44,15 +54,28 @@ final class PendingRequests {
     return !waiters.isEmpty();
   }
 
-  void addConfirmation(
-      String table, CompletableFuture<Confirmed> result, @Nullable HeartbeatLink primary) {
-    if (admit(result)) {
+  /**
+   * Returns the reply to a request that is sent after this call. While one for {@code table} is in
+   * flight, callers share the next. One for {@link #NO_TABLE} is never refused, because the view's
+   * own confirmation must not fail when statements overload the shard.
+   */
+  CompletableFuture<Confirmed> addConfirmation(String table, @Nullable HeartbeatLink primary) {
+    Confirmation deferred = deferredByTable.get(table);
+    if (deferred != null) {
+      return deferred.result();
+    }
+    CompletableFuture<Confirmed> result = new CompletableFuture<>();
+    if (table.equals(NO_TABLE) || admit(result)) {
       Confirm request = new Confirm(nextRequestId++, table);
-      confirmations.put(request.requestId(), new Confirmation(request, tick, result));
-      if (primary != null) {
+      Confirmation confirmation = new Confirmation(request, tick, result);
+      confirmations.put(request.requestId(), confirmation);
+      if (!tablesInFlight.add(table)) {
+        deferredByTable.put(table, confirmation);
+      } else if (primary != null) {
         primary.send(request);
       }
     }
+    return result;
   }
 
   void onView(ShardView view) {
@@ -61,19 +84,34 @@ final class PendingRequests {
   }
 
   /** Any primary's answer will do, since it was confirmed after the request was first made. */
-  void onConfirmed(Confirmed reply) {
+  void onConfirmed(HeartbeatLink source, Confirmed reply) {
     Confirmation confirmation = confirmations.remove(reply.requestId());
     if (confirmation != null) {
+      String table = confirmation.request().table();
+      Confirmation deferred = deferredByTable.remove(table);
+      if (deferred == null) {
+        tablesInFlight.remove(table);
+      } else {
+        source.send(deferred.request());
+      }
       confirmation.result().complete(reply);
     }
   }
 
   void onPrimaryChanged(HeartbeatLink primary) {
+    deferredByTable.clear();
+    tablesInFlight.clear();
     confirmations.values().forEach(confirmation -> primary.send(confirmation.request()));
   }
 
   void onTick(@Nullable HeartbeatLink primary) {
     tick++;
+    // The requests in flight may be lost.
+    if (primary != null) {
+      deferredByTable.values().forEach(deferred -> primary.send(deferred.request()));
+    }
+    deferredByTable.clear();
+    tablesInFlight.clear();
     for (Waiter waiter : removeWaiters(waiter -> waiter.deadlineTick() < tick)) {
       fail(
           waiter.result(),

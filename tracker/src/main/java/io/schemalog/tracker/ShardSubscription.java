@@ -79,7 +79,8 @@ final class ShardSubscription implements HeartbeatLink.Listener {
     this.fetcher = fetcher;
     this.pending = new PendingRequests(shard);
     this.confirmation =
-        new ViewConfirmation(shard, loop, cluster, () -> confirm(""), this::onIndexConfirmed);
+        new ViewConfirmation(
+            shard, loop, cluster, () -> confirm(PendingRequests.NO_TABLE), this::onIndexConfirmed);
     this.links =
         NodeName.serversOf(shard).stream()
             .map(node ->
@@ -112,9 +113,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   }
 
   CompletableFuture<Confirmed> confirm(String table) {
-    CompletableFuture<Confirmed> result = new CompletableFuture<>();
-    pending.addConfirmation(table, result, findPrimary());
-    return result;
+    return pending.addConfirmation(table, findPrimary());
   }
 
   void onTick() {
@@ -157,7 +156,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       case Update update -> onUpdate(link, update);
       case CompactDelta delta -> onCompactDelta(link, delta);
       case Fetched reply -> fetcher.onFetched(reply);
-      case Confirmed reply -> pending.onConfirmed(reply);
+      case Confirmed reply -> pending.onConfirmed(link, reply);
       case Heartbeat _, Subscribe _, Fetch _, Confirm _, DeclineCompact _, LimitHeartbeats _ ->
           LOG.warn(
               "{} sent an unexpected {}",
