@@ -134,6 +134,19 @@ public final class ClientConnection {
     commands.reserveCommandMemory(byteCount);
   }
 
+  /**
+   * Runs {@code continuation}, a later step of the current command. If it throws, the connection
+   * closes, as it does after an exception in the first step.
+   */
+  public void runGuarded(Runnable continuation) {
+    try {
+      continuation.run();
+    } catch (RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+      skipReply();
+    }
+  }
+
   public void sendOk(long affectedRows, long lastInsertId) {
     lastAffectedRows = affectedRows;
     PacketWriter writer = beginReply();

@@ -46,6 +46,19 @@ class CommandTest {
   }
 
   @Test
+  void anExceptionInALaterStepClosesTheConnectionAndReleasesItsMemory() {
+    MysqlServer server = ScriptedClient.createServer();
+    ScriptedClient failing = ScriptedClient.logIn(server);
+    failing.sendQuery(ScriptedClient.SLOW_STATEMENT + "x".repeat(50_000));
+    failing.connection.runGuarded(() -> {
+      throw new IllegalStateException("injected failure");
+    });
+
+    assertThat(failing.channel.isOpen()).isFalse();
+    assertThat(server.getReservedBytes()).isZero();
+  }
+
+  @Test
   void anOversizedPacketEndsTheSessionWithAnError() {
     client.sendQuery("x".repeat(ScriptedClient.LIMITS.maxPacketLength()));
     client.expectError(SqlError.PACKET_TOO_LARGE);

@@ -63,10 +63,18 @@ record MetadataStatement(
                 connection.sendError(error);
                 return;
               }
-              SchemaSnapshot snapshot =
-                  Introspection.createSnapshot(
-                      routing.tracker().view(), routing.settings().database(), target);
-              var _ = submit.apply(snapshot).whenCompleteAsync(reply, routing.loop());
+              connection.runGuarded(() -> {
+                SchemaSnapshot snapshot =
+                    Introspection.createSnapshot(
+                        routing.tracker().view(), routing.settings().database(), target);
+                var _ =
+                    submit
+                        .apply(snapshot)
+                        .whenCompleteAsync(
+                            (result, failure) ->
+                                connection.runGuarded(() -> reply.accept(result, failure)),
+                            routing.loop());
+              });
             });
   }
 }

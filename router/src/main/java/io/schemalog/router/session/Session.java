@@ -206,7 +206,10 @@ final class Session implements SessionHandler {
     QueryOptions options =
         new QueryOptions(
             target, target.replica() ? null : transaction, connection.countsFoundRows());
-    context.getRouter().execute(query, options, outcome -> sendOutcome(query, outcome));
+    context
+        .getRouter()
+        .execute(
+            query, options, outcome -> connection.runGuarded(() -> sendOutcome(query, outcome)));
     context
         .getUsage()
         .recordUse(

@@ -142,7 +142,7 @@ final class SessionState {
           if (outcome instanceof Outcome.Failed failed) {
             connection.sendError(failed.error());
           } else {
-            continuation.run();
+            connection.runGuarded(continuation);
           }
         });
   }
