@@ -72,22 +72,13 @@ final class Admission {
         if (statement.getStartNanos() - oldestNanos < 0) {
           statement.accept(new Outcome.Failed(RoutingErrors.createShed()));
         } else {
-          startLate(statement);
+          statement.runGuarded(statement::start);
         }
       }
     } finally {
       if (hasBacklog() && callCount == 0) {
         endIteration();
       }
-    }
-  }
-
-  /** No caller is left to turn an exception into the statement's reply. */
-  private static void startLate(RoutedStatement statement) {
-    try {
-      statement.start();
-    } catch (RuntimeException e) {
-      statement.accept(new Outcome.Failed(RoutingErrors.toSqlException(e)));
     }
   }
 }

@@ -34,7 +34,11 @@ final class CommitCall extends ShardCall {
 
     answered =
         response instanceof QueryResponse.Written || response instanceof QueryResponse.RolledBack;
-    handleCommonResponse(response);
+    // The count tells WriteGatherer whether this commit had an effect.
+    handleCommonResponse(
+        response instanceof QueryResponse.Written
+            ? new QueryResponse.Written(response.correlationId(), branch.affectedRows, 0)
+            : response);
   }
 
   @Override

@@ -7,7 +7,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.tracker.ConfirmedTable;
 import io.schemalog.tracker.TableLineage;
 import io.schemalog.tracker.TableLineage.Absence;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,22 +18,31 @@ import org.jspecify.annotations.Nullable;
 /** Tells a table or column that a shard is yet to receive from one that it will never have. */
 final class PendingChanges {
   private final RoutingContext context;
+  private final ViewRefreshQueue refreshQueue;
   private final CallOutcome.Unplannable failure;
   private final String table;
   private final int shard;
 
-  PendingChanges(RoutingContext context, CallOutcome.Unplannable failure) {
-    this.context = context;
+  PendingChanges(QueryRouter router, CallOutcome.Unplannable failure) {
+    this.context = router.getContext();
+    this.refreshQueue = router.getRefreshQueue();
     this.failure = failure;
     this.table = failure.query().getTableName();
     this.shard = failure.table().view().position().shard();
+  }
+
+  /** Returns whether the views already show that the error is retryable. */
+  boolean hasFirstArrival() {
+    TableDefinition here = failure.table().view().findTable(table);
+    return context.view().listDefinitions(table).stream()
+        .anyMatch(elsewhere -> findFirstArrival(here, elsewhere, shard) != null);
   }
 
   /** Passes on a retryable error if another shard has what this one awaits, and otherwise null. */
   void findRetryableError(Consumer<@Nullable SqlException> listener) {
     TableDefinition here = failure.table().view().findTable(table);
     Map<TableDefinition, Boolean> explanations = new HashMap<>();
-    List<Integer> candidates = new ArrayList<>();
+    BitSet candidates = new BitSet();
     for (int other = 0; other < context.settings().shardCount(); other++) {
       TableDefinition elsewhere = other == shard ? null : context.findTable(other, table);
       if (elsewhere == null) {
@@ -50,7 +59,7 @@ final class PendingChanges {
             here == null || !listMissingColumns(here, elsewhere, Absence.RENAMED).isEmpty());
       }
       if (explanations.getOrDefault(elsewhere, false)) {
-        candidates.add(other);
+        candidates.set(other);
       }
     }
     if (candidates.isEmpty()) {
@@ -73,15 +82,12 @@ final class PendingChanges {
   /** Names recur, so this shard may be behind another that has had the name before. */
   private void compareLineages(
       @Nullable TableDefinition here,
-      List<Integer> candidates,
+      BitSet candidates,
       Consumer<@Nullable SqlException> listener) {
-    List<ConfirmedTable> answers = new ArrayList<>();
-    ViewRefresh.start(
-        context,
+    refreshQueue.confirmTable(
         candidates,
         table,
-        answers::add,
-        refreshError ->
+        (answers, refreshError) ->
             listener.accept(
                 refreshError != null
                     ? createUnconfirmedError(refreshError)

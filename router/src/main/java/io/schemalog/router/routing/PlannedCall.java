@@ -78,6 +78,13 @@ abstract class PlannedCall extends ShardCall {
       confirmError(e, view);
       return false;
     }
+    TableUses uses = part.tableUses();
+    SqlException conflict =
+        uses == null ? null : uses.recordUse(shard.getNumber(), query, definition);
+    if (conflict != null) {
+      fail(conflict);
+      return false;
+    }
     viewSchemaIndex = view.position().index();
     minimumSchemaIndex = view.getLastReplacedIndex(query.getTableName());
     return true;

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param routedWith the definition that chose the shard, or null if the session's target did
  * @param partial whether the rows will be merged with those of other shards
  * @param reservation shared by all parts of the statement
+ * @param tableUses the definitions that its own must agree with, or null if there are none
  */
 record QueryPart(
     Query query,
     @Nullable TableDefinition routedWith,
     boolean partial,
     boolean countFoundRows,
-    ResultReservation reservation) {}
+    ResultReservation reservation,
+    @Nullable TableUses tableUses) {}

@@ -7,6 +7,7 @@ import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ public final class QueryRouter {
   private final HedgeScheduler hedges;
   private final Admission admission;
   private final ReplyPacer replyPacer;
+  private final ViewRefreshQueue refreshQueue;
   private final LegacyRenames legacyRenames = new LegacyRenames();
   private final PollInterval pollInterval;
   private final List<ShardClient> shards;
@@ -46,6 +48,7 @@ public final class QueryRouter {
         new PollInterval(context.settings().maxPollInterval(), context.loop().nanoTime());
     this.admission = new Admission(context.loop());
     this.replyPacer = new ReplyPacer(context.loop());
+    this.refreshQueue = new ViewRefreshQueue(context);
     this.hedges = new HedgeScheduler(context.loop(), admission, pollInterval);
     ReceiverTable receivers = new ReceiverTable();
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
@@ -86,7 +89,7 @@ public final class QueryRouter {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure == null) {
-                admit(statement, options.transaction());
+                statement.runGuarded(() -> admit(statement, options.transaction()));
               } else {
                 listener.accept(new Outcome.Failed(RoutingErrors.toSqlException(failure)));
               }
@@ -125,7 +128,7 @@ public final class QueryRouter {
       scheduleTick();
       long deadlineNanos = context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
       WriteGatherer gatherer =
-          new WriteGatherer(written.size(), "was committed on the others", countingListener);
+          new WriteGatherer(written.size(), WriteGatherer.Scope.COMMIT, countingListener);
       for (int index = 0; index < written.size(); index++) {
         new CommitCall(written.get(index), deadlineNanos, gatherer.createPartListener(index))
             .start();
@@ -139,7 +142,13 @@ public final class QueryRouter {
    * @param listener receives an error if no shard could be reached, otherwise null
    */
   public void refreshViews(Target target, Consumer<@Nullable SqlException> listener) {
-    ViewRefresh.start(context, target.listShards(shards.size()), listener);
+    BitSet targetShards = new BitSet();
+    if (target.isOneShard()) {
+      targetShards.set(target.shard());
+    } else {
+      targetShards.set(0, shards.size());
+    }
+    refreshQueue.refreshViews(targetShards, listener);
   }
 
   /** Returns the definition of {@code table} on some shard whose view has it. */
@@ -183,9 +192,8 @@ public final class QueryRouter {
   int chooseAnyShard() {
     for (int tried = 0; tried < shards.size(); tried++) {
       lastAnyShard = (lastAnyShard + 1) % shards.size();
-      // A deposed primary still answers on its link.
-      if (shards.get(lastAnyShard).findPrimary() != null
-          && context.view().getShardStatus(lastAnyShard).primary() != null) {
+      ShardClient shard = shards.get(lastAnyShard);
+      if (shard.findPrimary() != null && shard.isPrimaryAnnounced()) {
         break;
       }
     }
@@ -194,6 +202,10 @@ public final class QueryRouter {
 
   ReplyPacer getReplyPacer() {
     return replyPacer;
+  }
+
+  ViewRefreshQueue getRefreshQueue() {
+    return refreshQueue;
   }
 
   LegacyRenames getLegacyRenames() {

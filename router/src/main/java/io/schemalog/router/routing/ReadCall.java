@@ -28,8 +28,9 @@ final class ReadCall extends PlannedCall {
   private final ReadMode mode;
 
   /**
-   * The mode of the main attempt. A replica read that falls back to the primary uses {@link
-   * ReadMode#READ_INDEX}, since nothing bounds the lag of a deposed primary.
+   * The mode of the main attempt. A replica read that falls back to a primary that heartbeats do
+   * not announce uses {@link ReadMode#READ_INDEX}, since nothing bounds the lag of a deposed
+   * primary.
    */
   private ReadMode attemptMode = ReadMode.READ_INDEX;
 
@@ -206,7 +207,8 @@ final class ReadCall extends PlannedCall {
   private @Nullable ServerLink takeReplica() {
     ServerLink replica = chooseReplica();
     ServerLink server = replica != null ? replica : findUntriedPrimary();
-    attemptMode = replica != null ? ReadMode.REPLICA : ReadMode.READ_INDEX;
+    attemptMode =
+        replica != null || shard.isPrimaryAnnounced() ? ReadMode.REPLICA : ReadMode.READ_INDEX;
     if (server == null) {
       // The next tick starts over with all of them.
       triedMembers = 0;

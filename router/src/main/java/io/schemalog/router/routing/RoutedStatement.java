@@ -27,6 +27,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private final ResultReservation reservation;
   private boolean viewsRefreshed;
   private boolean paced;
+  private boolean finished;
 
   RoutedStatement(
       QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
@@ -70,13 +71,22 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     }
   }
 
+  /** Runs a {@code step} whose caller could not turn an exception into the statement's reply. */
+  void runGuarded(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      finish(new Outcome.Failed(RoutingErrors.toSqlException(e)));
+    }
+  }
+
   /** Receives the outcome of the only part, or the combined outcome of all. */
   @Override
   public void accept(CallOutcome outcome) {
     switch (outcome) {
       case Outcome result when needsPacing() -> paceReply(() -> finish(result));
       case Outcome result -> finish(result);
-      case CallOutcome.Unplannable failure -> explainFailure(failure);
+      case CallOutcome.Unplannable failure -> runGuarded(() -> explainFailure(failure));
       case CallOutcome.Misrouted(SqlException error) -> failAfterRefresh(error);
     }
   }
@@ -135,7 +145,8 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       return;
     }
 
-    createCall(shard, query, routedWith, /* partial= */ false, this).start();
+    QueryPart part = createPart(query, routedWith, /* partial= */ false, chooseTableUses(null));
+    createCall(shard, part, this).start();
   }
 
   private void runOnShards(List<Route.Part> parts, TableDefinition routedWith) {
@@ -150,42 +161,122 @@ final class RoutedStatement implements Consumer<CallOutcome> {
               SqlError.CROSS_SHARD_WRITE,
               "LIMIT of a write cannot span shards, since each would apply it separately; restrict the write to one"
                   + " value of the first primary-key column, or run it on each shard's target, such as orders:0"));
-
-    } else if (query.getKind().isWrite()) {
-      String partialEffect =
-          transaction == null ? "was applied on the others" : "the transaction was rolled back";
-      WriteGatherer gatherer = new WriteGatherer(parts.size(), partialEffect, this);
-      for (int index = 0; index < parts.size(); index++) {
-        Route.Part part = parts.get(index);
-        createCall(
-                part.shard(),
-                part.query(),
-                routedWith,
-                /* partial= */ false,
-                gatherer.createPartListener(index))
-            .start();
-      }
     } else {
-      ReadGatherer gatherer = new ReadGatherer(router, query, parts, transaction != null, this);
-      for (Route.Part routed : parts) {
-        gatherer.startPart(partListener ->
-            createCall(
-                routed.shard(), routed.query(), routedWith, /* partial= */ true, partListener));
-      }
+      checkParts(parts, 0, routedWith);
     }
   }
 
-  private ShardCall createCall(
-      int shardNumber,
+  /**
+   * Starts the parts, unless one from {@code firstIndex} on cannot be planned. Otherwise a write
+   * would run on the other shards, and every failing part would ask its primary.
+   */
+  private void checkParts(List<Route.Part> parts, int firstIndex, TableDefinition routedWith) {
+    TableDefinition plannable = null;
+    for (int index = firstIndex; index < parts.size(); index++) {
+      Route.Part part = parts.get(index);
+      TableDefinition definition = context.findTable(part.shard(), query.getTableName());
+      if (definition != null
+          && (definition.equals(plannable) || isPlannable(definition, routedWith))) {
+        plannable = definition;
+      } else if (context.view().getShardStatus(part.shard()).primary() != null) {
+        int nextIndex = index + 1;
+        new PlanCheck(
+                router.getShardForCall(part.shard()),
+                createPart(part.query(), routedWith, !query.getKind().isWrite(), null),
+                getDeadlineNanos(),
+                outcome -> {
+                  if (outcome instanceof Outcome.Written) {
+                    // A task, so that the stack does not grow with the number of shards.
+                    context
+                        .loop()
+                        .execute(() -> runGuarded(() -> checkParts(parts, nextIndex, routedWith)));
+                  } else {
+                    accept(outcome);
+                  }
+                })
+            .start();
+        return;
+      }
+    }
+    if (query.getKind().isWrite()) {
+      startWrites(parts, routedWith);
+    } else {
+      startReads(parts, routedWith);
+    }
+  }
+
+  private boolean isPlannable(TableDefinition definition, TableDefinition routedWith) {
+    try {
+      var _ =
+          query.getKind().isWrite()
+              ? context.plans().getPlan(query, definition)
+              : context.plans().getPartialPlan(query, definition);
+      return query.routesAlike(routedWith, definition);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private void startWrites(List<Route.Part> parts, TableDefinition routedWith) {
+    TableUses uses = new TableUses();
+    for (Route.Part part : parts) {
+      TableDefinition definition = context.findTable(part.shard(), query.getTableName());
+      SqlException conflict =
+          definition == null ? null : uses.recordUse(part.shard(), query, definition);
+      if (conflict != null) {
+        failAfterRefresh(conflict);
+        return;
+      }
+    }
+    WriteGatherer.Scope scope =
+        options.transaction() == null
+            ? WriteGatherer.Scope.AUTOCOMMIT
+            : WriteGatherer.Scope.TRANSACTION;
+    WriteGatherer gatherer = new WriteGatherer(parts.size(), scope, this);
+    for (int index = 0; index < parts.size(); index++) {
+      Route.Part routed = parts.get(index);
+      QueryPart part =
+          createPart(routed.query(), routedWith, /* partial= */ false, chooseTableUses(uses));
+      createCall(routed.shard(), part, gatherer.createPartListener(index)).start();
+    }
+  }
+
+  private void startReads(List<Route.Part> parts, TableDefinition routedWith) {
+    ReadGatherer gatherer =
+        new ReadGatherer(router, query, parts, options.transaction() != null, this);
+    for (Route.Part routed : parts) {
+      QueryPart part =
+          createPart(routed.query(), routedWith, /* partial= */ true, chooseTableUses(null));
+      gatherer.startPart(partListener -> createCall(routed.shard(), part, partListener));
+    }
+  }
+
+  /** Returns those of a transaction that may span shards, and otherwise {@code statementUses}. */
+  private @Nullable TableUses chooseTableUses(@Nullable TableUses statementUses) {
+    Transaction transaction = options.transaction();
+    return transaction != null && context.settings().allowsMultiShardWrites()
+        ? transaction.getTableUses()
+        : statementUses;
+  }
+
+  private QueryPart createPart(
       Query partQuery,
       @Nullable TableDefinition routedWith,
       boolean partial,
-      Consumer<CallOutcome> callListener) {
-    QueryPart part =
-        new QueryPart(partQuery, routedWith, partial, options.countFoundRows(), reservation);
+      @Nullable TableUses uses) {
+    return new QueryPart(
+        partQuery, routedWith, partial, options.countFoundRows(), reservation, uses);
+  }
+
+  private long getDeadlineNanos() {
+    return startNanos + context.settings().queryTimeout().toNanos();
+  }
+
+  private ShardCall createCall(
+      int shardNumber, QueryPart part, Consumer<CallOutcome> callListener) {
     Transaction transaction = options.transaction();
     ShardClient shard = router.getShardForCall(shardNumber);
-    long deadlineNanos = startNanos + context.settings().queryTimeout().toNanos();
+    long deadlineNanos = getDeadlineNanos();
     if (transaction != null) {
       return new TransactionStatement(shard, part, transaction, deadlineNanos, callListener);
     }
@@ -196,14 +287,13 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   }
 
   private void explainFailure(CallOutcome.Unplannable failure) {
-    new PendingChanges(context, failure)
-        .findRetryableError(retryable -> {
-          if (retryable != null || viewsRefreshed || context.settings().shardCount() == 1) {
-            finish(new Outcome.Failed(retryable != null ? retryable : failure.error()));
-          } else {
-            refreshViews(() -> explainFailure(failure));
-          }
-        });
+    PendingChanges changes = new PendingChanges(router, failure);
+    if (viewsRefreshed || context.settings().shardCount() == 1 || changes.hasFirstArrival()) {
+      changes.findRetryableError(
+          retryable -> finish(new Outcome.Failed(retryable != null ? retryable : failure.error())));
+    } else {
+      refreshViews(() -> explainFailure(failure));
+    }
   }
 
   /** Starts over with refreshed views; if they already are, {@code error} is the outcome. */
@@ -221,7 +311,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
         Target.DEFAULT,
         error -> {
           if (error == null) {
-            continuation.run();
+            runGuarded(continuation);
           } else {
             finish(new Outcome.Failed(error));
           }
@@ -230,13 +320,18 @@ final class RoutedStatement implements Consumer<CallOutcome> {
 
   private void finish(Outcome outcome) {
     reservation.release();
+    if (finished) {
+      // A step has thrown after it started some of the parts.
+      return;
+    }
+    finished = true;
     long elapsedNanos = context.loop().nanoTime() - startNanos;
     context.metrics().countQuery(query.getKind(), elapsedNanos);
     if (outcome instanceof Outcome.Failed(SqlException failure)) {
       SqlError error = failure.error();
       context.metrics().countError(error);
       Transaction transaction = options.transaction();
-      if (transaction != null && (error.isRetryable() || error == SqlError.PARTIAL_FAILURE)) {
+      if (transaction != null && error.isRetryable()) {
         transaction.rollBack();
       }
       if (error == SqlError.OVERLOADED && elapsedNanos < MIN_REFUSAL_DELAY.toNanos()) {

@@ -4,9 +4,13 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.rpc.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The errors that routing itself raises. */
 public final class RoutingErrors {
+  private static final Logger LOG = LoggerFactory.getLogger(RoutingErrors.class);
+
   private RoutingErrors() {}
 
   public static SqlException createNoSuchTable(String database, String table) {
@@ -17,9 +21,11 @@ public final class RoutingErrors {
   /** Returns the SQL error with which a future failed, or error 1105 for any other failure. */
   public static SqlException toSqlException(Throwable failure) {
     Throwable cause = Futures.unwrapFailure(failure);
-    return cause instanceof SqlException error
-        ? error
-        : new SqlException(SqlError.INTERNAL_ERROR, cause.toString(), cause);
+    if (cause instanceof SqlException error) {
+      return error;
+    }
+    LOG.warn("a statement failed with an unexpected exception", cause);
+    return new SqlException(SqlError.INTERNAL_ERROR, cause.toString(), cause);
   }
 
   /** After 40001 a client would repeat the transaction that a schema change has committed. */

@@ -85,14 +85,26 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     if (shard.getCalls().size() > ShardClient.MAX_CALL_COUNT) {
       failAsOverloaded(ShardClient.MAX_CALL_COUNT + " statements are waiting");
     } else {
-      attempt();
+      runGuarded(this::attempt);
+    }
+  }
+
+  /** An exception must end this call, or every tick would throw it again ahead of other calls. */
+  private void runGuarded(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      SqlException error = RoutingErrors.toSqlException(e);
+      if (!isOutcomeUnknown()) {
+        fail(error);
+      }
     }
   }
 
   /** Sends a held call, or moves one whose server is superseded. */
   void resume() {
     if (state == State.HELD) {
-      attempt();
+      runGuarded(this::attempt);
     } else if (state == State.IN_FLIGHT && isSuperseded(requireNonNull(link))) {
       link.removeReceiver(correlationId);
       onConnectionLost();
@@ -257,7 +269,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
             // After a failure the call stays held, and asks again at the next tick.
             state = State.HELD;
             if (failure == null) {
-              continuation.accept(value);
+              runGuarded(() -> continuation.accept(value));
             }
           }
         },

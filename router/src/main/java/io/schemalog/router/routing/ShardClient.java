@@ -103,6 +103,12 @@ final class ShardClient {
     return primary.isResponsive() ? primary : null;
   }
 
+  /** Returns whether heartbeats show that the primary still has its role, which pings cannot. */
+  boolean isPrimaryAnnounced() {
+    ServerStatus announced = context.view().getShardStatus(number).primary();
+    return announced != null && announced.term() == term;
+  }
+
   /**
    * Records that {@code member} leads in {@code newTerm}, and returns whether the primary changed.
    */

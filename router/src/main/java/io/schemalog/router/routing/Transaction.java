@@ -1,14 +1,7 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.catalog.Column;
-import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.identity.ColumnConflict;
-import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.ReadMode;
-import io.schemalog.sql.query.ColumnReferences;
-import io.schemalog.sql.query.Query;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +28,9 @@ public final class Transaction {
     /** Whether it has written or locked rows. */
     boolean needsCommit;
 
+    /** The sum over its statements. */
+    long affectedRows;
+
     private Branch(ShardClient shard, ServerLink link, long id) {
       this.shard = shard;
       this.link = link;
@@ -54,12 +50,10 @@ public final class Transaction {
     }
   }
 
-  private record TableUse(int shard, String table, TableDefinition definition) {}
-
   private final LongSupplier idGenerator;
   private final ReadMode readMode;
   private final Map<Integer, Branch> branches = new TreeMap<>();
-  private final Set<TableUse> tableUses = new HashSet<>();
+  private final TableUses tableUses = new TableUses();
   private boolean ended;
 
   Transaction(LongSupplier idGenerator, ReadMode readMode) {
@@ -111,26 +105,7 @@ public final class Transaction {
     }
   }
 
-  /**
-   * Records that {@code query} runs on {@code definition}, and returns a name in it that meant
-   * another column on an earlier statement's shard. Each server checks this within its own shard.
-   */
-  @Nullable String recordTableUse(int shard, Query query, TableDefinition definition) {
-    tableUses.add(new TableUse(shard, query.getTableName(), definition));
-    for (TableUse earlier : tableUses) {
-      if (earlier.shard == shard || !earlier.table.equals(query.getTableName())) {
-        continue;
-      }
-      for (ColumnConflict conflict :
-          ColumnCorrespondence.between(definition, earlier.definition).getConflicts()) {
-        ColumnReferences references = query.getColumnReferences();
-        Column column = conflict.column();
-        if ((references.includesAll() || references.names().stream().anyMatch(column::hasName))
-            && earlier.definition.columns().stream().anyMatch(column::sharesNameWith)) {
-          return column.name();
-        }
-      }
-    }
-    return null;
+  TableUses getTableUses() {
+    return tableUses;
   }
 }

@@ -1,7 +1,5 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.sql.query.Query;
@@ -34,7 +32,7 @@ final class TransactionStatement extends PlannedCall {
       failAsLost();
       return;
     }
-    ServerLink primary = updatePlan() && checkColumnNames() ? findWritablePrimary() : null;
+    ServerLink primary = updatePlan() ? findWritablePrimary() : null;
     if (primary != null) {
       long id = (branch == null ? transaction.beginBranch(shard, primary) : branch).id;
       sendToPrimary(
@@ -55,6 +53,9 @@ final class TransactionStatement extends PlannedCall {
       branch.established = true;
       branch.needsCommit |= query.getKind() != PlanKind.SELECT;
     }
+    if (response instanceof QueryResponse.Written written) {
+      branch.affectedRows += written.affectedRows();
+    }
     super.handleResponse(source, response);
   }
 
@@ -66,24 +67,6 @@ final class TransactionStatement extends PlannedCall {
   @Override
   void onFinished() {
     transaction.discardUnestablishedBranch(shard.getNumber());
-  }
-
-  /**
-   * Fails the statement and returns false if a name in it meant another column on another shard.
-   */
-  private boolean checkColumnNames() {
-    String name =
-        shard.getContext().settings().allowsMultiShardWrites()
-            ? transaction.recordTableUse(shard.getNumber(), query, getPlan().definition())
-            : null;
-    if (name != null) {
-      fail(
-          new SqlException(
-              SqlError.SCHEMA_MISMATCH,
-              "The transaction was rolled back because '%s' of table '%s' is not the same column on all its shards"
-                  .formatted(name, query.getTableName())));
-    }
-    return name == null;
   }
 
   private void failAsLost() {

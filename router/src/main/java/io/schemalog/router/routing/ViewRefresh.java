@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ViewRefresh {
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(500);
 
-  /** Only the view is needed, not a table's lineage. */
-  private static final String NO_TABLE = "";
-
   private final RoutingContext context;
   private final Consumer<@Nullable SqlException> listener;
   private EventLoop.@Nullable Timer stragglerTimer;
@@ -32,13 +29,10 @@ final class ViewRefresh {
     this.listener = listener;
   }
 
-  /** Calls {@code listener} on the loop, with an error if no shard answered. */
-  static void start(
-      RoutingContext context, List<Integer> shards, Consumer<@Nullable SqlException> listener) {
-    start(context, shards, NO_TABLE, _ -> {}, listener);
-  }
-
-  /** Also passes each shard's answer about {@code table} to {@code tableListener}. */
+  /**
+   * Passes each shard's answer about {@code table} to {@code tableListener}, and then calls {@code
+   * listener}, with an error if no shard answered. Both run on the loop.
+   */
   static void start(
       RoutingContext context,
       List<Integer> shards,
@@ -52,7 +46,7 @@ final class ViewRefresh {
           .confirmTable(shard, table)
           .whenCompleteAsync(
               (confirmed, failure) -> {
-                if (failure == null) {
+                if (failure == null && !refresh.finished) {
                   tableListener.accept(confirmed);
                 }
                 refresh.onShardAnswered(failure);

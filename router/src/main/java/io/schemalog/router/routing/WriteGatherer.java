@@ -6,24 +6,34 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the outcomes of a write or a commit on several shards, which is not atomic. */
 final class WriteGatherer {
+  /** What the parts are. */
+  enum Scope {
+    AUTOCOMMIT("was applied on the others"),
+    TRANSACTION("took effect on the others, in the transaction that is still open"),
+    COMMIT("was committed on the others");
+
+    /** What happens to the parts that succeeded if another fails. */
+    private final String partialEffect;
+
+    Scope(String partialEffect) {
+      this.partialEffect = partialEffect;
+    }
+  }
+
   private final @Nullable CallOutcome[] outcomes;
-  private final String partialEffect;
+  private final Scope scope;
   private final Consumer<CallOutcome> listener;
   private int remainingCount;
 
-  /**
-   * Creates a gatherer for {@code partCount} outcomes.
-   *
-   * @param partialEffect what happens to the parts that succeeded if another fails
-   */
-  WriteGatherer(int partCount, String partialEffect, Consumer<CallOutcome> listener) {
+  WriteGatherer(int partCount, Scope scope, Consumer<CallOutcome> listener) {
     this.outcomes = new CallOutcome[partCount];
-    this.partialEffect = partialEffect;
+    this.scope = scope;
     this.listener = listener;
     this.remainingCount = partCount;
   }
@@ -55,15 +65,18 @@ final class WriteGatherer {
       }
     }
     if (failures.isEmpty()) {
-      return new Outcome.Written(affectedRows, generatedId, generatedId != 0);
+      return scope == Scope.COMMIT
+          ? Outcome.Written.NOTHING
+          : new Outcome.Written(affectedRows, generatedId, generatedId != 0);
     }
-    if (failures.size() == outcomes.length) {
-      // A retryable failure may have rolled back a branch, so the transaction must not continue.
-      return failures.stream()
-          .filter(failure ->
-              failure instanceof Outcome.Failed failed && failed.error().error().isRetryable())
-          .findFirst()
-          .orElse(failures.getFirst());
+    // A retryable failure may have rolled back a branch, and then rolls back all the others.
+    Optional<CallOutcome> retryable =
+        failures.stream()
+            .filter(failure ->
+                failure instanceof Outcome.Failed failed && failed.error().error().isRetryable())
+            .findFirst();
+    if (affectedRows == 0 || (scope == Scope.TRANSACTION && retryable.isPresent())) {
+      return retryable.orElse(failures.getFirst());
     }
     return new Outcome.Failed(
         new SqlException(
@@ -72,7 +85,7 @@ final class WriteGatherer {
                 .formatted(
                     failures.size(),
                     outcomes.length,
-                    partialEffect,
+                    scope.partialEffect,
                     describe(failures.getFirst()))));
   }
 

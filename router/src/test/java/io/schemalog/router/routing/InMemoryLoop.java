@@ -1,6 +1,7 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.Protocol;
@@ -16,6 +17,9 @@ final class InMemoryLoop extends SteppedLoop {
 
   /** Whether connections offer datagrams, which the test loses by not answering them. */
   boolean usesDatagrams;
+
+  /** Whether sending a statement throws, as a defect in its encoding would. */
+  boolean failsStatements;
 
   int probeCount;
 
@@ -55,6 +59,9 @@ final class InMemoryLoop extends SteppedLoop {
 
     @Override
     public void send(M message) {
+      if (failsStatements && message instanceof QueryRequest.Execute) {
+        throw new IllegalStateException("failsStatements is set");
+      }
       execute(() -> {
         if (open && peer.open) {
           peer.handler.onMessage(peer, message);

@@ -31,6 +31,8 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   int termRequestCount;
   int datagramCount;
   int primaryCheckCount;
+  int confirmationCount;
+  Duration confirmationDelay = Duration.ZERO;
   Duration termResponseDelay = Duration.ZERO;
 
   /** Whether it ignores requests for its term, as a paused process does. */
@@ -65,6 +67,11 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
     respond(new QueryResponse.Rows(request.correlationId(), term, 0, new byte[0]));
   }
 
+  /** Answers the oldest request, which is a write. */
+  void respondWithWritten(long affectedRows) {
+    respond(new QueryResponse.Written(takeExecute().correlationId(), affectedRows, 0));
+  }
+
   void closeQueryConnection() {
     loop.runFor(Duration.ZERO);
     connection.close();
@@ -90,7 +97,12 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
 
   @Override
   public void confirmLeadership(Consumer<Boolean> callback) {
-    callback.accept(role == ServerRole.PRIMARY);
+    confirmationCount++;
+    if (confirmationDelay.isZero()) {
+      callback.accept(role == ServerRole.PRIMARY);
+    } else {
+      loop.schedule(confirmationDelay, () -> callback.accept(role == ServerRole.PRIMARY));
+    }
   }
 
   @Override

@@ -13,7 +13,7 @@ class WriteGathererTest {
   @Test
   void reportsARolledBackBranchRatherThanAnotherShardsStatementError() {
     List<CallOutcome> outcomes = new ArrayList<>();
-    WriteGatherer gatherer = new WriteGatherer(2, "the transaction was rolled back", outcomes::add);
+    WriteGatherer gatherer = new WriteGatherer(2, WriteGatherer.Scope.TRANSACTION, outcomes::add);
     Outcome rolledBack = new Outcome.Failed(new SqlException(SqlError.CONFLICT, "deadlock"));
     gatherer
         .createPartListener(0)

@@ -1,0 +1,17 @@
+package io.schemalog.router.routing;
+
+import java.util.function.Consumer;
+
+/** Plans a part as its real call would, and sends nothing. {@link Outcome.Written} is success. */
+final class PlanCheck extends PlannedCall {
+  PlanCheck(ShardClient shard, QueryPart part, long deadlineNanos, Consumer<CallOutcome> listener) {
+    super(shard, part, deadlineNanos, listener);
+  }
+
+  @Override
+  void attempt() {
+    if (updatePlan()) {
+      finish(Outcome.Written.NOTHING);
+    }
+  }
+}

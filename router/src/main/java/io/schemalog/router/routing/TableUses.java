@@ -1,0 +1,69 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.ColumnConflict;
+import io.schemalog.catalog.identity.ColumnCorrespondence;
+import io.schemalog.sql.query.ColumnReferences;
+import io.schemalog.sql.query.Query;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definitions that a transaction, or one write, uses on several shards. A name must mean the
+ * same column on all of them. Each server checks this within its own shard.
+ */
+final class TableUses {
+  private static final int SEVERAL_SHARDS = -1;
+
+  private record TableUse(String table, TableDefinition definition) {}
+
+  /** Each value is a shard, or {@link #SEVERAL_SHARDS}. */
+  private final Map<TableUse, Integer> shardByUse = new HashMap<>();
+
+  /**
+   * Records that {@code query} runs on {@code definition}, or returns error 9001 if a name in it
+   * means another column in a definition that was recorded for another shard.
+   */
+  @Nullable SqlException recordUse(int shard, Query query, TableDefinition definition) {
+    String table = query.getTableName();
+    for (Map.Entry<TableUse, Integer> use : shardByUse.entrySet()) {
+      TableDefinition other = use.getKey().definition;
+      if (use.getValue() == shard
+          || !use.getKey().table.equals(table)
+          || other.equals(definition)) {
+        continue;
+      }
+      Optional<Column> column =
+          findConflictingColumn(query, definition, other)
+              .or(() -> findConflictingColumn(query, other, definition));
+      if (column.isPresent()) {
+        return new SqlException(
+            SqlError.SCHEMA_MISMATCH,
+            "The shards differ: '%s' of table '%s' is not the same column on all of them"
+                .formatted(column.get().name(), table));
+      }
+    }
+    shardByUse.merge(
+        new TableUse(table, definition),
+        shard,
+        (recorded, added) -> recorded.equals(added) ? shard : SEVERAL_SHARDS);
+    return null;
+  }
+
+  /** Returns a column that {@code query} names, and whose name {@code other} gives to another. */
+  private static Optional<Column> findConflictingColumn(
+      Query query, TableDefinition definition, TableDefinition other) {
+    ColumnReferences references = query.getColumnReferences();
+    return ColumnCorrespondence.between(definition, other).getConflicts().stream()
+        .map(ColumnConflict::column)
+        .filter(column ->
+            references.includesAll() || references.names().stream().anyMatch(column::hasName))
+        .filter(column -> other.columns().stream().anyMatch(column::sharesNameWith))
+        .findFirst();
+  }
+}
