@@ -18,9 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MultiShardWriteTest {
   private static final String UPDATE = "UPDATE item SET a = 1";
   private static final String SWAP = "RENAME COLUMN a TO b, RENAME COLUMN b TO a";
-  private static final SqlException DUPLICATE =
-      new SqlException(SqlError.DUPLICATE_ENTRY, "duplicate");
-  private static final SqlException CONFLICT = new SqlException(SqlError.CONFLICT, "deadlock");
+  private final SqlException duplicate = new SqlException(SqlError.DUPLICATE_ENTRY, "duplicate");
+  private final SqlException conflict = new SqlException(SqlError.CONFLICT, "deadlock");
 
   private final RoutingFixture fixture =
       new RoutingFixture(Settings.DEFAULTS.with("transaction_mode", "multi"));
@@ -86,7 +85,7 @@ class MultiShardWriteTest {
   void keepsTheTransactionOpenAfterAnErrorThatIsNotRetryable() {
     var outcome = fixture.execute(Target.DEFAULT, transaction, UPDATE);
     first.respondWithWritten(1);
-    second.respond(new QueryResponse.Failed(second.takeExecute().correlationId(), DUPLICATE));
+    second.respond(new QueryResponse.Failed(second.takeExecute().correlationId(), duplicate));
 
     assertFailed(outcome, SqlError.PARTIAL_FAILURE);
     assertThat(transaction.isEnded()).isFalse();
@@ -97,7 +96,7 @@ class MultiShardWriteTest {
   void reportsTheRollbackOfOneBranchAsRetryable() {
     var outcome = fixture.execute(Target.DEFAULT, transaction, UPDATE);
     first.respondWithWritten(1);
-    second.respond(new QueryResponse.RolledBack(second.takeExecute().correlationId(), CONFLICT));
+    second.respond(new QueryResponse.RolledBack(second.takeExecute().correlationId(), conflict));
 
     assertFailed(outcome, SqlError.CONFLICT);
     assertThat(transaction.isEnded()).isTrue();
@@ -109,7 +108,7 @@ class MultiShardWriteTest {
   void reportsAPartialWriteOnlyIfARowWasAffected(long affectedRows, SqlError expected) {
     var outcome = fixture.execute(Target.DEFAULT, UPDATE);
     first.respondWithWritten(affectedRows);
-    second.respond(new QueryResponse.Failed(second.takeExecute().correlationId(), DUPLICATE));
+    second.respond(new QueryResponse.Failed(second.takeExecute().correlationId(), duplicate));
 
     assertFailed(outcome, expected);
   }
@@ -123,7 +122,7 @@ class MultiShardWriteTest {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     fixture.router.commit(transaction, outcome::complete);
     first.respond(new QueryResponse.Written(takeCommitId(first), 0, 0));
-    second.respond(new QueryResponse.RolledBack(takeCommitId(second), CONFLICT));
+    second.respond(new QueryResponse.RolledBack(takeCommitId(second), conflict));
 
     assertFailed(outcome, expected);
   }
