@@ -42,6 +42,7 @@ public final class Leader {
   private final long firstIndex;
   private final HedgeTimer hedgeTimer;
   private long heartbeatDeadlineMillis;
+  private long lastReplyMillis;
   private int activePeer;
   private int standbyPeer;
   private long requestedReadRound;
@@ -64,6 +65,12 @@ public final class Leader {
     firstIndex = propose(NO_OP_PAYLOAD);
     Arrays.setAll(followers, _ -> new FollowerProgress(firstIndex, true));
     heartbeatDeadlineMillis = context.nowMillis() + context.settings.heartbeatMillis();
+    lastReplyMillis = context.nowMillis();
+  }
+
+  /** Returns when a follower last replied in this term. */
+  long getLastReplyMillis() {
+    return lastReplyMillis;
   }
 
   /** Returns the index of this term's no-op. */
@@ -172,6 +179,7 @@ public final class Leader {
 
   void onAccepted(int peer, AppendAccepted reply) {
     followers[peer].silentHeartbeatCount = 0;
+    lastReplyMillis = context.nowMillis();
     followers[peer].recordAccepted(reply);
     if (followers[peer].acknowledgedRound > confirmedReadRound) {
       confirmedReadRound = followers[peer].acknowledgedRound;
@@ -182,6 +190,7 @@ public final class Leader {
   void onRejected(int peer, AppendRejected reply) {
     FollowerProgress follower = followers[peer];
     follower.silentHeartbeatCount = 0;
+    lastReplyMillis = context.nowMillis();
     boolean outdated =
         follower.pipelining
             ? reply.previousIndex() <= follower.matchIndex

@@ -354,7 +354,7 @@ public final class RaftNode {
 
   private void dropRole() {
     if (leader != null) {
-      lastLeaderContactMillis = context.nowMillis();
+      lastLeaderContactMillis = leader.getLastReplyMillis();
     }
     leader = null;
     follower = null;

@@ -195,6 +195,17 @@ final class AvailabilityTest extends ScriptedScenario {
     });
   }
 
+  @Test
+  void lagOfADeposedPrimaryIncludesItsPause() {
+    runScenario(() -> {
+      setIsolated(primary, true);
+      runFor(TIMEOUT / 4);
+      primary.pause(10L * TIMEOUT, false);
+      simulation.runUntil("the step down", () -> primary.member().role() != Role.PRIMARY);
+      assertThat(primary.member().lagMillis()).isGreaterThanOrEqualTo(10L * TIMEOUT);
+    });
+  }
+
   private List<PeerMessage> recordMessages() {
     List<PeerMessage> messages = new ArrayList<>();
     simulation.rewriteMessages(message -> {
