@@ -87,6 +87,10 @@ final class RouterFixture implements Connection<QueryMessage> {
 
   /** Returns {@code write} as it is sent again after an unknown outcome. */
   static Execute createRetry(Execute write, long term) {
+    return copyWrite(write, createRetryId(write.requestId(), term));
+  }
+
+  static Execute copyWrite(Execute write, RequestId requestId) {
     return new Execute(
         LAST_ID.incrementAndGet(),
         write.table(),
@@ -94,7 +98,7 @@ final class RouterFixture implements Connection<QueryMessage> {
         write.viewSchemaIndex(),
         write.minimumSchemaIndex(),
         write.readMode(),
-        createRetryId(write.requestId(), term),
+        requestId,
         write.transactionId(),
         false,
         write.plan(),

@@ -21,6 +21,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   boolean overloaded;
   boolean transferring;
   long prunedThroughIndex;
+  long millisWithoutLeader;
   private final List<Completion> confirmations = new ArrayList<>();
   private Completion transferCompletion;
   private StateMachine machine;
@@ -95,7 +96,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
 
   @Override
   public int leader() {
-    return role == Role.PRIMARY ? 0 : 1;
+    return role == Role.PRIMARY ? 0 : millisWithoutLeader > 0 ? NO_MEMBER : 1;
   }
 
   @Override
@@ -162,7 +163,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
 
   @Override
   public long lagMillis() {
-    return 0;
+    return millisWithoutLeader;
   }
 
   @Override

@@ -6,11 +6,13 @@ import io.schemalog.protocol.query.QueryRequest.Cancel;
 import io.schemalog.protocol.query.QueryRequest.CheckPrimary;
 import io.schemalog.protocol.query.QueryRequest.Commit;
 import io.schemalog.protocol.query.QueryRequest.Execute;
+import io.schemalog.protocol.query.QueryRequest.GetClock;
 import io.schemalog.protocol.query.QueryRequest.GetTerm;
 import io.schemalog.protocol.query.QueryRequest.Identify;
 import io.schemalog.protocol.query.QueryRequest.Relay;
 import io.schemalog.protocol.query.QueryRequest.Rollback;
 import io.schemalog.protocol.query.QueryRequest.Witnessed;
+import io.schemalog.protocol.query.QueryResponse.Clock;
 import io.schemalog.protocol.query.QueryResponse.Failed;
 import io.schemalog.protocol.query.QueryResponse.NotPrimary;
 import io.schemalog.protocol.query.QueryResponse.Overloaded;
@@ -37,6 +39,7 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(7, Witnessed.class, Witnessed::encode, Witnessed::decode)
           .add(8, CheckPrimary.class, (_, _) -> {}, _ -> new CheckPrimary())
           .add(9, Cancel.class, Cancel::encode, Cancel::decode)
+          .add(10, GetClock.class, GetClock::encode, GetClock::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)
@@ -47,6 +50,7 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(39, Overloaded.class, Overloaded::encode, Overloaded::decode)
           .add(40, RequestTooOld.class, RequestTooOld::encode, RequestTooOld::decode)
           .add(41, Term.class, Term::encode, Term::decode)
+          .add(42, Clock.class, Clock::encode, Clock::decode)
           .build();
 
   Protocol<QueryMessage> PROTOCOL = new Protocol<>(Service.QUERY, CODEC);

@@ -47,21 +47,35 @@ public sealed interface QueryRequest extends QueryMessage {
       writer.writeBoolean(beginsTransaction);
       writer.writeBytes(plan);
       writer.writeBytes(parameters);
+      if (requestId != null) {
+        requestId.encodeDeadline(writer);
+      }
     }
 
     static Execute decode(ByteReader reader) {
+      long correlationId = reader.readVarLong();
+      String table = reader.readString();
+      Fingerprint fingerprint = Fingerprint.decode(reader);
+      long viewSchemaIndex = reader.readVarLong();
+      long minimumSchemaIndex = reader.readVarLong();
+      ReadMode readMode = ReadMode.decode(reader);
+      RequestId requestId = reader.readNullable(RequestId::decode);
+      long transactionId = reader.readVarLong();
+      boolean beginsTransaction = reader.readBoolean();
+      byte[] plan = reader.readBytes();
+      byte[] parameters = reader.readBytes();
       return new Execute(
-          reader.readVarLong(),
-          reader.readString(),
-          Fingerprint.decode(reader),
-          reader.readVarLong(),
-          reader.readVarLong(),
-          ReadMode.decode(reader),
-          reader.readNullable(RequestId::decode),
-          reader.readVarLong(),
-          reader.readBoolean(),
-          reader.readBytes(),
-          reader.readBytes());
+          correlationId,
+          table,
+          fingerprint,
+          viewSchemaIndex,
+          minimumSchemaIndex,
+          readMode,
+          requestId == null ? null : requestId.decodeDeadline(reader),
+          transactionId,
+          beginsTransaction,
+          plan,
+          parameters);
     }
   }
 
@@ -76,10 +90,14 @@ public sealed interface QueryRequest extends QueryMessage {
       writer.writeVarLong(correlationId);
       writer.writeVarLong(transactionId);
       requestId.encode(writer);
+      requestId.encodeDeadline(writer);
     }
 
     static Commit decode(ByteReader reader) {
-      return new Commit(reader.readVarLong(), reader.readVarLong(), RequestId.decode(reader));
+      return new Commit(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          RequestId.decode(reader).decodeDeadline(reader));
     }
   }
 
@@ -105,6 +123,17 @@ public sealed interface QueryRequest extends QueryMessage {
 
     static GetTerm decode(ByteReader reader) {
       return new GetTerm(reader.readVarLong());
+    }
+  }
+
+  /** Asks a server for a {@link QueryResponse.Clock}. Since revision 2. */
+  record GetClock(long correlationId) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+    }
+
+    static GetClock decode(ByteReader reader) {
+      return new GetClock(reader.readVarLong());
     }
   }
 

@@ -170,6 +170,21 @@ public sealed interface QueryResponse extends QueryMessage {
     }
   }
 
+  /**
+   * A reading of the server's monotonic clock. It answers {@link QueryRequest.GetClock}, and a
+   * write that is past its {@link RequestId#deadlineNanos} and of which no attempt was applied.
+   */
+  record Clock(long correlationId, long nanos) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeLong(nanos);
+    }
+
+    static Clock decode(ByteReader reader) {
+      return new Clock(reader.readVarLong(), reader.readLong());
+    }
+  }
+
   /** Answers {@link QueryRequest.GetTerm}. A recovering server reports 0, which matches no read. */
   record Term(long correlationId, long term) implements QueryResponse {
     void encode(ByteWriter writer) {

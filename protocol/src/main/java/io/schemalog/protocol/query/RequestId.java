@@ -15,9 +15,35 @@ import io.schemalog.codec.ByteWriter;
  * @param lowWatermark the lowest sequence that the session may still send to this shard
  * @param term the term in which the sender believes the receiver to be the primary
  * @param firstTerm the term of the earliest attempt with an unknown outcome, or 0 if there is none
+ * @param deadlineNanos the reading of the receiver's {@link QueryResponse.Clock} from which it must
+ *     not log the write. Since revision 2, at the end of the request.
  */
 public record RequestId(
-    long sessionId, long sequence, long lowWatermark, long term, long firstTerm) {
+    long sessionId,
+    long sequence,
+    long lowWatermark,
+    long term,
+    long firstTerm,
+    long deadlineNanos) {
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  public RequestId(long sessionId, long sequence, long lowWatermark, long term, long firstTerm) {
+    this(sessionId, sequence, lowWatermark, term, firstTerm, NO_DEADLINE);
+  }
+
+  public RequestId withDeadline(long nanos) {
+    return new RequestId(sessionId, sequence, lowWatermark, term, firstTerm, nanos);
+  }
+
+  void encodeDeadline(ByteWriter writer) {
+    if (deadlineNanos != NO_DEADLINE) {
+      writer.writeLong(deadlineNanos);
+    }
+  }
+
+  RequestId decodeDeadline(ByteReader reader) {
+    return reader.remaining() == 0 ? this : withDeadline(reader.readLong());
+  }
 
   void encode(ByteWriter writer) {
     writer.writeLong(sessionId);

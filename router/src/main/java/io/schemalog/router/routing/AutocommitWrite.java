@@ -20,7 +20,7 @@ final class AutocommitWrite extends PlannedCall {
     if (isOutcomeUnknown() || updatePlan()) {
       ServerLink primary = findWritablePrimary();
       if (primary != null) {
-        RequestId requestId = createRequestId();
+        RequestId requestId = createRequestId(primary);
         sendToPrimary(
             primary,
             ReadMode.READ_INDEX,

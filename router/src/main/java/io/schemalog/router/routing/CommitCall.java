@@ -24,7 +24,7 @@ final class CommitCall extends ShardCall {
     }
     ServerLink primary = findWritablePrimary();
     if (primary != null) {
-      RequestId requestId = createRequestId();
+      RequestId requestId = createRequestId(primary);
       primary.send(new QueryRequest.Commit(beginAttempt(primary), branch.id, requestId));
     }
   }

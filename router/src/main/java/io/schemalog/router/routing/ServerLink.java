@@ -9,6 +9,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.RequestId;
 import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
@@ -61,6 +62,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private final int member;
   private State state = State.IDLE;
   private @Nullable Connection<QueryMessage> connection;
+  private @Nullable ServerClock clock;
   private int receiverCount;
   private int connectionCount;
   private boolean datagramsPrepared;
@@ -142,6 +144,22 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     }
   }
 
+  /** Returns {@code routerNanos} as a {@link RequestId#deadlineNanos} for this server. */
+  long convertDeadline(long routerNanos) {
+    if (clock == null) {
+      return RequestId.NO_DEADLINE;
+    }
+    long nowNanos = shard.getContext().loop().nanoTime();
+    requestClockIfDue(nowNanos);
+    return clock.convertTime(routerNanos, nowNanos);
+  }
+
+  private void requestClockIfDue(long nowNanos) {
+    if (clock != null && clock.tryStartRequest(nowNanos)) {
+      send(new QueryRequest.GetClock(receivers.createId()));
+    }
+  }
+
   void sendDatagram(QueryRequest request) {
     prepareDatagrams();
     requireNonNull(connection).sendDatagram(request);
@@ -210,6 +228,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     }
 
     opened.send(new QueryRequest.Identify(shard.getSessionId()));
+    long nowNanos = shard.getContext().loop().nanoTime();
+    clock = opened.getPeerRevision() >= 2 ? new ServerClock(nowNanos) : null;
+    requestClockIfDue(nowNanos);
     shard.onLinkRecovered(this);
   }
 
@@ -229,6 +250,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   public void onMessage(Connection<QueryMessage> source, QueryMessage message) {
     if (!(message instanceof QueryResponse response)) {
       throw new MalformedDataException(node + " sent a request to a router");
+    }
+    if (response instanceof QueryResponse.Clock reading && clock != null) {
+      clock.recordReading(reading.nanos(), shard.getContext().loop().nanoTime());
     }
     Receiver receiver = removeReceiver(response.correlationId());
     if (pingTick == 0) {

@@ -39,6 +39,11 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   private long attemptTerm;
   private int tickCount;
 
+  /**
+   * Set for a lost write that is not sent again, and that can run until its deadline or term ends.
+   */
+  private boolean abandoned;
+
   ShardCall(ShardClient shard, long deadlineNanos, Consumer<CallOutcome> listener) {
     this.shard = shard;
     this.deadlineNanos = deadlineNanos;
@@ -68,11 +73,21 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   }
 
   /** Returns the id for an attempt that can take effect. All attempts of a call are one request. */
-  final RequestId createRequestId() {
+  final RequestId createRequestId(ServerLink target) {
     if (pendingWrite == null) {
       pendingWrite = shard.getWrites().beginWrite();
     }
-    return pendingWrite.createRequestId(shard.getTerm());
+    return pendingWrite
+        .createRequestId(shard.getTerm())
+        .withDeadline(target.convertDeadline(getWriteDeadlineNanos()));
+  }
+
+  /**
+   * Returns the time from which no server may log the write, since the client will read its outcome
+   * after error 9005. The margin lets a refusal arrive first.
+   */
+  private long getWriteDeadlineNanos() {
+    return deadlineNanos - shard.getContext().settings().queryTimeout().toNanos() / 20;
   }
 
   /** Returns whether to stop waiting for the attempt on {@code current}. */
@@ -103,7 +118,11 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
 
   /** Sends a held call, or moves one whose server is superseded. */
   void resume() {
-    if (state == State.HELD) {
+    if (abandoned) {
+      if (shard.getTerm() > attemptTerm) {
+        fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+      }
+    } else if (state == State.HELD) {
       runGuarded(this::attempt);
     } else if (state == State.IN_FLIGHT && isSuperseded(requireNonNull(link))) {
       link.removeReceiver(correlationId);
@@ -154,7 +173,8 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
       if (!isExpensive()) {
         retry(RoutingMetrics.Retry.ATTEMPT_LOST);
       } else if (isOutcomeUnknown()) {
-        fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+        abandoned = true;
+        resume();
       } else {
         failAsOverloaded(
             "a server was lost during this expensive statement, which is not sent to another");
@@ -249,6 +269,13 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
       case QueryResponse.RolledBack rolledBack -> fail(rolledBack.error());
       case QueryResponse.RequestTooOld _ ->
           fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+      case QueryResponse.Clock _ -> {
+        if (shard.getContext().loop().nanoTime() - getWriteDeadlineNanos() < 0) {
+          attempt();
+        } else {
+          failAsOverloaded("the statement did not finish within query_timeout");
+        }
+      }
       case QueryResponse.NotPrimary redirect -> followRedirect(redirect);
       case QueryResponse.ServerBehind _ -> holdForPrimary();
       case QueryResponse.Overloaded _ -> {

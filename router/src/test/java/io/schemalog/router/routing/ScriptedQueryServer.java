@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 
 /** A server with a real schema publisher, whose answers to queries the test gives one by one. */
 final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<QueryMessage> {
+  /** How far its clock is ahead of the router's. */
+  private static final Duration CLOCK_OFFSET = Duration.ofDays(3);
+
   final SchemaPublisher publisher;
   final Deque<QueryRequest> requests = new ArrayDeque<>();
   final Deque<QueryRequest.Execute> quorumReads = new ArrayDeque<>();
@@ -72,6 +75,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
     respond(new QueryResponse.Written(takeExecute().correlationId(), affectedRows, 0));
   }
 
+  long readClockNanos() {
+    return loop.nanoTime() + CLOCK_OFFSET.toNanos();
+  }
+
   void closeQueryConnection() {
     loop.runFor(Duration.ZERO);
     connection.close();
@@ -117,6 +124,12 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
     }
     if (message instanceof QueryRequest.Execute read && read.readMode() == ReadMode.QUORUM) {
       quorumReads.add(read);
+      return;
+    }
+    if (message instanceof QueryRequest.GetClock(long correlationId)) {
+      if (!silent) {
+        source.send(new QueryResponse.Clock(correlationId, readClockNanos()));
+      }
       return;
     }
     if (message instanceof QueryRequest.CheckPrimary) {

@@ -28,10 +28,51 @@ class WriteRoutingTest {
     RequestId first = primary.takeExecute().requestId();
     successor.promote(2);
     Execute resent = successor.takeExecute();
-    assertThat(resent.requestId())
+    assertThat(resent.requestId().withDeadline(RequestId.NO_DEADLINE))
         .isEqualTo(new RequestId(first.sessionId(), first.sequence(), first.lowWatermark(), 2, 1));
     successor.respond(new QueryResponse.Written(resent.correlationId(), 1, 0));
     assertThat(outcome).isCompletedWithValue(new Outcome.Written(1, 0));
+  }
+
+  @Test
+  void aWriteExpiresOnTheServersClockBeforeItsOutcomeIsReportedAsUnknown() {
+    fixture.execute(PRIMARY, UPDATE);
+
+    assertExpiresBeforeTimeout(primary.takeExecute().requestId());
+  }
+
+  @Test
+  void anOldClockReadingIsReplacedBeforeAWriteCanRun() {
+    fixture.loop.runFor(Duration.ofMinutes(10));
+    var outcome = fixture.execute(PRIMARY, UPDATE);
+    Execute expired = primary.takeExecute();
+    assertThat(expired.requestId().deadlineNanos()).isLessThan(primary.readClockNanos());
+    primary.respond(new QueryResponse.Clock(expired.correlationId(), primary.readClockNanos()));
+    Execute resent = primary.takeExecute();
+    assertExpiresBeforeTimeout(resent.requestId());
+
+    fixture.loop.runFor(QUERY_TIMEOUT.minusMillis(200));
+    primary.respond(new QueryResponse.Clock(resent.correlationId(), primary.readClockNanos()));
+    assertFailed(outcome, SqlError.OVERLOADED);
+  }
+
+  @Test
+  void aLostExpensiveWriteIsReportedOnlyOnceItCannotRun() {
+    var outcome = fixture.execute(PRIMARY, UPDATE + " AND 'a' LIKE 'a'".repeat(40));
+    primary.takeExecute();
+    primary.closeQueryConnection();
+    fixture.loop.runFor(Duration.ofSeconds(2));
+    assertThat(outcome).isNotDone();
+
+    successor.promote(2);
+    assertFailed(outcome, SqlError.OUTCOME_UNKNOWN);
+    assertThat(primary.requests).isEmpty();
+    assertThat(successor.requests).isEmpty();
+  }
+
+  private void assertExpiresBeforeTimeout(RequestId id) {
+    assertThat(Duration.ofNanos(id.deadlineNanos() - primary.readClockNanos()))
+        .isBetween(QUERY_TIMEOUT.minusSeconds(1), QUERY_TIMEOUT.minusMillis(400));
   }
 
   @Test
@@ -184,6 +225,7 @@ class WriteRoutingTest {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     fixture.router.commit(transaction, outcome::complete);
     QueryRequest.Commit first = primary.takeRequest(QueryRequest.Commit.class);
+    assertExpiresBeforeTimeout(first.requestId());
 
     successor.promote(2);
     QueryRequest.Commit resent = successor.takeRequest(QueryRequest.Commit.class);

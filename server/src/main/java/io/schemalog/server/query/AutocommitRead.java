@@ -68,15 +68,20 @@ final class AutocommitRead extends StatementRun {
     }
     ServerContext context = service.getContext();
     boolean replicaRead = request.readMode() == ReadMode.REPLICA;
-    if (!replicaRead && service.findWritePath() == null) {
+    WritePath path = service.findWritePath();
+    if (!replicaRead && path == null) {
       respondNotPrimary();
       return;
     }
     RowStore rows = context.rows();
     StoredTable table = rows.findTable(request.table());
     boolean rekeying = table != null && table.getLayout().isRekeying();
+    boolean isBehind =
+        replicaRead
+            ? rekeying || rows.isDiscarded() || context.log().role() == Role.RECOVERING
+            : requireNonNull(path).hasOverdueWrite(request.table());
     QueryResponse refusal =
-        replicaRead && (rekeying || rows.isDiscarded() || context.log().role() == Role.RECOVERING)
+        isBehind
             ? new QueryResponse.ServerBehind(
                 request.correlationId(), context.state().getSchemaIndex(), null)
             : findRefusal(table);

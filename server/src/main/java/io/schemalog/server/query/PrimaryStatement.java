@@ -328,6 +328,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       path.getTerm().writeGates().release(request.table());
     }
     if (!path.getTerm().isActive()
+        || path.isExpired(request.requestId())
         || (kind != PlanKind.SELECT && !path.getContext().log().canPropose())
         || (transaction != null && transaction.getAbortReason() != null)) {
       run();

@@ -172,6 +172,10 @@ public final class QueryService {
           statement.cancel();
         }
       }
+      case QueryRequest.GetClock(long correlationId) -> {
+        counters.recordRequest();
+        connection.respond(new QueryResponse.Clock(correlationId, context.loop().nanoTime()));
+      }
       case QueryRequest.GetTerm(long correlationId) -> {
         recordRequest();
         connection.respond(

@@ -5,6 +5,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.replication.LogTail;
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.primary.ServerContext;
@@ -32,6 +33,7 @@ final class QuorumReadPart extends StatementRun {
     StoredTable table = rows.findTable(request.table());
     LogTail tail = context.log().role() == Role.RECOVERING ? null : context.log().findTail();
     if (tail == null
+        || mayLackOverdueWrite()
         || table == null
         || table.getLayout().isRekeying()
         || rows.isDiscarded()
@@ -47,6 +49,13 @@ final class QuorumReadPart extends StatementRun {
     }
     membership = tail.membership();
     execute(new UnchangedRowReader(table.getView(rows.getCurrentView()), changedKeys));
+  }
+
+  /** A lost primary may yet commit a write that only it holds, and whose client has got 9005. */
+  private boolean mayLackOverdueWrite() {
+    ServerContext context = service.getContext();
+    return context.log().leader() == ReplicatedLog.NO_MEMBER
+        && context.log().lagMillis() > context.options().queryTimeout().toMillis() / 2;
   }
 
   @Override

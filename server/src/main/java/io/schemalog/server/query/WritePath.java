@@ -13,10 +13,9 @@ import io.schemalog.server.storage.LargeWrites;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.WriteSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +32,17 @@ final class WritePath {
     }
   }
 
+  private record UnappliedWrite(long deadlineNanos, List<RowBatch> batches) {}
+
   private final ServerContext context;
   private final PrimaryTerm term;
   private final TransactionRegistry transactions;
-  private final Set<WriteKey> unappliedWrites = new HashSet<>();
+  private final Map<WriteKey, UnappliedWrite> unappliedWrites = new LinkedHashMap<>();
   private final LinkedHashMap<Long, RouterConnection> newestConnections = new LinkedHashMap<>();
   private WriteSet overlay = WriteSet.EMPTY;
+
+  /** A lower bound on the deadlines of {@link #unappliedWrites}. */
+  private long earliestDeadlineNanos = RequestId.NO_DEADLINE;
 
   WritePath(ServerContext context, PrimaryTerm term) {
     this.context = context;
@@ -86,7 +90,7 @@ final class WritePath {
     if (id == null) {
       return true;
     }
-    if (unappliedWrites.contains(new WriteKey(id))) {
+    if (unappliedWrites.containsKey(new WriteKey(id))) {
       term.awaitLogged(applied -> {
         if (applied) {
           retry.run();
@@ -101,12 +105,41 @@ final class WritePath {
           case RequestResults.Applied(long affectedRows, long lastInsertId) ->
               new QueryResponse.Written(correlationId, affectedRows, lastInsertId);
           case RequestResults.Forgotten _ -> new QueryResponse.RequestTooOld(correlationId);
-          case RequestResults.NotApplied _ -> null;
+          case RequestResults.NotApplied _ ->
+              isExpired(id)
+                  ? new QueryResponse.Clock(correlationId, context.loop().nanoTime())
+                  : null;
         };
     if (earlierOutcome != null) {
       connection.respond(earlierOutcome);
     }
     return earlierOutcome == null;
+  }
+
+  /** Returns whether a request with {@code id} must not be logged any more. */
+  boolean isExpired(@Nullable RequestId id) {
+    return id != null && context.loop().nanoTime() >= id.deadlineNanos();
+  }
+
+  /**
+   * Returns whether a write of {@code table} is logged, unapplied and past its deadline. Its client
+   * would conclude from a read without it that it will never be applied.
+   */
+  boolean hasOverdueWrite(String table) {
+    long nowNanos = context.loop().nanoTime();
+    if (nowNanos < earliestDeadlineNanos) {
+      return false;
+    }
+    long earliestNanos = RequestId.NO_DEADLINE;
+    for (UnappliedWrite write : unappliedWrites.values()) {
+      if (nowNanos >= write.deadlineNanos
+          && write.batches.stream().anyMatch(batch -> batch.table().equals(table))) {
+        return true;
+      }
+      earliestNanos = Math.min(earliestNanos, write.deadlineNanos);
+    }
+    earliestDeadlineNanos = earliestNanos;
+    return false;
   }
 
   /**
@@ -157,7 +190,8 @@ final class WritePath {
                   ? result
                   : QueryService.createNotPrimary(context.log(), result.correlationId(), true));
         });
-    unappliedWrites.add(key);
+    unappliedWrites.put(key, new UnappliedWrite(id.deadlineNanos(), batches));
+    earliestDeadlineNanos = Math.min(earliestDeadlineNanos, id.deadlineNanos());
     if (!large) {
       overlay = overlay.plus(writes);
     }
