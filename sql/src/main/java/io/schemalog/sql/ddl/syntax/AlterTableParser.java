@@ -68,6 +68,7 @@ final class AlterTableParser {
       clauses.add(new TableClause.ReplaceRows("DISCARD or IMPORT TABLESPACE", null));
       clauses.add(new Unenforceable("a tablespace"));
     } else if (cursor.accept("ORDER", "BY")) {
+      // Only columns and partitioning can follow, and the table is copied in any case.
       cursor.skipToEnd();
       clauses.add(new TableClause.StorageOption("ORDER", "BY"));
       clauses.add(new Unenforceable("ALTER TABLE ... ORDER BY"));

@@ -54,7 +54,7 @@ public sealed interface TableClause {
   /** {@code ALTER INDEX}. */
   record SetIndexVisible(String name, boolean visible) implements TableClause {}
 
-  /** An operation on partitions or tablespaces that removes or adds rows, maybe of two tables. */
+  /** A clause that removes or adds rows without events, maybe of two tables. */
   record ReplaceRows(String operation, @Nullable TableName otherTable) implements TableClause {}
 
   /** Drops a constraint of {@code kind}; if that is null, a unique key, foreign key or check. */

@@ -6,6 +6,7 @@ import io.schemalog.sql.ddl.syntax.TableClause.SetComment;
 import io.schemalog.sql.ddl.syntax.TableClause.SetEngine;
 import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
 import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
+import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
@@ -56,10 +57,12 @@ final class TableOptionParser {
     } else if (cursor.isAtAny(UNENFORCEABLE_OPTIONS)) {
       Token name = cursor.readToken();
       clauses.add(new Unenforceable("the table option " + name.value()));
-      if (skipEquals(cursor).isAt("(")) {
-        cursor.readParenthesizedTokens();
-      } else {
+      if (!skipEquals(cursor).isAt("(")) {
         clauses.add(new StorageOption(name, cursor.readToken()));
+      } else if (!cursor.accept("(", ")")) {
+        for (TableName member : cursor.readParenthesizedList(cursor::readTableName)) {
+          clauses.add(new TableClause.ReplaceRows("the UNION of a MERGE table", member));
+        }
       }
     } else {
       return false;
@@ -67,7 +70,9 @@ final class TableOptionParser {
     return true;
   }
 
-  /** Partitioning ends a statement and never changes a column, so its details are not read. */
+  /**
+   * MySQL allows nothing after an operation on partitions, and a query after {@code PARTITION BY}.
+   */
   static boolean acceptPartitioning(TokenCursor cursor, List<TableClause> clauses) {
     boolean found =
         cursor.isAt("PARTITION", "BY")
@@ -89,19 +94,60 @@ final class TableOptionParser {
                     "REPAIR"));
     if (found) {
       clauses.add(new StorageOption(cursor.peekToken(0), cursor.peekToken(1)));
-      if (cursor.isAtAny("DROP", "DISCARD", "IMPORT", "TRUNCATE", "EXCHANGE", "REPAIR")) {
-        String operation = cursor.readToken().value().toUpperCase(Locale.ROOT) + " PARTITION";
-        while (!cursor.isAtEnd() && !cursor.accept("WITH", "TABLE")) {
-          cursor.readToken();
-        }
-        clauses.add(
-            new TableClause.ReplaceRows(
-                operation, cursor.isAtEnd() ? null : cursor.readTableName()));
+      if (cursor.accept("PARTITION", "BY")) {
+        readPartitionScheme(cursor);
+      } else {
+        readPartitionOperation(cursor, clauses);
       }
-      cursor.skipToEnd();
       clauses.add(new Unenforceable("partitioning"));
     }
     return found;
+  }
+
+  private static void readPartitionScheme(TokenCursor cursor) {
+    readPartitionFunction(cursor, "PARTITIONS");
+    if (cursor.accept("SUBPARTITION", "BY")) {
+      readPartitionFunction(cursor, "SUBPARTITIONS");
+    }
+    if (cursor.isAt("(", "PARTITION")) {
+      cursor.readParenthesizedTokens();
+    }
+  }
+
+  private static void readPartitionFunction(TokenCursor cursor, String countKeyword) {
+    cursor.accept("LINEAR");
+    cursor.expectAny("HASH", "KEY", "RANGE", "LIST");
+    cursor.acceptAny("COLUMNS", "FIELDS");
+    if (cursor.accept("ALGORITHM", "=")) {
+      cursor.readToken();
+    }
+    if (!cursor.accept("(", ")")) {
+      cursor.readParenthesizedTokens();
+    }
+    if (cursor.accept(countKeyword)) {
+      cursor.readToken();
+    }
+  }
+
+  private static void readPartitionOperation(TokenCursor cursor, List<TableClause> clauses) {
+    boolean isReorganization = cursor.isAt("REORGANIZE");
+    boolean keepsRows =
+        cursor.isAtAny(
+            "ADD", "ANALYZE", "CHECK", "COALESCE", "OPTIMIZE", "REBUILD", "REMOVE", "REORGANIZE");
+    String operation = cursor.readToken().value().toUpperCase(Locale.ROOT) + " PARTITION";
+    TableName otherTable = null;
+    while (!cursor.isAtEnd()) {
+      // MySQL refuses to shrink a range, but deletes the rows whose value no new list has.
+      keepsRows &= !(isReorganization && cursor.isAt("VALUES", "IN"));
+      if (cursor.accept("WITH", "TABLE")) {
+        otherTable = cursor.readTableName();
+      } else {
+        cursor.readToken();
+      }
+    }
+    if (!keepsRows) {
+      clauses.add(new TableClause.ReplaceRows(operation, otherTable));
+    }
   }
 
   static boolean acceptAlgorithmOrLock(TokenCursor cursor, List<TableClause> clauses) {
