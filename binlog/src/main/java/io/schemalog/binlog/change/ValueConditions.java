@@ -2,7 +2,6 @@ package io.schemalog.binlog.change;
 
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
@@ -12,9 +11,12 @@ import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.catalog.value.ValueText;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** SQL conditions for the rows whose value a change of a column would not keep. */
@@ -75,6 +77,10 @@ final class ValueConditions {
           && source.scale() > target.scale()
           && (family == TypeKind.Family.DATETIME || family == TypeKind.Family.TIME)) {
         conditions.add("MICROSECOND(%s) %% 1e%d <> 0".formatted(name, 6 - target.scale()));
+      } else if (isSameFamily
+          && (family == TypeKind.Family.ENUM || family == TypeKind.Family.SET)) {
+        conditions.addAll(
+            listLabelConditions(from, target, label -> mayReplaceLabel(label, source, target)));
       } else if (!isSameFamily || !isCheckedByStrictMode(target)) {
         conditions.add(name + " IS NOT NULL");
       }
@@ -108,22 +114,42 @@ final class ValueConditions {
         case CHAR -> conditions.add("CHAR_LENGTH(%s) > %d".formatted(name, target.length()));
         case VARBINARY -> conditions.add("LENGTH(%s) > %d".formatted(name, target.length()));
         case BIT -> conditions.add("%s >> %d <> 0".formatted(name, target.length()));
-        case ENUM, SET -> {
-          Comparator<String> order = requireNonNull(target.collation()).getLabelOrder();
-          for (int index = 0; index < source.labels().size(); index++) {
-            String label = source.labels().get(index);
-            if (target.labels().stream().noneMatch(other -> order.compare(label, other) == 0)) {
-              conditions.add(
-                  target.kind() == TypeKind.ENUM
-                      ? "%s = %d".formatted(name, index + 1)
-                      : "%s >> %d & 1".formatted(name, index));
-            }
-          }
-        }
+        case ENUM, SET ->
+            conditions.addAll(
+                listLabelConditions(
+                    from, target, label -> !mayReplaceLabel(label, source, target)));
         default -> {}
       }
     }
     return conditions.isEmpty() ? null : String.join(" OR ", conditions);
+  }
+
+  /**
+   * Returns a condition for each label of {@code from} that {@code target} lacks and {@code filter}
+   * accepts.
+   */
+  private static List<String> listLabelConditions(
+      Column from, ColumnType target, Predicate<String> filter) {
+    String name = quoteIdentifier(from.name());
+    List<String> labels = from.type().labels();
+    Set<String> retained = Set.copyOf(target.labels());
+    return IntStream.range(0, labels.size())
+        .filter(index -> !retained.contains(labels.get(index)) && filter.test(labels.get(index)))
+        .mapToObj(index ->
+            target.kind() == TypeKind.ENUM
+                ? "%s = %d".formatted(name, index + 1)
+                : "%s >> %d & 1".formatted(name, index))
+        .toList();
+  }
+
+  /**
+   * Strict mode accepts a missing label that the collation finds equal to another, or that MySQL
+   * can read as an index or a bit mask.
+   */
+  private static boolean mayReplaceLabel(String label, ColumnType source, ColumnType target) {
+    return label.matches("[\\s\\h]*[+-]?\\d*[\\s\\h]*")
+        || !Objects.equals(source.collation(), target.collation())
+        || !Set.copyOf(source.labels()).containsAll(target.labels());
   }
 
   private static boolean isExactNumber(ColumnType type) {
@@ -132,7 +158,7 @@ final class ValueConditions {
 
   private static boolean isCheckedByStrictMode(ColumnType target) {
     return switch (target.kind()) {
-      case ENUM, SET, BIT, VARBINARY -> true;
+      case BIT, VARBINARY -> true;
       default -> false;
     };
   }
