@@ -61,6 +61,10 @@
     <dependency>
       <groupId>io.schemalog</groupId>
       <artifactId>schemalog-innodb</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-rollout</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -122,18 +122,26 @@ public record Column(
   }
 
   public Column withAlias(@Nullable ColumnAlias newAlias) {
-    return copy(onUpdateCurrentTimestamp, newAlias, invisible);
+    return copy(onUpdateCurrentTimestamp, generation, newAlias, invisible);
   }
 
   public Column withOnUpdateCurrentTimestamp() {
-    return copy(true, alias, invisible);
+    return copy(true, generation, alias, invisible);
   }
 
   public Column withInvisible(boolean newInvisible) {
-    return copy(onUpdateCurrentTimestamp, alias, newInvisible);
+    return copy(onUpdateCurrentTimestamp, generation, alias, newInvisible);
   }
 
-  private Column copy(boolean newOnUpdate, @Nullable ColumnAlias newAlias, boolean newInvisible) {
+  public Column withGeneration(@Nullable String newGeneration) {
+    return copy(onUpdateCurrentTimestamp, newGeneration, alias, invisible);
+  }
+
+  private Column copy(
+      boolean newOnUpdate,
+      @Nullable String newGeneration,
+      @Nullable ColumnAlias newAlias,
+      boolean newInvisible) {
     return new Column(
         id,
         name,
@@ -143,7 +151,7 @@ public record Column(
         newOnUpdate,
         autoIncrement,
         comment,
-        generation,
+        newGeneration,
         lineage,
         newAlias,
         newInvisible);

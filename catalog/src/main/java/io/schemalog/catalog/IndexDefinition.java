@@ -7,10 +7,23 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An index. The primary key is the index of kind {@code PRIMARY}, named {@link #PRIMARY_NAME}. */
+/**
+ * An index. The primary key is the index of kind {@code PRIMARY}, named {@link #PRIMARY_NAME}.
+ *
+ * @param parser the {@code WITH PARSER} of a FULLTEXT index in lower case, or empty
+ */
 public record IndexDefinition(
-    String name, Kind kind, List<KeyPart> parts, String comment, boolean visible, Origin origin) {
+    String name,
+    Kind kind,
+    List<KeyPart> parts,
+    String comment,
+    boolean visible,
+    Origin origin,
+    String parser) {
   public static final String PRIMARY_NAME = "PRIMARY";
+
+  /** The encoded comment ends with the parser, so that release 0.4.0 reads and keeps it. */
+  private static final String PARSER_SEPARATOR = "\0WITH PARSER ";
 
   /** The kinds of index. Names are stored. */
   public enum Kind {
@@ -71,6 +84,11 @@ public record IndexDefinition(
     this(name, kind, parts, comment, visible, Origin.USER);
   }
 
+  public IndexDefinition(
+      String name, Kind kind, List<KeyPart> parts, String comment, boolean visible, Origin origin) {
+    this(name, kind, parts, comment, visible, origin, "");
+  }
+
   /** Returns a visible index over whole columns in ascending order. */
   public static IndexDefinition of(String name, Kind kind, int... columnIds) {
     return new IndexDefinition(
@@ -81,6 +99,18 @@ public record IndexDefinition(
     return of(PRIMARY_NAME, Kind.PRIMARY, columnIds);
   }
 
+  public IndexDefinition withParts(List<KeyPart> newParts) {
+    return new IndexDefinition(name, kind, newParts, comment, visible, origin, parser);
+  }
+
+  public IndexDefinition withVisible(boolean newVisible) {
+    return new IndexDefinition(name, kind, parts, comment, newVisible, origin, parser);
+  }
+
+  public IndexDefinition withOrigin(Origin newOrigin) {
+    return new IndexDefinition(name, kind, parts, comment, visible, newOrigin, parser);
+  }
+
   public boolean isUnique() {
     return kind == Kind.PRIMARY || kind == Kind.UNIQUE;
   }
@@ -89,7 +119,7 @@ public record IndexDefinition(
     writer.writeString(name);
     writer.writeString(kind.name());
     writer.writeList(parts, KeyPart::encode);
-    writer.writeString(comment);
+    writer.writeString(parser.isEmpty() ? comment : comment + PARSER_SEPARATOR + parser);
     writer.writeByte(origin.ordinal() << 1 | (visible ? 1 : 0));
   }
 
@@ -102,7 +132,15 @@ public record IndexDefinition(
     if (flags >> 1 >= Origin.values().length) {
       throw new MalformedDataException("invalid index flags " + flags);
     }
+    int end = kind == Kind.FULLTEXT ? comment.lastIndexOf(PARSER_SEPARATOR) : -1;
+    String parser = end < 0 ? "" : comment.substring(end + PARSER_SEPARATOR.length());
     return new IndexDefinition(
-        name, kind, parts, comment, (flags & 1) != 0, Origin.values()[flags >> 1]);
+        name,
+        kind,
+        parts,
+        parser.isEmpty() ? comment : comment.substring(0, end),
+        (flags & 1) != 0,
+        Origin.values()[flags >> 1],
+        parser);
   }
 }

@@ -4,6 +4,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The net effect of a schema change on one table name. */
@@ -78,6 +79,15 @@ public sealed interface TableChange {
 
     public boolean isRename() {
       return !name.equals(sourceName);
+    }
+
+    /** Returns this change with a {@link FillValue#createUnlogged} marker, unless it has one. */
+    public Alter markUnlogged(String cause) {
+      List<FillValue> marked = new ArrayList<>(fillValues);
+      if (FillValue.findUnloggedCause(fillValues) == null) {
+        marked.add(FillValue.createUnlogged(cause));
+      }
+      return new Alter(name, expectedIndex, sourceName, definition, marked, autoIncrementStart);
     }
 
     private void encode(ByteWriter writer) {

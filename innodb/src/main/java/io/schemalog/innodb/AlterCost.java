@@ -2,6 +2,7 @@ package io.schemalog.innodb;
 
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.breaking.SessionEffects;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.util.List;
 
@@ -19,12 +20,59 @@ public record AlterCost(AlterAlgorithm algorithm, boolean blocksWrites, String c
    */
   public static AlterCost predict(
       List<TableClause> clauses, TableDefinition source, TableDefinition target) {
-    Operations operations = new Operations();
-    new ColumnOperations(clauses, source, target, operations).addAll();
-    new TableOperations(clauses, source, target, operations).addAll();
+    Operations operations = listOperations(clauses, source, target);
     return isInnodb(source) && isInnodb(target)
         ? operations.chooseAlgorithm()
         : operations.chooseAlgorithmOutsideInnodb();
+  }
+
+  /**
+   * Returns whether MySQL copies the table for some partitioning, row format or count of instant
+   * changes.
+   */
+  public static boolean mayCopy(
+      List<TableClause> clauses, TableDefinition source, TableDefinition target) {
+    if (excludesCopy(clauses)) {
+      return false;
+    }
+    Operations operations = listOperations(clauses, source, target);
+    if (!isInnodb(source) || !isInnodb(target)) {
+      return operations.chooseAlgorithmOutsideInnodb().algorithm() == AlterAlgorithm.COPY;
+    }
+    operations.add(Operations.Kind.FORBID_INSTANT, "the row format");
+    return operations.chooseAlgorithm().algorithm() == AlterAlgorithm.COPY
+        || operations.hasAny(
+            Operations.Kind.ADD_VIRTUAL_COLUMN, Operations.Kind.DROP_VIRTUAL_COLUMN);
+  }
+
+  /** Returns whether the last {@code ALGORITHM} clause is {@code INSTANT} or {@code INPLACE}. */
+  public static boolean excludesCopy(List<TableClause> clauses) {
+    for (TableClause clause : clauses.reversed()) {
+      if (clause instanceof TableClause.StorageOption(String name, String value)
+          && name.equals("ALGORITHM")) {
+        return value.equals("INSTANT") || value.equals("INPLACE");
+      }
+    }
+    return false;
+  }
+
+  /** Returns the {@link SessionEffects} of {@code clauses} on {@code table}. */
+  public static List<String> describeSessionEffects(
+      String table, List<TableClause> clauses, TableDefinition source, TableDefinition target) {
+    return SessionEffects.describeChanges(
+        table,
+        source,
+        target,
+        mayCopy(clauses, source, target),
+        predict(clauses, source, target).algorithm() == AlterAlgorithm.REBUILD);
+  }
+
+  private static Operations listOperations(
+      List<TableClause> clauses, TableDefinition source, TableDefinition target) {
+    Operations operations = new Operations();
+    new ColumnOperations(clauses, source, target, operations).addAll();
+    new TableOperations(clauses, source, target, operations).addAll();
+    return operations;
   }
 
   /** Returns a sentence, without its period. */

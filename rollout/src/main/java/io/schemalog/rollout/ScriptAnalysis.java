@@ -196,6 +196,8 @@ public final class ScriptAnalysis {
                 .formatted(table, replace.operation()));
       }
     }
+    breakingChanges.addAll(
+        AlterCost.describeSessionEffects(table, alter.clauses(), source, target));
     AlterCost cost = AlterCost.predict(alter.clauses(), source, target);
     if (cost.blocksWrites()) {
       writeBlockers.add(cost.describe(table));

@@ -3,6 +3,7 @@ package io.schemalog.rollout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.script.MigrationScript;
@@ -19,6 +20,8 @@ final class MysqlScriptAnalysisTest {
       """
       CREATE TABLE p (id INT PRIMARY KEY);
       CREATE TABLE legacy (n INT) ENGINE=MyISAM;
+      CREATE TABLE sale (n INT, at TIMESTAMP, day DATE AS (DATE(at)) STORED);
+      CREATE TABLE payment (n INT, at TIMESTAMP, code TEXT AS (CONCAT(n)));
       CREATE TABLE t (a INT, b INT, n INT NOT NULL, g INT AS (a + 1) STORED, body TEXT, pid INT,
         location POINT, KEY (n), FULLTEXT words (body), CONSTRAINT c CHECK (a > 0) NOT ENFORCED,
         CONSTRAINT plain FOREIGN KEY (n) REFERENCES p (id),
@@ -48,6 +51,12 @@ final class MysqlScriptAnalysisTest {
           DROP INDEX words ON t                                | FULLTEXT index words
           ALTER TABLE t RENAME COLUMN pid TO parent_id         | renames column
           RENAME TABLE t TO u                                  | renames table
+          ALTER TABLE p REORGANIZE PARTITION a INTO (PARTITION a VALUES IN (1)) | by REORGANIZE PARTITION
+          ALTER TABLE payment MODIFY at DATETIME               | converts column payment.at
+          ALTER TABLE payment MODIFY n DECIMAL(20,2)           | computes column payment.code
+          CREATE INDEX by_day ON payment ((DATE(at)))          | computes index by_day
+          ALTER TABLE sale MODIFY n BIGINT                     | compute column sale.day again
+          ALTER TABLE sale ALGORITHM=COPY                      | compute column sale.day again
           """)
   void namesBreakingChange(String sql, String description) {
     assertThat(listBreakingNotes(sql)).singleElement().asString().contains(description);
@@ -57,6 +66,11 @@ final class MysqlScriptAnalysisTest {
   @ValueSource(
       strings = {
         "ALTER TABLE legacy ENGINE=InnoDB",
+        "ALTER TABLE p REORGANIZE PARTITION a INTO (PARTITION a VALUES LESS THAN (1))",
+        "ALTER TABLE p ADD PARTITION (PARTITION a VALUES IN (1))",
+        "CREATE TABLE u (n INT) PARTITION BY LIST COLUMNS (n) SUBPARTITION BY LINEAR KEY ALGORITHM=2 (n) SUBPARTITIONS 2 (PARTITION a VALUES IN (1))",
+        "ALTER TABLE sale ADD note TEXT, ADD KEY (day)",
+        "ALTER TABLE payment MODIFY n BIGINT, MODIFY at TIMESTAMP(3)",
         "ALTER TABLE t MODIFY g INT GENERATED ALWAYS AS ((`a`+1)) STORED COMMENT 'next'",
         "ALTER TABLE t ADD x INT AS (a + 2) NOT NULL",
         "ALTER TABLE t MODIFY location GEOMETRY",
@@ -70,6 +84,16 @@ final class MysqlScriptAnalysisTest {
       })
   void expansionIsNotBreaking(String sql) {
     assertThat(listBreakingNotes(sql)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AS SELECT * FROM other.p", "(SELECT * FROM p)", "(PARTITION a) TABLE p"})
+  void findsAQueryAfterPartitioning(String query) {
+    DdlResolver resolver =
+        DdlResolver.parse(
+            "CREATE TABLE u (id INT) PARTITION BY HASH (id) " + query, DdlRules.OFFLINE);
+
+    assertThat(resolver.findUntrackedFeature("orders")).contains("CREATE TABLE ... SELECT");
   }
 
   @Test

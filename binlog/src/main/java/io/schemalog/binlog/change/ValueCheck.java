@@ -15,6 +15,9 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.innodb.AlterCost;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.parser.TableName;
 import java.sql.SQLException;
@@ -59,6 +62,15 @@ public final class ValueCheck {
               new Condition(alter.sourceName(), "TRUE", "The rows of table " + alter.sourceName()));
         }
         TableDefinition source = requireNonNull(history.catalog().find(alter.sourceName()));
+        if (DdlParser.parseStatement(change.ddl()) instanceof DdlStatement.AlterTable statement) {
+          for (String effect :
+              AlterCost.describeSessionEffects(
+                  alter.sourceName(), statement.clauses(), source, alter.definition())) {
+            conditions.add(
+                new Condition(
+                    alter.sourceName(), "TRUE", "MySQL " + effect + ". The current values"));
+          }
+        }
         alter.definition().constraints().stream()
             .filter(key -> key.kind() == Constraint.Kind.FOREIGN_KEY)
             .filter(key -> !source.constraints().contains(key))

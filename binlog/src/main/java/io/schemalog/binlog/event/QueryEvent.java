@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A statement with the settings of its session. Collations are given by their ids.
  *
  * @param timeZone null unless the statement used it
+ * @param hasXid whether MySQL committed the statement as atomic DDL, which one without effect is
+ *     not
  * @param text in the character set of {@code clientCollation}
  */
 public record QueryEvent(
@@ -23,6 +25,7 @@ public record QueryEvent(
     int utf8mb4Collation,
     boolean hasExplicitTimestampDefaults,
     @Nullable String timeZone,
+    boolean hasXid,
     byte[] text) {
 
   /** The count of updated databases which says that there are too many to list. */
@@ -43,8 +46,10 @@ public record QueryEvent(
     int utf8mb4Collation = 255;
     boolean hasExplicitTimestampDefaults = true;
     String timeZone = null;
+    boolean hasXid = false;
     while (variables.remaining() > 0) {
       int code = variables.readByte();
+      hasXid |= code == 17;
       switch (code) {
         case 1 -> sqlMode = variables.readLittleEndian(8);
         case 4 -> collations = variables.readLittleEndian(6);
@@ -68,6 +73,7 @@ public record QueryEvent(
         utf8mb4Collation,
         hasExplicitTimestampDefaults,
         timeZone,
+        hasXid,
         body.readRaw(body.remaining()));
   }
 

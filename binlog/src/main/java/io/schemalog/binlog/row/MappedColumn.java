@@ -3,6 +3,7 @@ package io.schemalog.binlog.row;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.sql.ddl.syntax.ShownLabels;
 import java.util.List;
 
 /**
@@ -30,8 +31,7 @@ record MappedColumn(String name, ColumnType type, boolean nullable, boolean invi
             || type.kind() == TypeKind.FLOAT
             || type.kind() == TypeKind.DOUBLE
             || type.kind() == TypeKind.SPATIAL;
-    List<String> labels =
-        type.labels().stream().map(label -> label.replaceAll("[^\\x{0}-\\x{FFFF}]", "?")).toList();
+    List<String> labels = type.labels().stream().map(ShownLabels::formatLabel).toList();
     return new MappedColumn(
         name,
         new ColumnType(

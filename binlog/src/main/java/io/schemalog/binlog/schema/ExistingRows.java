@@ -16,9 +16,11 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.catalog.value.ZeroDates;
+import io.schemalog.sql.breaking.GeneratedValues;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
+import io.schemalog.sql.ddl.syntax.ShownLabels;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +54,7 @@ final class ExistingRows {
     boolean hasGenerated = target.columns().stream().anyMatch(other -> other.generation() != null);
     List<FillValue> fillValues = new ArrayList<>();
     List<String> computed = new ArrayList<>();
+    List<Column> changedResults = GeneratedValues.listChangedResults(source, target);
     for (Column column : target.columns()) {
       Column old = source.findColumnById(column.id());
       Object value = old == null ? findFillValue(column, alter.fillValues(), session) : null;
@@ -59,7 +62,7 @@ final class ExistingRows {
         fillValues.add(new FillValue(column.id(), value));
       } else if (old == null
           ? !isFilledWithNull(column)
-          : !isDerivable(old, column, hasGenerated, session)) {
+          : changedResults.contains(column) || !isDerivable(old, column, hasGenerated, session)) {
         computed.add(column.name());
       }
     }
@@ -131,9 +134,7 @@ final class ExistingRows {
     }
     if (isTemporal(from) || isTemporal(to)) {
       return TypeConversion.isWidening(from, to)
-          && (from.kind() != TypeKind.TIMESTAMP
-              || to.kind() == TypeKind.TIMESTAMP
-              || session.server().isUtc());
+          && (!TypeConversion.usesTimeZone(from, to) || session.server().isUtc());
     }
     if ((from.kind() == TypeKind.FLOAT || from.kind() == TypeKind.DOUBLE)
         && to.family() != from.family()
@@ -141,13 +142,33 @@ final class ExistingRows {
       // The digits that MySQL keeps depend on the width of the old field.
       return false;
     }
+    if ((to.kind() == TypeKind.FLOAT || to.kind() == TypeKind.DOUBLE) && to.length() > 0) {
+      // MySQL rounds to the new scale only if it copies the table.
+      return false;
+    }
+    if (from.kind() == TypeKind.CHAR && (session.padsChars() || to.kind() == TypeKind.BINARY)) {
+      // The value can keep its padding.
+      return false;
+    }
     // A generated column is computed again from converted values, and from its own new type.
     return TypeConversion.preservesEncoding(from, to)
         ? column.generation() == null
         : !hasGenerated
             && (session.isStrict() || TypeConversion.isWidening(from, to))
+            && convertsAlike(from.family(), to.family())
             && isConvertible(from)
             && isConvertible(to);
+  }
+
+  /** Returns whether {@link TypeConversion} is known to give MySQL's result for every value. */
+  private static boolean convertsAlike(TypeKind.Family from, TypeKind.Family to) {
+    return from == to
+        || switch (to) {
+          case STRING, BYTES -> true;
+          case INTEGER, DECIMAL, FLOAT, DOUBLE -> from != TypeKind.Family.BYTES;
+          case ENUM, SET -> from == TypeKind.Family.STRING;
+          default -> false;
+        };
   }
 
   private static boolean isTemporal(ColumnType type) {
@@ -161,6 +182,7 @@ final class ExistingRows {
     return type.kind() != TypeKind.SPATIAL
         && type.kind() != TypeKind.BIT
         && type.kind() != TypeKind.JSON
+        && !ShownLabels.mayBeLossy(type)
         && (collation == null || CONVERTIBLE_CHARSETS.contains(collation.charset()));
   }
 

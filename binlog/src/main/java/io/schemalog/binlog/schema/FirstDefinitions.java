@@ -81,6 +81,7 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
             SqlDialect.DEFAULT,
             true,
             false,
+            false,
             true,
             Collation.SERVER_DEFAULT,
             Instant.EPOCH,

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
-import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,7 @@ public final class LoggedDdl {
 
   /** Returns the definition in a result of {@code SHOW CREATE TABLE}. */
   public TableDefinition resolveShownTable(String sql) {
-    CreateTable create = (CreateTable) DdlParser.parseStatement(createCursor(sql));
+    CreateTable create = (CreateTable) DdlParser.parseStatement(new TokenCursor(sql));
     TableDefinition definition =
         new DefinitionBuilder(create.table().name(), create.clauses(), rules)
             .buildDefinition(DefinitionBuilder.createEmptyDefinition(rules), 1);
@@ -95,14 +96,36 @@ public final class LoggedDdl {
     return ForeignKeyReferences.markPossibleIndexes(definition.withColumns(columns));
   }
 
-  /** Returns the effect of {@code sql} on the current tables of {@code history}. */
-  public List<TableChange> resolve(String sql, SchemaHistory history) {
+  /** MySQL logs {@code CREATE TABLE IF NOT EXISTS} although a view has the name. */
+  boolean createsTableOverView(String sql, SchemaHistory history) {
+    TokenCursor cursor = createCursor(sql);
+    if (!cursor.accept("CREATE", "TABLE", "IF", "NOT", "EXISTS")) {
+      return false;
+    }
+    TableName table = cursor.readTableName();
+    String name = foldName(table.name());
+    return isTrackedDatabase(table.database())
+        && history.findCurrent(name) == null
+        && "".equals(session.server().findEngine(name));
+  }
+
+  /**
+   * Returns the effect of {@code sql} on the current tables of {@code history}.
+   *
+   * @param isRollout whether a rollout has sent it, which turns {@code old_alter_table} off
+   */
+  public List<TableChange> resolve(String sql, SchemaHistory history, boolean isRollout) {
     TokenCursor cursor = createCursor(sql);
     List<TableChange> changes = new ArrayList<>();
+    TableCopies copies = new TableCopies(session, isRollout);
     if (cursor.accept("OPTIMIZE")) {
       cursor.expectAny("TABLE", "TABLES");
       for (TableName table : cursor.readList(cursor::readTableName)) {
-        markTableCopy(table, TableCopies.OPTIMIZE, history, changes);
+        updateAlter(
+            table,
+            history,
+            changes,
+            (source, change) -> copies.markCopy(TableCopies.OPTIMIZE, source, change));
       }
       return changes;
     }
@@ -126,8 +149,18 @@ public final class LoggedDdl {
       }
     }
     if (parsed instanceof AlterTable alter) {
-      addUnloggedChanges(alter, history, changes);
-      markTableCopy(alter.table(), alter.clauses(), history, changes);
+      addUnloggedChanges(alter.table(), alter.clauses(), history, changes);
+      if (!alter.clauses().isEmpty()) {
+        updateAlter(
+            alter.table(),
+            history,
+            changes,
+            (source, change) ->
+                addUnloggedSettings(
+                    source.definition(), copies.markCopy(alter.clauses(), source, change)));
+      }
+    } else if (parsed instanceof CreateTable create) {
+      addUnloggedChanges(create.table(), create.clauses(), history, changes);
     }
     ForeignKeyReferences.updateReferences(changes, history, this::mapParent, this::findForeignName);
     changes.removeIf(change -> change.name().startsWith(FOREIGN_PREFIX));
@@ -154,8 +187,16 @@ public final class LoggedDdl {
       return null;
     }
     return switch (statement) {
-      case CreateTable create ->
-          new CreateTable(mapName(create.table()), create.ifNotExists(), create.clauses());
+      case CreateTable create -> {
+        TableName table = mapName(create.table());
+        yield new CreateTable(
+            table,
+            create.ifNotExists(),
+            history.findCurrent(table.name()) != null
+                ? create.clauses()
+                : UnloggedSettings.addDefaultEngine(
+                    table.name(), create.clauses(), session.server()));
+      }
       case CreateTableLike create ->
           isTrackedDatabase(create.table().database())
                   && !(create.ifNotExists()
@@ -197,54 +238,67 @@ public final class LoggedDdl {
   }
 
   private void addUnloggedChanges(
-      AlterTable alter, SchemaHistory history, List<TableChange> changes) {
-    for (TableClause clause : alter.clauses()) {
+      TableName table,
+      List<TableClause> clauses,
+      SchemaHistory history,
+      List<TableChange> changes) {
+    for (TableClause clause : clauses) {
       if (clause instanceof TableClause.ReplaceRows replace) {
         TableName other = replace.otherTable();
-        for (TableName table : List.of(alter.table(), other == null ? alter.table() : other)) {
-          String name = mapName(table).name();
-          TableVersion version = history.findCurrent(name);
-          if (version != null && changes.stream().noneMatch(change -> change.name().equals(name))) {
-            List<FillValue> marker = List.of(FillValue.createUnlogged(replace.operation()));
-            changes.add(
-                new TableChange.Alter(name, version.index(), name, version.definition(), marker));
-          }
+        for (TableName name : List.of(table, other == null ? table : other)) {
+          updateAlter(
+              name, history, changes, (_, change) -> change.markUnlogged(replace.operation()));
         }
       }
     }
   }
 
-  private void markTableCopy(
+  private TableChange.Alter addUnloggedSettings(TableDefinition source, TableChange.Alter change) {
+    TableDefinition target =
+        UnloggedSettings.copyConvertedConstants(
+            source,
+            UnloggedSettings.addImplicitOnUpdate(
+                change.name(), source, change.definition(), session.server()),
+            () -> readShownTable(change.name()));
+    return new TableChange.Alter(
+        change.name(), change.expectedIndex(), change.sourceName(), target, change.fillValues());
+  }
+
+  private @Nullable TableDefinition readShownTable(String table) {
+    String sql = session.server().showTable(table);
+    try {
+      return sql == null ? null : resolveShownTable(sql);
+    } catch (SqlException _) {
+      // A later statement has made it a view, or unreadable.
+      return null;
+    }
+  }
+
+  /**
+   * Passes {@code updater} the change of {@code table} in {@code changes}, or one without effect.
+   */
+  private void updateAlter(
       TableName table,
-      List<TableClause> clauses,
       SchemaHistory history,
-      List<TableChange> changes) {
+      List<TableChange> changes,
+      BiFunction<TableVersion, TableChange.Alter, TableChange.Alter> updater) {
     String name = mapName(table).name();
     TableVersion version = history.findCurrent(name);
     if (version == null) {
       return;
     }
-    TableChange.Alter change =
-        new TableChange.Alter(name, version.index(), name, version.definition(), List.of());
-    int index = changes.size();
-    for (TableChange other : changes) {
-      if (other instanceof TableChange.Alter resolved && resolved.sourceName().equals(name)) {
-        change = resolved;
-        index = changes.indexOf(other);
+    for (int index = 0; index < changes.size(); index++) {
+      if (changes.get(index) instanceof TableChange.Alter alter
+          && alter.sourceName().equals(name)) {
+        changes.set(index, updater.apply(version, alter));
+        return;
       }
     }
-    String cause =
-        FillValue.findUnloggedCause(change.fillValues()) == null
-            ? TableCopies.findDateChange(clauses, version.definition(), change, session)
-            : null;
-    if (cause != null) {
-      List<FillValue> fillValues = new ArrayList<>(change.fillValues());
-      fillValues.add(FillValue.createUnlogged(cause));
-      changes.remove(change);
-      changes.add(
-          index,
-          new TableChange.Alter(
-              change.name(), change.expectedIndex(), name, change.definition(), fillValues));
+    TableChange.Alter neutral =
+        new TableChange.Alter(name, version.index(), name, version.definition(), List.of());
+    TableChange.Alter updated = updater.apply(version, neutral);
+    if (!updated.equals(neutral)) {
+      changes.add(updated);
     }
   }
 

@@ -29,10 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class LoggedStatement {
   // Bits of sql_mode.
   private static final long REAL_AS_FLOAT = 1;
+  private static final long PIPES_AS_CONCAT = 1 << 1;
   private static final long ANSI_QUOTES = 1 << 2;
   private static final long ANSI = 1 << 18;
   private static final long NO_BACKSLASH_ESCAPES = 1 << 20;
   private static final long STRICT_MODES = 3 << 21;
+  private static final long HIGH_NOT_PRECEDENCE = 1 << 29;
+  private static final long PAD_CHAR_TO_FULL_LENGTH = 1L << 31;
   private static final long TIME_TRUNCATE_FRACTIONAL = 1L << 32;
 
   private static final Set<String> VERBS = Set.of("CREATE", "ALTER", "DROP", "RENAME");
@@ -77,11 +80,14 @@ public final class LoggedStatement {
                 (mode & ANSI_QUOTES) != 0,
                 !isGenerated && (mode & NO_BACKSLASH_ESCAPES) != 0,
                 (mode & REAL_AS_FLOAT) != 0,
+                (mode & PIPES_AS_CONCAT) != 0,
+                !isGenerated && (mode & HIGH_NOT_PRECEDENCE) != 0,
                 isGenerated
                     ? "utf8mb4"
                     : server.getCollation(event.connectionCollation()).charset()),
             (mode & STRICT_MODES) != 0,
             (mode & TIME_TRUNCATE_FRACTIONAL) != 0,
+            (mode & PAD_CHAR_TO_FULL_LENGTH) != 0,
             event.hasExplicitTimestampDefaults(),
             server.getCollation(event.utf8mb4Collation()),
             event.startTime(),
@@ -118,6 +124,7 @@ public final class LoggedStatement {
       throws UnfollowableException {
     List<TableChange> changes = List.of();
     LoggedDdl ddl = createResolver(databaseCollation);
+    StatementAttempt attempt = attempts.findOrigin(gtid, event);
     if (subject == Subject.DATABASE && verb.equals("DROP") && ddl.isTrackedDatabase(null)) {
       changes =
           history.getVersionsAt(history.knownIndex()).entrySet().stream()
@@ -135,12 +142,15 @@ public final class LoggedStatement {
         throw createUnreadable("with sql_mode=ANSI, MySQL logs it without its table options");
       }
       try {
-        changes = ddl.resolve(sql, history);
+        changes =
+            !event.hasXid() && ddl.createsTableOverView(sql, history)
+                ? List.of()
+                : ddl.resolve(sql, history, attempt != null);
       } catch (SqlException failure) {
         throw createUnreadable(String.valueOf(failure.getMessage()));
       }
     }
-    StatementAttempt attempt = attempts.findOrigin(gtid, event);
+
     String rolloutId = attempt == null ? null : attempt.rolloutId();
     String changeId = (attempt == null ? "" : attempt.changeId() + " ") + gtid.toChangeId();
     SchemaChange change = new SchemaChange(changeId, sql, rolloutId, changes);

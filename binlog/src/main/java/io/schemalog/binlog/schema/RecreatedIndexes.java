@@ -9,7 +9,10 @@ import io.schemalog.sql.ddl.syntax.TableClause;
 import java.util.List;
 import java.util.Set;
 
-/** MySQL ignores a statement that only drops indexes and adds them with another visibility. */
+/**
+ * MySQL ignores a statement that only drops indexes and adds them with another visibility or
+ * parser.
+ */
 final class RecreatedIndexes {
   private RecreatedIndexes() {}
 

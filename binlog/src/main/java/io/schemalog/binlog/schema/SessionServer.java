@@ -64,6 +64,11 @@ record SessionServer(
   }
 
   @Override
+  public boolean usesTimeZone() {
+    return timeZone != null;
+  }
+
+  @Override
   public String storeText(String text, String charset) {
     return server.query(
         session -> session.queryValue("SELECT CONVERT(? USING " + charset + ")", text));
@@ -96,17 +101,8 @@ record SessionServer(
                     .collect(joining(" OR ")),
                 SqlText.quoteIdentifier(database),
                 SqlText.quoteIdentifier(table));
-    return server.query(session -> {
-      waitForStatement(session);
-      try {
-        return session.queryValue(sql).equals("1");
-      } catch (SQLException failure) {
-        if (INCONCLUSIVE_ERRORS.contains(failure.getErrorCode())) {
-          return true;
-        }
-        throw failure;
-      }
-    });
+    List<List<String>> rows = queryAfterStatement(sql);
+    return rows.isEmpty() || rows.getFirst().getFirst().equals("1");
   }
 
   @Override
@@ -117,6 +113,55 @@ record SessionServer(
                 "SELECT 1 FROM information_schema.engines WHERE engine = ? AND support <> 'NO' AND NOT FIND_IN_SET(engine, REPLACE(@@disabled_storage_engines, ' ', ''))",
                 name)
             .isEmpty();
+  }
+
+  @Override
+  public String getDefaultEngine() {
+    return server.query(session -> session.queryValue("SELECT @@GLOBAL.default_storage_engine"));
+  }
+
+  @Override
+  public @Nullable String findEngine(String table) {
+    List<List<String>> rows =
+        queryAfterStatement(
+            "SELECT engine FROM information_schema.tables WHERE table_schema = ? AND table_name = ?",
+            database,
+            table);
+    return rows.isEmpty() ? null : rows.getFirst().getFirst();
+  }
+
+  @Override
+  public boolean hasOnlyOnUpdate(String table, String column) {
+    return !queryAfterStatement(
+            "SELECT 1 FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND column_name = ? AND column_default IS NULL AND extra LIKE '%on update%'",
+            database, table, column)
+        .isEmpty();
+  }
+
+  @Override
+  public @Nullable String showTable(String table) {
+    List<List<String>> rows =
+        queryAfterStatement(
+            "SHOW CREATE TABLE "
+                + SqlText.quoteIdentifier(database)
+                + "."
+                + SqlText.quoteIdentifier(table));
+    return rows.isEmpty() ? null : rows.getFirst().get(1);
+  }
+
+  /** Returns no rows after one of the {@link #INCONCLUSIVE_ERRORS}. */
+  private List<List<String>> queryAfterStatement(String sql, String... parameters) {
+    return server.query(session -> {
+      waitForStatement(session);
+      try {
+        return session.queryRows(sql, parameters);
+      } catch (SQLException failure) {
+        if (INCONCLUSIVE_ERRORS.contains(failure.getErrorCode())) {
+          return List.of();
+        }
+        throw failure;
+      }
+    });
   }
 
   private void waitForStatement(MysqlSession session) throws SQLException {

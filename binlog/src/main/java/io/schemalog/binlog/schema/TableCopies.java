@@ -1,11 +1,18 @@
 package io.schemalog.binlog.schema;
 
+import static java.util.stream.Collectors.joining;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.innodb.AlterCost;
+import io.schemalog.sql.breaking.GeneratedValues;
+import io.schemalog.sql.breaking.GeneratedValues.Dependency;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
@@ -15,22 +22,53 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement that copies a table sets dates such as 2021-02-31 to zero, unless strict mode refuses
- * it. MySQL logs neither the algorithm nor {@code old_alter_table}, which makes every statement
- * copy. See journal/following-mysql.md.
+ * A statement that copies a table computes its stored generated columns again, and sets dates such
+ * as 2021-02-31 to zero unless strict mode refuses it. MySQL logs neither the algorithm nor {@code
+ * old_alter_table}, which makes every statement copy. See journal/mysql-definitions.md.
+ *
+ * @param isRollout whether {@code old_alter_table} is known to be off
  */
-final class TableCopies {
+record TableCopies(LoggedSession session, boolean isRollout) {
   /** The clauses of {@code OPTIMIZE TABLE}, which ignores strict mode. */
   static final List<TableClause> OPTIMIZE = List.of(new StorageOption("OPTIMIZE", "PARTITION"));
 
-  private TableCopies() {}
+  /** Returns {@code change}, marked as unlogged if a copy may have changed values. */
+  TableChange.Alter markCopy(
+      List<TableClause> clauses, TableVersion source, TableChange.Alter change) {
+    if (AlterCost.excludesCopy(clauses)
+        || FillValue.findUnloggedCause(change.fillValues()) != null) {
+      return change;
+    }
+    List<Column> recomputed =
+        listRecomputedColumns(clauses, source.definition(), change.definition());
+    String cause =
+        recomputed.isEmpty()
+            ? findDateChange(clauses, source.definition(), change)
+            : "computing column " + recomputed.stream().map(Column::name).collect(joining(", "));
+    return cause == null ? change : change.markUnlogged(cause);
+  }
+
+  private List<Column> listRecomputedColumns(
+      List<TableClause> clauses, TableDefinition source, TableDefinition target) {
+    if (GeneratedValues.listDependentColumns(source, target, Dependency.NONE).isEmpty()) {
+      return List.of();
+    }
+    List<Column> zoned = GeneratedValues.listDependentColumns(source, target, Dependency.TIME_ZONE);
+    boolean usesTimeZone = session.server().usesTimeZone();
+    if (!AlterCost.mayCopy(clauses, source, target)) {
+      return usesTimeZone && !isRollout ? zoned : List.of();
+    }
+    boolean affectsAnyExpression = session.padsChars() || session.truncatesFractions();
+    return GeneratedValues.listDependentColumns(
+            source, target, affectsAnyExpression ? Dependency.NONE : Dependency.SETTING)
+        .stream()
+        .filter(column -> usesTimeZone || !zoned.contains(column))
+        .toList();
+  }
 
   /** Returns why the rows of {@code change} may have other dates than {@code source}'s, or null. */
-  static @Nullable String findDateChange(
-      List<TableClause> clauses,
-      TableDefinition source,
-      TableChange.Alter change,
-      LoggedSession session) {
+  private @Nullable String findDateChange(
+      List<TableClause> clauses, TableDefinition source, TableChange.Alter change) {
     TableDefinition target = change.definition();
     List<Column> dates = new ArrayList<>();
     boolean changesType = false;
@@ -43,17 +81,14 @@ final class TableCopies {
         }
       }
     }
-    if (dates.isEmpty() || clauses.isEmpty()) {
+    if (dates.isEmpty()) {
       return null;
     }
     if (!clauses.containsAll(OPTIMIZE)) {
-      if (session.isStrict()
-          || hasAlgorithm(clauses, "INSTANT")
-          || hasAlgorithm(clauses, "INPLACE")) {
+      if (session.isStrict()) {
         return null;
       }
       if (changesType
-          || hasAlgorithm(clauses, "COPY")
           || clauses.stream().anyMatch(TableCopies::mayCopy)
           || Stream.of(source, target).anyMatch(TableCopies::limitsInPlaceChanges)) {
         return "copying dates outside strict mode";
@@ -66,20 +101,12 @@ final class TableCopies {
         : null;
   }
 
-  /** The last {@code ALGORITHM} clause applies. */
-  private static boolean hasAlgorithm(List<TableClause> clauses, String algorithm) {
-    for (TableClause clause : clauses.reversed()) {
-      if (clause instanceof StorageOption option && option.name().equals("ALGORITHM")) {
-        return option.value().equals(algorithm);
-      }
-    }
-    return false;
-  }
-
   private static boolean mayCopy(TableClause clause) {
     return switch (clause) {
       case TableClause.DropIndex(String name) ->
           name.equalsIgnoreCase(IndexDefinition.PRIMARY_NAME);
+      case StorageOption(String name, String value) ->
+          name.equals("ALGORITHM") && value.equals("COPY");
       case TableClause.Unenforceable(String feature) -> feature.equals("partitioning");
       case TableClause.AddForeignKey _, TableClause.AddCheck _, TableClause.EnforceCheck _ -> true;
       default -> false;

@@ -38,12 +38,10 @@ public final class TableEquivalence {
         definition.indexes().stream()
             .sorted(Comparator.comparing(IndexDefinition::name))
             .map(index ->
-                new IndexDefinition(
-                    index.name(),
-                    index.kind(),
-                    index.parts().stream().map(part -> renumberPart(part, definition)).toList(),
-                    index.comment(),
-                    index.visible()))
+                index
+                    .withParts(
+                        index.parts().stream().map(part -> renumberPart(part, definition)).toList())
+                    .withOrigin(IndexDefinition.Origin.USER))
             .toList();
     return TableDefinition.of(
         columns, indexes, definition.constraints(), definition.collation(), definition.comment());

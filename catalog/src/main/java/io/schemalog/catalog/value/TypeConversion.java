@@ -29,6 +29,13 @@ public final class TypeConversion {
       // A zero date, which only MySQL stores.
       return value;
     }
+    if (source.kind() == TypeKind.ENUM
+        && target.kind() == TypeKind.ENUM
+        && value.equals("")
+        && !source.labels().contains("")) {
+      // The error value, which only MySQL stores.
+      return value;
+    }
     Object converted =
         ValueCoercion.coerce(
             toIntermediate(value, source, new CoercionTarget(target, columnName)),
@@ -65,6 +72,11 @@ public final class TypeConversion {
       case SET -> target.kind() == TypeKind.SET && target.labels().containsAll(source.labels());
       default -> false;
     };
+  }
+
+  /** Returns whether MySQL converts between the two types in the session's time zone. */
+  public static boolean usesTimeZone(ColumnType source, ColumnType target) {
+    return (source.kind() == TypeKind.TIMESTAMP) != (target.kind() == TypeKind.TIMESTAMP);
   }
 
   /**

@@ -34,6 +34,11 @@ final class MysqlEffects {
   static List<String> describeTableChanges(
       String table, TableDefinition old, TableDefinition current) {
     List<String> found = new ArrayList<>();
+    for (Column column : GeneratedValues.listChangedResults(old, current)) {
+      found.add(
+          "computes column %s.%s from other types or columns, which can change its values"
+              .formatted(table, column.name()));
+    }
     for (Constraint constraint : current.constraints()) {
       if (!hasConstraint(old, constraint) && affectsExistingWrites(constraint, old, current)) {
         found.add(
@@ -53,8 +58,10 @@ final class MysqlEffects {
     for (IndexDefinition index : old.indexes()) {
       if (index.kind() == IndexDefinition.Kind.FULLTEXT
           && current.indexes().stream()
-              .noneMatch(
-                  other -> other.kind() == index.kind() && other.parts().equals(index.parts()))) {
+              .noneMatch(other ->
+                  other.kind() == index.kind()
+                      && other.parts().equals(index.parts())
+                      && other.parser().equals(index.parser()))) {
         found.add(
             "removes the FULLTEXT index %s of table %s, which MATCH needs"
                 .formatted(index.name(), table));

@@ -1,5 +1,7 @@
 package io.schemalog.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
@@ -15,22 +17,26 @@ import io.schemalog.catalog.value.ZeroDates;
 import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.syntax.ColumnSpec;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
+import io.schemalog.sql.ddl.syntax.ShownLabels;
 import io.schemalog.sql.ddl.syntax.TypeSpec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a column as written into a {@link Column}.
  *
  * @param tableCollation the table's default after this statement
- * @param convertsColumns whether {@code CONVERT TO} gives every column that collation
+ * @param convertedCollation the collation that {@code CONVERT TO} gives every column, or null
  */
-public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean convertsColumns) {
+public record ColumnResolver(
+    DdlRules rules, Collation tableCollation, @Nullable Collation convertedCollation) {
 
   /** The types for which a hexadecimal or bit literal is a number. */
   private static final Set<TypeKind.Family> NUMERIC_FAMILIES =
@@ -40,6 +46,9 @@ public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean c
           TypeKind.Family.FLOAT,
           TypeKind.Family.DOUBLE,
           TypeKind.Family.YEAR);
+
+  private static final Pattern ZONED_TIME =
+      Pattern.compile("(:\\d+|\\d{6})(\\.\\d*)?[+-]\\d\\d:\\d\\d\\s*$");
 
   Column resolveColumn(int id, ColumnSpec spec) {
     String name = spec.name();
@@ -59,6 +68,7 @@ public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean c
     if (spec.autoIncrement() && type.family() != TypeKind.Family.INTEGER) {
       throw DdlErrors.createWrongSpecifier(name);
     }
+    type = restoreDefaultLabels(type, spec);
     Integer onUpdatePrecision = spec.onUpdatePrecision();
 
     boolean isImplicitTimestamp =
@@ -84,6 +94,26 @@ public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean c
           SqlError.INVALID_ON_UPDATE, "Invalid ON UPDATE clause for '%s' column", name);
     }
     return column;
+  }
+
+  /** {@code SHOW CREATE TABLE} gives a default in hexadecimal if it shows its label with "?". */
+  private static ColumnType restoreDefaultLabels(ColumnType type, ColumnSpec spec) {
+    if (!ShownLabels.mayBeLossy(type)
+        || !(spec.defaultValue() instanceof DefaultSpec.Literal(byte[] bytes))) {
+      return type;
+    }
+    String text =
+        Objects.toString(
+            CharacterSets.decode(bytes, requireNonNull(type.collation()).charset()), "");
+    List<String> labels = new ArrayList<>(type.labels());
+    for (String label :
+        type.kind() == TypeKind.SET ? List.of(text.split(",", -1)) : List.of(text)) {
+      int index = labels.indexOf(ShownLabels.formatLabel(label));
+      if (index >= 0 && !labels.contains(label)) {
+        labels.set(index, label);
+      }
+    }
+    return type.withLabels(labels);
   }
 
   /**
@@ -119,12 +149,12 @@ public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean c
 
   /** Returns a column that no clause redefines, in the character set of {@code CONVERT TO}. */
   Column convertColumn(Column column) {
-    if (!convertsColumns || column.type().collation() == null) {
+    if (convertedCollation == null || column.type().collation() == null) {
       return column;
     }
     Column converted =
         column.withType(
-            StringTypes.convertType(column.type(), tableCollation, column.name(), rules));
+            StringTypes.convertType(column.type(), convertedCollation, column.name(), rules));
     return column.defaultValue() instanceof ColumnDefault.Literal literal
         ? converted.withDefault(
             coerceLiteral(converted, literal.value(), literal.isParenthesized()))
@@ -137,7 +167,7 @@ public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean c
    */
   Column resizeConvertedColumn(Column old, Column changed) {
     TypeKind kind = changed.type().kind();
-    if (!convertsColumns || !kind.isLargeObject() || kind == TypeKind.SPATIAL) {
+    if (convertedCollation == null || !kind.isLargeObject() || kind == TypeKind.SPATIAL) {
       return changed;
     }
     ColumnType oldType =
@@ -145,7 +175,7 @@ public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean c
     return changed.withType(
         StringTypes.createLargeObjectType(
             StringTypes.countCharacters(oldType),
-            kind.hasCollation() ? tableCollation : Collations.BINARY));
+            kind.hasCollation() ? convertedCollation : Collations.BINARY));
   }
 
   /** Applies {@code SET DEFAULT}, or {@code DROP DEFAULT} if {@code spec} is null. */
@@ -277,6 +307,12 @@ public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean c
     if (type.kind() == TypeKind.ENUM && type.labels().contains(value)) {
       return value;
     }
+    if (type.family() == TypeKind.Family.DATETIME
+        && value instanceof String time
+        && ZONED_TIME.matcher(time).find()) {
+      LocalDateTime utcTime = (LocalDateTime) ValueCoercion.coerce(value, type, column.name());
+      return type.kind() == TypeKind.TIMESTAMP ? utcTime : session.server().toSessionTime(utcTime);
+    }
     if (type.kind() != TypeKind.TIMESTAMP) {
       return ValueCoercion.coerce(value, type, column.name());
     }
@@ -289,8 +325,8 @@ public record ColumnResolver(DdlRules rules, Collation tableCollation, boolean c
   private Collation resolveCollation(TypeSpec spec) {
     Collation collation =
         Collations.resolveCollation(spec.characterSet(), spec.collation(), tableCollation, rules);
-    if (convertsColumns && !collation.equals(Collations.BINARY)) {
-      collation = tableCollation;
+    if (convertedCollation != null && !collation.equals(Collations.BINARY)) {
+      collation = convertedCollation;
     }
     return spec.binaryCollation() && spec.collation() == null
         ? Collations.getBinaryCollation(collation)

@@ -102,7 +102,7 @@ public final class DefinitionBuilder {
   private ColumnResolver createColumnResolver(TableDefinition old) {
     String characterSet = null;
     String collationName = null;
-    boolean convertsColumns = false;
+    Collation convertedCollation = null;
     Collation collation = old.collation();
     for (SetCharacterSet clause : clauses.takeAll(SetCharacterSet.class)) {
       boolean isDeclared = characterSet != null || collationName != null;
@@ -111,7 +111,7 @@ public final class DefinitionBuilder {
           clause.collation() == null && !clause.convertsColumns()
               ? collationName
               : clause.collation();
-      convertsColumns |= clause.convertsColumns();
+
       Collation declared =
           Collations.resolveCollation(
               characterSet, collationName, rules.databaseCollation(), rules);
@@ -123,8 +123,9 @@ public final class DefinitionBuilder {
             declared.charset());
       }
       collation = declared;
+      convertedCollation = clause.convertsColumns() ? declared : convertedCollation;
     }
-    return new ColumnResolver(rules, collation, convertsColumns);
+    return new ColumnResolver(rules, collation, convertedCollation);
   }
 
   private String resolveComment(TableDefinition old) {

@@ -112,7 +112,8 @@ final class IndexListBuilder {
             parts,
             index.comment(),
             visibility == null ? index.visible() : visibility.visible(),
-            origin));
+            origin,
+            index.parser()));
   }
 
   /**

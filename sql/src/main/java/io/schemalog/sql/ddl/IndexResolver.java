@@ -99,7 +99,8 @@ final class IndexResolver {
         parts,
         comment,
         spec.visible(),
-        spec.origin());
+        spec.origin(),
+        spec.parser());
   }
 
   private int truncatePrefix(ColumnType type, int prefixLength) {

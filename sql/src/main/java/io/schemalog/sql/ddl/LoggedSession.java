@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param database the default database
  * @param isStrict whether {@code sql_mode} refuses what it would otherwise truncate
  * @param truncatesFractions whether it has {@code TIME_TRUNCATE_FRACTIONAL}
+ * @param padsChars whether it has {@code PAD_CHAR_TO_FULL_LENGTH}
  * @param hasExplicitTimestampDefaults {@code explicit_defaults_for_timestamp}
  * @param utf8mb4Collation {@code default_collation_for_utf8mb4}
  * @param startTime the value of {@code CURRENT_TIMESTAMP}
@@ -23,6 +24,7 @@ public record LoggedSession(
     SqlDialect dialect,
     boolean isStrict,
     boolean truncatesFractions,
+    boolean padsChars,
     boolean hasExplicitTimestampDefaults,
     Collation utf8mb4Collation,
     Instant startTime,
@@ -38,6 +40,9 @@ public record LoggedSession(
     /** Returns whether the session's time zone is UTC, or did not affect the statement. */
     boolean isUtc();
 
+    /** Returns whether the statement read the session's time zone. */
+    boolean usesTimeZone();
+
     /** Returns {@code text} with a question mark for each character that {@code charset} lacks. */
     String storeText(String text, String charset);
 
@@ -52,5 +57,19 @@ public record LoggedSession(
 
     /** Returns false for an engine that MySQL replaces, without {@code NO_ENGINE_SUBSTITUTION}. */
     boolean hasEngine(String name);
+
+    /** Returns the global {@code default_storage_engine}. */
+    String getDefaultEngine();
+
+    /** Returns the engine that {@code table} has now, the empty string for a view, or null. */
+    @Nullable String findEngine(String table);
+
+    /** Returns whether {@code column} now has {@code ON UPDATE} and no default. */
+    boolean hasOnlyOnUpdate(String table, String column);
+
+    /**
+     * Returns the current result of {@code SHOW CREATE TABLE}, or null if {@code table} is gone.
+     */
+    @Nullable String showTable(String table);
   }
 }

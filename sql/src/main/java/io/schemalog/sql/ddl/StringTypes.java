@@ -99,11 +99,11 @@ final class StringTypes {
       return type;
     }
     if (type.family() != TypeKind.Family.STRING) {
-      if (rules.session() != null
+      if (rules.isOffline()
           && !keepsLabels(type, type.collation().charset(), collation.charset())) {
         throw DdlErrors.create(
             SqlError.NOT_SUPPORTED,
-            "MySQL reads the bytes of the labels of column '%s' in the new character set, which changes them",
+            "MySQL reads the bytes of the labels of column '%s' in the new character set, which changes them; use MODIFY for that column first",
             column);
       }
       return createLabeledType(type.kind(), type.labels(), collation, column, rules);

@@ -18,12 +18,14 @@ import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.identity.RenameAlignment;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.sql.breaking.SessionEffects;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
+import io.schemalog.sql.ddl.render.InexactText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +58,10 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
       List<TableDefinition> otherDefinitions,
       DdlRules rules) {
     TableDefinition target = actual == null ? intended : alignIds(actual, intended, columnNames);
+    String inexactText = rules.isOffline() ? InexactText.findProblem(actual, target) : null;
+    if (inexactText != null) {
+      throw new UnrepairableException(inexactText);
+    }
     List<String> statements = new ArrayList<>();
     List<String> clauses = actual == null ? List.of() : AlterClauses.listClauses(actual, target);
     if (actual == null) {
@@ -81,8 +87,13 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
       statements.addFirst("SET foreign_key_checks = 0");
       statements.add("SET foreign_key_checks = 1");
     }
-    return new TableRepair(
-        statements, actual == null ? List.of() : listLosses(table, actual, target), result);
+    List<String> losses = actual == null ? List.of() : listLosses(table, actual, target);
+    if (actual != null && rules.isOffline() && !clauses.isEmpty()) {
+      losses.addAll(
+          SessionEffects.describeChanges(
+              table, actual, target, /* mayCopy= */ true, /* rebuilds= */ true));
+    }
+    return new TableRepair(statements, losses, result);
   }
 
   /**
@@ -178,9 +189,7 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
               .map(IndexDefinition::origin)
               .findFirst()
               .orElse(IndexDefinition.Origin.USER);
-      indexes.add(
-          new IndexDefinition(
-              index.name(), index.kind(), parts, index.comment(), index.visible(), origin));
+      indexes.add(index.withParts(parts).withOrigin(origin));
     }
     return TableDefinition.of(
         columns, indexes, intended.constraints(), intended.collation(), intended.comment());

@@ -6,8 +6,14 @@ package io.schemalog.sql.parser;
  * @param characterSet {@code character_set_connection}, which a string literal has by default
  */
 public record SqlDialect(
-    boolean ansiQuotes, boolean noBackslashEscapes, boolean realAsFloat, String characterSet) {
-  public static final SqlDialect DEFAULT = new SqlDialect(false, false, false, "utf8mb4");
+    boolean ansiQuotes,
+    boolean noBackslashEscapes,
+    boolean realAsFloat,
+    boolean pipesAsConcat,
+    boolean highNotPrecedence,
+    String characterSet) {
+  public static final SqlDialect DEFAULT =
+      new SqlDialect(false, false, false, false, false, "utf8mb4");
 
   public SqlLexer createLexer(String sql) {
     SqlLexer lexer = new SqlLexer(sql);

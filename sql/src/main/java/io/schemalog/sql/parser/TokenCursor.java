@@ -78,6 +78,11 @@ public final class TokenCursor {
     return false;
   }
 
+  /** Returns whether the string {@code token} is written as {@code N'text'}. */
+  public boolean isNationalString(Token token) {
+    return Character.isLetter(sql.charAt(token.start()));
+  }
+
   public boolean isAtIdentifier() {
     return isAt(Kind.QUOTED_IDENTIFIER)
         || (isAt(Kind.WORD) && !ReservedWords.isReserved(peekToken(0).value()));

@@ -33,12 +33,15 @@ record DefinitionMerge(
   TableDefinition computeDefinition() {
     checkDroppedColumns();
     List<Column> columns = mergeColumns();
-    return TableDefinition.of(
-        columns,
-        mergeIndexes(columns),
-        MysqlUndo.mergeConstraints(table, before, after, current),
-        mergeValue("the default collation", TableDefinition::collation),
-        mergeValue("the comment", TableDefinition::comment));
+    TableDefinition merged =
+        TableDefinition.of(
+            columns,
+            mergeIndexes(columns),
+            MysqlUndo.mergeConstraints(table, before, after, current),
+            mergeValue("the default collation", TableDefinition::collation),
+            mergeValue("the comment", TableDefinition::comment));
+    MysqlUndo.requireSameInputs(table, before, current, merged);
+    return merged;
   }
 
   private List<Column> mergeColumns() {

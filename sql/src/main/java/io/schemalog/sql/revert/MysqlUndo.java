@@ -2,11 +2,14 @@ package io.schemalog.sql.revert;
 
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.ConstraintListBuilder;
 import io.schemalog.sql.ddl.render.AlterClauses;
+import io.schemalog.sql.ddl.render.InexactText;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.revert.TableTimeline.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,6 +68,42 @@ final class MysqlUndo {
               "MySQL cannot restore the replaced foreign key %s of table %s in one statement; roll out that DDL yourself"
                   .formatted(key.name(), step.before().name()));
         }
+      }
+    }
+  }
+
+  /** Returns why the statements for {@code undos} may not restore a former definition, or null. */
+  static @Nullable String findInexactText(List<TableUndo> undos) {
+    for (TableUndo undo : undos) {
+      TableDefinition target = undo.targetDefinition();
+      String problem =
+          target == null ? null : InexactText.findProblem(findSourceDefinition(undo), target);
+      if (problem != null) {
+        return "table %s cannot be restored exactly: %s".formatted(undo.targetName(), problem);
+      }
+    }
+    return null;
+  }
+
+  /** An expression or a foreign key has names, which a later change can give to other columns. */
+  static void requireSameInputs(
+      String table, TableDefinition before, TableDefinition current, TableDefinition merged) {
+    List<String> restored = new ArrayList<>(StoredExpression.listSql(merged));
+    restored.removeAll(StoredExpression.listSql(current));
+    Stream<Column> inputs =
+        Stream.concat(
+            restored.stream()
+                .flatMap(sql -> StoredExpression.parse(sql).listColumns(before).stream()),
+            listMissing(merged, current).stream()
+                .filter(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)
+                .flatMap(key -> ForeignKeySpec.parse(key.sql()).columns().stream())
+                .flatMap(name -> Stream.ofNullable(before.findColumn(name))));
+    for (Column input : inputs.toList()) {
+      Column namesake = merged.findColumn(input.name());
+      if (namesake == null || namesake.id() != input.id()) {
+        throw new RevertConflict(
+            "column %s of table %s, which a restored expression or foreign key reads, was renamed, dropped or replaced"
+                .formatted(input.name(), table));
       }
     }
   }

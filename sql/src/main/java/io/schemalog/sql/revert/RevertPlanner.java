@@ -72,7 +72,13 @@ final class RevertPlanner {
       for (Group group : MysqlUndo.orderByForeignKeys(groups, Group::undos)) {
         Revert.Change change = resolveGroup(group, schema.getTables(), now);
         schema.applyChanges(change.tables());
-        if (rules.isOffline() && change.statements().size() > 1) {
+        String inexactText = rules.isOffline() ? MysqlUndo.findInexactText(group.undos()) : null;
+        if (inexactText != null) {
+          conflicts.add(
+              inexactText
+                  + "; correct this statement and roll it out yourself: "
+                  + String.join("; ", change.statements()));
+        } else if (rules.isOffline() && change.statements().size() > 1) {
           conflicts.add(
               "MySQL cannot apply these statements atomically; roll them out yourself: "
                   + String.join("; ", change.statements()));
@@ -204,7 +210,7 @@ final class RevertPlanner {
       } else if (source == null) {
         String name = requireNonNull(undo.targetName());
         namespace.replaceTable(name, target, 0);
-        statements.add(CreateTableText.format(name, target));
+        statements.add(CreateTableText.format(name, AlterClauses.withExactDefaults(target)));
         statements.addAll(AlterClauses.listDropDefaults(name, target.columns()));
       } else {
         namespace.alterTable(source.name(), target, 0);

@@ -255,7 +255,6 @@ record TableUndo(
                     part.descending(),
                     part.expression()))
             .toList();
-    return new IndexDefinition(
-        index.name(), index.kind(), parts, index.comment(), index.visible(), index.origin());
+    return index.withParts(parts);
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code ALTER TABLE} clauses that turn one version of a table into another. */
 public final class AlterClauses {
@@ -37,7 +38,9 @@ public final class AlterClauses {
         continue;
       }
       String oldName = SqlText.quoteIdentifier(source.name());
-      if (!position.isEmpty() || !column.equals(source)) {
+      if (position.isEmpty() && isOnlyRenamed(source, column)) {
+        clauses.add("RENAME COLUMN " + oldName + " TO " + SqlText.quoteIdentifier(column.name()));
+      } else if (!position.isEmpty() || !column.equals(source)) {
         clauses.add("CHANGE COLUMN " + oldName + " " + text + position);
       }
     }
@@ -51,6 +54,10 @@ public final class AlterClauses {
                 + SqlText.quoteIdentifier(index.name())
                 + (index.visible() ? " VISIBLE" : " INVISIBLE"));
       }
+    }
+    if (to.indexes().stream().anyMatch(index -> changesParser(from, index))) {
+      // Otherwise MySQL keeps the old index.
+      clauses.add("ALGORITHM=COPY");
     }
     if (!from.collation().equals(to.collation())) {
       clauses.add(SqlText.formatTableCollation(to.collation()));
@@ -67,7 +74,8 @@ public final class AlterClauses {
     return IntStream.range(0, to.columns().size())
         .filter(ordinal ->
             mapping.isMoved(ordinal)
-                || !to.columns().get(ordinal).equals(mapping.findSource(ordinal)))
+                || !(to.columns().get(ordinal).equals(mapping.findSource(ordinal))
+                    || isOnlyRenamed(mapping.findSource(ordinal), to.columns().get(ordinal))))
         .mapToObj(to.columns()::get)
         .toList();
   }
@@ -98,17 +106,26 @@ public final class AlterClauses {
         : column;
   }
 
+  /** A rename leaves alone what the history does not know of a column. */
+  private static boolean isOnlyRenamed(@Nullable Column source, Column column) {
+    return source != null
+        && !source.name().equals(column.name())
+        && source.withName(column.name()).withLineage(column.lineage()).equals(column);
+  }
+
+  private static boolean changesParser(TableDefinition from, IndexDefinition index) {
+    return from.indexes().stream()
+            .anyMatch(old ->
+                old.kind() == index.kind()
+                    && old.parts().equals(index.parts())
+                    && !old.parser().equals(index.parser()))
+        && !from.indexes().contains(index);
+  }
+
   /** An added column would take over the indexes of the column that had its name. */
   private static boolean isRetained(
       IndexDefinition index, TableDefinition from, TableDefinition to) {
-    IndexDefinition toggled =
-        new IndexDefinition(
-            index.name(),
-            index.kind(),
-            index.parts(),
-            index.comment(),
-            !index.visible(),
-            index.origin());
+    IndexDefinition toggled = index.withVisible(!index.visible());
     return Stream.of(from, to)
             .allMatch(table -> table.indexes().contains(index) || table.indexes().contains(toggled))
         && index.parts().stream()

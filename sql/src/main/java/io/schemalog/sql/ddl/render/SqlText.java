@@ -88,6 +88,7 @@ public final class SqlText {
     return index.parts().stream()
             .map(part -> formatKeyPart(part, table))
             .collect(Collectors.joining(",", head + " (", ")"))
+        + (index.parser().isEmpty() ? "" : " WITH PARSER " + quoteIdentifier(index.parser()))
         + formatComment(" COMMENT ", index.comment())
         + (index.visible() ? "" : " INVISIBLE");
   }

@@ -1,5 +1,7 @@
 package io.schemalog.sql.ddl.syntax;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.CurrentTimestamp;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.Expression;
@@ -83,7 +85,12 @@ final class DefaultParser {
     }
     return switch (cursor.peekToken(0).kind()) {
       case NUMBER -> createNumber(cursor, cursor.readToken().value());
-      case STRING -> new Literal(readStrings(cursor));
+      case STRING ->
+          new Literal(
+              cursor.isNationalString(cursor.peekToken(0))
+                      && !CharacterSets.isUtf8Subset(cursor.getDialect().characterSet())
+                  ? new String(readBytes(cursor), UTF_8)
+                  : readStrings(cursor));
       case HEX_DIGITS, BINARY_DIGITS -> new Literal(readBytes(cursor));
       case WORD, QUOTED_IDENTIFIER, SYMBOL, END -> acceptCurrentTimestamp(cursor);
     };

@@ -1,7 +1,9 @@
 package io.schemalog.sql.ddl.syntax;
 
-import io.schemalog.sql.parser.ReservedWords;
-import io.schemalog.sql.parser.SqlLexer;
+import static io.schemalog.sql.ddl.syntax.ExpressionTokens.isIntroducer;
+import static io.schemalog.sql.ddl.syntax.ExpressionTokens.isTemporalPrefix;
+import static io.schemalog.sql.ddl.syntax.ExpressionTokens.listOuterIndexes;
+
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
@@ -9,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Spells a default expression as {@code information_schema.columns} does: each operation in
@@ -36,7 +37,11 @@ public final class ExpressionText {
   private static final List<String> PREDICATES = List.of("BETWEEN", "CASE", "IN", "IS", "LIKE");
 
   /** Words whose operands the levels do not describe. Text that has one keeps its own brackets. */
-  private static final List<String> OTHER_SYNTAX = List.of("NOT", "REGEXP", "AS", "USING", "FROM");
+  private static final List<String> OTHER_SYNTAX = List.of("NOT", "REGEXP", "RLIKE", "MEMBER");
+
+  /** Words that separate the arguments of a function, so that text with one is no expression. */
+  private static final List<String> ARGUMENT_SYNTAX =
+      List.of("AS", "USING", "FROM", "RETURNING", "ON", "FOR");
 
   private static final Map<String, String> FUNCTION_SYNONYMS =
       Map.ofEntries(
@@ -79,16 +84,7 @@ public final class ExpressionText {
 
   /** Reads an expression in parentheses. */
   static String readText(TokenCursor cursor) {
-    List<Token> tokens = new ArrayList<>();
-    for (Token token : cursor.readParenthesizedTokens()) {
-      if (token.kind() == Token.Kind.STRING
-          && (tokens.isEmpty()
-              || !(isIntroducer(tokens.getLast()) || isTemporalPrefix(tokens.getLast())))) {
-        tokens.add(new Token(Token.Kind.WORD, "_" + cursor.getDialect().characterSet(), 0, 0));
-      }
-      tokens.add(token);
-    }
-    return formatExpression(expandJsonPaths(joinOperators(tokens)));
+    return formatExpression(ExpressionTokens.read(cursor), false);
   }
 
   /** Reads an expression in parentheses, and spells it as {@code SHOW CREATE TABLE} does. */
@@ -96,62 +92,27 @@ public final class ExpressionText {
     return toSql(readText(cursor));
   }
 
-  /** The lexer gives each character of an operator such as {@code <=} its own token. */
-  private static List<Token> joinOperators(List<Token> written) {
-    List<Token> tokens = new ArrayList<>();
-    for (Token token : written) {
-      Token previous = tokens.isEmpty() ? null : tokens.getLast();
-      if (previous != null
-          && previous.kind() == Token.Kind.SYMBOL
-          && token.kind() == Token.Kind.SYMBOL
-          && previous.end() == token.start()
-          && (previous.value() + token.value()).matches("[<>!=]+|->>?|&&|\\|\\|")) {
-        tokens.removeLast();
-        tokens.add(
-            new Token(
-                Token.Kind.SYMBOL,
-                previous.value() + token.value(),
-                previous.start(),
-                token.end()));
-      } else {
-        tokens.add(token);
-      }
-    }
-    return tokens;
-  }
-
-  /** Replaces {@code column->_charset'path'} and its unquoting form with function calls. */
-  private static List<Token> expandJsonPaths(List<Token> tokens) {
-    for (int index = tokens.size() - 3; index > 0; index--) {
-      boolean unquotes = tokens.get(index).matches("->>");
-      if (unquotes || tokens.get(index).matches("->")) {
-        tokens.addAll(index + 3, tokenize(unquotes ? "))" : ")"));
-        tokens.set(index, tokenize(",").getFirst());
-        tokens.addAll(
-            index - 1, tokenize(unquotes ? "json_unquote(json_extract(" : "json_extract("));
-      }
-    }
-    return tokens;
-  }
-
-  private static List<Token> tokenize(String text) {
-    return Stream.generate(new SqlLexer(text)::readToken)
-        .takeWhile(token -> token.kind() != Token.Kind.END)
-        .toList();
-  }
-
-  private static String formatExpression(List<Token> tokens) {
+  /** {@code isOperand} is whether an operator that binds more tightly than NOT takes the result. */
+  private static String formatExpression(List<Token> tokens, boolean isOperand) {
     List<Integer> outer = listOuterIndexes(tokens);
     Predicate<List<String>> hasAny =
         words ->
             outer.stream()
                 .map(tokens::get)
                 .anyMatch(token -> words.stream().anyMatch(token::matches));
+    if (tokens.isEmpty() || hasAny.test(ARGUMENT_SYNTAX)) {
+      return formatSequence(tokens);
+    }
+    // MySQL reads "d + INTERVAL 1 DAY * 2" as "(d + INTERVAL 1 DAY) * 2".
+    boolean isIndivisible =
+        hasAny.test(PREDICATES)
+            || (hasAny.test(List.of("INTERVAL"))
+                && hasAny.test(List.of("*", "/", "%", "DIV", "MOD", "^")));
     boolean hasOwnAnd = hasAny.test(List.of("BETWEEN", "CASE"));
     for (int levelIndex = 0; levelIndex < OPERATOR_LEVELS.size(); levelIndex++) {
       if (levelIndex == LOGICAL_LEVEL_COUNT || hasOwnAnd) {
-        if (tokens.isEmpty() || hasAny.test(PREDICATES) || hasAny.test(OTHER_SYNTAX)) {
-          return hasAny.test(PREDICATES)
+        if (isIndivisible || hasAny.test(OTHER_SYNTAX)) {
+          return isOperand || isIndivisible
               ? "(" + formatSequence(tokens) + ")"
               : formatSequence(tokens);
         }
@@ -163,7 +124,7 @@ public final class ExpressionText {
               .filter(index -> level.stream().anyMatch(tokens.get(index)::matches))
               .toList();
       if (!operators.isEmpty()) {
-        return formatOperations(tokens, operators);
+        return formatOperations(tokens, operators, levelIndex >= LOGICAL_LEVEL_COUNT);
       }
     }
     Token first = tokens.getFirst();
@@ -174,23 +135,30 @@ public final class ExpressionText {
     }
     List<Token> rest = tokens.subList(1, tokens.size());
     if (first.matches("-")) {
-      return "-(" + formatExpression(rest) + ")";
+      return "-(" + formatExpression(rest, false) + ")";
     }
     if (first.matches("(") && outer.size() == 2) {
-      return formatList(rest.subList(0, rest.size() - 1));
+      List<Token> inner = rest.subList(0, rest.size() - 1);
+      boolean isRow =
+          listOuterIndexes(inner).stream().anyMatch(index -> inner.get(index).matches(","));
+      return isRow ? "(" + formatList(inner) + ")" : formatExpression(inner, isOperand);
     }
-    if (first.kind() == Token.Kind.WORD && outer.size() == 3 && rest.getFirst().matches("(")) {
+    if (first.kind() == Token.Kind.WORD
+        && outer.size() == 3
+        && rest.getFirst().matches("(")
+        && !first.matches("POSITION")) {
       return formatWord(first, true) + "(" + formatList(rest.subList(1, rest.size() - 1)) + ")";
     }
     return formatSequence(tokens);
   }
 
   /** Operators associate to the left, and a run of AND or of OR shares one pair of parentheses. */
-  private static String formatOperations(List<Token> tokens, List<Integer> operators) {
+  private static String formatOperations(
+      List<Token> tokens, List<Integer> operators, boolean bindsTightly) {
     Token firstOperator = tokens.get(operators.getFirst());
     boolean isFlat = firstOperator.matches("AND") || firstOperator.matches("OR");
     StringBuilder text = new StringBuilder("(".repeat(isFlat ? 1 : operators.size()));
-    text.append(formatExpression(tokens.subList(0, operators.getFirst())));
+    text.append(formatExpression(tokens.subList(0, operators.getFirst()), bindsTightly));
     for (int index = 0; index < operators.size(); index++) {
       boolean isLast = index + 1 == operators.size();
       int end = isLast ? tokens.size() : operators.get(index + 1);
@@ -202,7 +170,7 @@ public final class ExpressionText {
             case String other -> other;
           };
       text.append(' ').append(operator).append(' ');
-      text.append(formatExpression(tokens.subList(operators.get(index) + 1, end)));
+      text.append(formatExpression(tokens.subList(operators.get(index) + 1, end), bindsTightly));
       text.append(isFlat && !isLast ? "" : ")");
     }
     return text.toString();
@@ -213,76 +181,60 @@ public final class ExpressionText {
     int start = 0;
     for (int index : listOuterIndexes(tokens)) {
       if (tokens.get(index).matches(",")) {
-        items.add(formatExpression(tokens.subList(start, index)));
+        items.add(formatExpression(tokens.subList(start, index), false));
         start = index + 1;
       }
     }
-    items.add(formatExpression(tokens.subList(start, tokens.size())));
+    items.add(formatExpression(tokens.subList(start, tokens.size()), false));
     return String.join(",", items);
-  }
-
-  /** Returns the indexes of the tokens that no parentheses enclose, with the outer parentheses. */
-  private static List<Integer> listOuterIndexes(List<Token> tokens) {
-    List<Integer> indexes = new ArrayList<>();
-    int depth = 0;
-    for (int index = 0; index < tokens.size(); index++) {
-      depth -= tokens.get(index).matches(")") ? 1 : 0;
-      if (depth == 0) {
-        indexes.add(index);
-      }
-      depth += tokens.get(index).matches("(") ? 1 : 0;
-    }
-    return indexes;
   }
 
   private static boolean endsOperand(Token token) {
     return token.kind() == Token.Kind.SYMBOL
         ? token.matches(")")
         : !token.matches("INTERVAL")
+            && !token.matches("BINARY")
             && OPERATOR_LEVELS.stream().flatMap(List::stream).noneMatch(token::matches);
   }
 
   private static String formatSequence(List<Token> tokens) {
     StringBuilder text = new StringBuilder();
-    boolean isInType = false;
+
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
-      isInType |= token.matches("AS") || token.matches("USING");
+
       Token previous = tokens.get(Math.max(index - 1, 0));
       boolean followsOperand =
           index > 0 && (previous.kind() != Token.Kind.SYMBOL || previous.matches(")"));
-      boolean followsIntroducer = followsOperand && isIntroducer(previous);
+      boolean continuesLiteral =
+          token.kind() == Token.Kind.STRING
+              && (isIntroducer(previous) || isTemporalPrefix(previous));
       if (token.kind() == Token.Kind.SYMBOL) {
         boolean isInfix = followsOperand && !"(),.".contains(token.value());
         boolean isList = token.matches("(") && previous.matches("IN");
         text.append(isInfix ? " " + token.value() + " " : (isList ? " " : "") + token.value());
       } else {
         boolean isCall = index + 1 < tokens.size() && tokens.get(index + 1).matches("(");
-        text.append(followsOperand && !followsIntroducer ? " " : "");
-        boolean isKeyword =
-            token.kind() == Token.Kind.WORD
-                && (isInType
-                    || token.matches("END")
-                    || previous.matches("COLLATE")
-                    || (token.matches("NULL")
-                        && (previous.matches("IS") || previous.matches("NOT")))
-                    || (index >= 2 && tokens.get(index - 2).matches("INTERVAL")));
-        text.append(
-            isKeyword
-                ? token.value().toLowerCase(Locale.ROOT)
-                : formatOperand(token, isCall, followsIntroducer));
+        text.append(followsOperand && !continuesLiteral ? " " : "");
+        boolean isNullTest =
+            token.matches("NULL") && (previous.matches("IS") || previous.matches("NOT"));
+        text.append(isNullTest ? "null" : formatOperand(token, isCall));
       }
     }
     return text.toString();
   }
 
-  private static String formatOperand(Token token, boolean isCall, boolean followsIntroducer) {
+  private static String formatOperand(Token token, boolean isCall) {
     String value = token.value();
     return switch (token.kind()) {
-      case STRING -> followsIntroducer ? quoteString(value) : formatString(value);
-      case QUOTED_IDENTIFIER -> "`" + value + "`";
-      case HEX_DIGITS -> "0x" + value.toLowerCase(Locale.ROOT);
-      case BINARY_DIGITS -> "0b" + value;
+      case STRING -> quoteString(value);
+      case QUOTED_IDENTIFIER ->
+          "`" + value.replace("`", "``").replaceAll("[\\\\']", "\\\\$0") + "`";
+      case HEX_DIGITS, BINARY_DIGITS ->
+          value.isEmpty()
+              ? "X" + quoteString("")
+              : (token.kind() == Token.Kind.HEX_DIGITS ? "0x" : "0b")
+                  + value.toLowerCase(Locale.ROOT);
       case WORD -> formatWord(token, isCall);
       case NUMBER, SYMBOL, END -> value;
     };
@@ -294,19 +246,6 @@ public final class ExpressionText {
     if (function != null) {
       return isCall ? function : function + "()";
     }
-    if (token.matches("NULL")) {
-      return "NULL";
-    }
-    return isCall || isIntroducer(token) || ReservedWords.isReserved(word)
-        ? word
-        : "`" + token.value() + "`";
-  }
-
-  private static boolean isIntroducer(Token token) {
-    return token.kind() == Token.Kind.WORD && token.value().startsWith("_");
-  }
-
-  private static boolean isTemporalPrefix(Token token) {
-    return token.matches("DATE") || token.matches("TIME") || token.matches("TIMESTAMP");
+    return token.matches("NULL") ? "NULL" : word;
   }
 }

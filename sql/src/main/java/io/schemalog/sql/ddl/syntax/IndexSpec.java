@@ -11,7 +11,19 @@ public record IndexSpec(
     List<Part> parts,
     String comment,
     boolean visible,
-    IndexDefinition.Origin origin) {
+    IndexDefinition.Origin origin,
+    String parser) {
+
+  public IndexSpec(
+      @Nullable String name,
+      IndexDefinition.Kind kind,
+      List<Part> parts,
+      String comment,
+      boolean visible,
+      IndexDefinition.Origin origin) {
+    this(name, kind, parts, comment, visible, origin, "");
+  }
+
   /**
    * One key part.
    *

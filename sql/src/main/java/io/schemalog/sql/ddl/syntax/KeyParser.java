@@ -11,6 +11,7 @@ import io.schemalog.sql.ddl.syntax.TableClause.Unenforceable;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ final class KeyParser {
     List<Part> parts = cursor.readParenthesizedList(() -> readPart(cursor));
     String comment = "";
     boolean visible = true;
+    String parser = "";
     while (true) {
       if (cursor.accept("COMMENT")) {
         comment = cursor.readString();
@@ -85,7 +87,7 @@ final class KeyParser {
       } else if (cursor.accept("VISIBLE")) {
         visible = true;
       } else if (kind == Kind.FULLTEXT && cursor.accept("WITH", "PARSER")) {
-        cursor.readIdentifier();
+        parser = cursor.readIdentifier().toLowerCase(Locale.ROOT);
       } else if (cursor.acceptAny(
           "KEY_BLOCK_SIZE", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE")) {
         cursor.accept("=");
@@ -94,7 +96,8 @@ final class KeyParser {
         break;
       }
     }
-    clauses.add(new AddIndex(new IndexSpec(name, kind, parts, comment, visible, Origin.USER)));
+    clauses.add(
+        new AddIndex(new IndexSpec(name, kind, parts, comment, visible, Origin.USER, parser)));
   }
 
   /** InnoDB builds a B-tree for either type. */

@@ -1,0 +1,85 @@
+package io.schemalog.sql.ddl.syntax;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.parser.ReservedWords;
+import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The tokens of the SQL that a definition has for a generated column, default, key part or check.
+ */
+public record StoredExpression(List<Token> tokens) {
+  public static StoredExpression parse(String sql) {
+    return new StoredExpression(
+        Stream.generate(new SqlLexer(sql)::readToken)
+            .takeWhile(token -> token.kind() != Token.Kind.END)
+            .toList());
+  }
+
+  /** Returns the SQL of each expression of {@code table}. */
+  public static List<String> listSql(TableDefinition table) {
+    List<String> texts = new ArrayList<>();
+    table.columns().forEach(column -> texts.addAll(listSql(column)));
+    table.indexes().stream()
+        .flatMap(index -> index.parts().stream())
+        .flatMap(part -> Stream.ofNullable(part.expression()))
+        .forEach(texts::add);
+    table.constraints().stream()
+        .filter(constraint -> constraint.kind() == Constraint.Kind.CHECK)
+        .forEach(check -> texts.add(check.sql()));
+    return texts;
+  }
+
+  /** Returns the SQL of the generation or default expression of {@code column}, if it has one. */
+  public static List<String> listSql(Column column) {
+    String generation = column.generation();
+    return column.defaultValue() instanceof ColumnDefault.Expression expression
+        ? List.of(ExpressionText.toSql(expression.sql()))
+        : generation == null ? List.of() : List.of(generation);
+  }
+
+  /** Returns the columns that the expression may read. Release 0.4.0 left some names unquoted. */
+  public List<Column> listColumns(TableDefinition table) {
+    List<Column> columns = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      Column column =
+          token.kind() == Token.Kind.QUOTED_IDENTIFIER
+                  || (token.kind() == Token.Kind.WORD && !isCall(index))
+              ? table.findColumn(token.value())
+              : null;
+      if (column != null) {
+        columns.add(column);
+      }
+    }
+    return columns;
+  }
+
+  /** Returns the names, in lower case, of the called functions that are not reserved words. */
+  public List<String> listFunctions() {
+    return IntStream.range(0, tokens.size())
+        .filter(this::isCall)
+        .mapToObj(index -> tokens.get(index).value().toLowerCase(Locale.ROOT))
+        .filter(name -> !ReservedWords.isReserved(name))
+        .toList();
+  }
+
+  /** Returns whether the expression has the keyword or one-character symbol {@code operator}. */
+  public boolean hasOperator(String operator) {
+    return tokens.stream().anyMatch(token -> token.matches(operator));
+  }
+
+  private boolean isCall(int index) {
+    return tokens.get(index).kind() == Token.Kind.WORD
+        && index + 1 < tokens.size()
+        && tokens.get(index + 1).matches("(");
+  }
+}
