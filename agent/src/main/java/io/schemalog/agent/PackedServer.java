@@ -169,6 +169,7 @@ final class PackedServer {
     void start() {
       // 'cluster replace' gives a stopped server its next generation.
       loop.getDirectory().reloadConfig();
+      loop.getDirectory().reloadCredentials();
       // A concurrent collector does not pause queries, so maintenance need not limit allocation.
       server = new ShardMember(name, loop, executors, backends, () -> 0, this::onFailure);
       node.offerServices(loop, server.start());

@@ -163,7 +163,8 @@ final class TransportTest {
   }
 
   @Test
-  void createsAHandlerBeforeTheHandshakeEndsButOpensItOnlyForAValidProof() throws IOException {
+  void createsAHandlerBeforeTheHandshakeEndsButOpensItOnlyForAValidProof(@TempDir Path clientPath)
+      throws IOException {
     NodeName peer = NodeName.server(0, 1);
     List<String> events = new CopyOnWriteArrayList<>();
     server.listen(
@@ -190,11 +191,13 @@ final class TransportTest {
                     }
                   };
                 }));
-    var _ = directory.getSecret(Credential.ADMIN);
-    Files.writeString(ClusterDirectory.getSecretFile(directory.path(), Credential.ADMIN), "other");
+    Files.copy(
+        ClusterDirectory.getClusterFile(directory.path()),
+        ClusterDirectory.getClusterFile(clientPath));
+    PrivateFiles.write(ClusterDirectory.getSecretFile(clientPath, Credential.ADMIN), "other");
 
     try (NettyEventLoop client =
-        NettyEventLoop.start(ClusterDirectory.open(directory.path()), Credential.ADMIN, "test")) {
+        NettyEventLoop.start(ClusterDirectory.open(clientPath), Credential.ADMIN, "test")) {
       assertThatThrownBy(
               () -> Futures.await(new RpcClient<>(client, ECHO).call(peer, new byte[1], TIMEOUT)))
           .isInstanceOf(HandshakeException.class);

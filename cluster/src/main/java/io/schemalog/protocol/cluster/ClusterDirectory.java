@@ -1,5 +1,7 @@
 package io.schemalog.protocol.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.schemalog.catalog.Catalog;
@@ -10,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of one cluster on one machine. Secrets and keys are read on first use, so a machine
- * needs only those of its own role. Thread-safe.
+ * The files of one cluster on one machine. Secrets and keys are read when used, so a machine needs
+ * only those of its own role. Thread-safe.
  */
 public final class ClusterDirectory {
   public static final String DATABASE = Catalog.DATABASE_NAME;
@@ -37,6 +40,7 @@ public final class ClusterDirectory {
 
   private volatile ClusterConfig config;
   private FileTime configModifiedTime;
+  private List<String> reloadProblems = List.of();
   private volatile long authorityModifiedMillis;
   private @Nullable SslContext serverSslContext;
   private volatile @Nullable SslContext clientSslContext;
@@ -122,23 +126,34 @@ public final class ClusterDirectory {
    */
   public ClusterConfig reloadConfig() {
     BlockingCalls.assertOffEventLoop();
-    try {
-      synchronized (reloadLock) {
+    synchronized (reloadLock) {
+      List<String> problems = new ArrayList<>();
+      try {
         FileTime modifiedTime = Files.getLastModifiedTime(getClusterFile(path));
         if (!modifiedTime.equals(configModifiedTime)) {
+          byte[] content = Files.readAllBytes(getClusterFile(path));
+          // Only once it is readable: chmod and chown leave the time unchanged.
           configModifiedTime = modifiedTime;
-          config = readConfig(path);
+          config = ClusterFile.parse(getClusterFile(path).toString(), content);
         }
+      } catch (IOException | ClusterConfigException e) {
+        problems.add(e.toString());
+      }
+      try {
         if (clientSslContext != null
             && getAuthorityCertificateFile(path).toFile().lastModified()
                 != authorityModifiedMillis) {
           clientSslContext = createClientSslContext();
         }
+      } catch (ClusterConfigException e) {
+        problems.add(e.toString());
       }
-    } catch (IOException | ClusterConfigException e) {
       // A half-edited file must not take a running cluster down.
-      LoggerFactory.getLogger(ClusterDirectory.class)
-          .warn("keeping the previous cluster file and ca.pem: {}", e.toString());
+      if (!problems.isEmpty() && !problems.equals(reloadProblems)) {
+        LoggerFactory.getLogger(ClusterDirectory.class)
+            .warn("keeping the previous cluster file or ca.pem: {}", problems);
+      }
+      reloadProblems = problems;
     }
     return config;
   }
@@ -161,22 +176,44 @@ public final class ClusterDirectory {
     return path.resolve("run").resolve(server + ".stopped");
   }
 
+  /**
+   * Reads the secret's file, so that a replaced secret applies to the next connection. While the
+   * file is empty or unreadable, as during a copy, returns the secret that was read last.
+   */
   public synchronized String getSecret(Credential credential) {
-    return secrets.computeIfAbsent(
-        credential,
-        _ -> {
-          Path file = getSecretFile(path, credential);
-          try {
-            String secret = Files.readString(file).strip();
-            if (secret.isEmpty()) {
-              throw new ClusterConfigException(file + " is empty");
-            }
-            return secret;
-          } catch (IOException e) {
-            throw new ClusterConfigException(
-                "cannot read the " + credential + " credential: " + e, e);
-          }
-        });
+    try {
+      secrets.put(credential, readSecret(credential));
+    } catch (ClusterConfigException e) {
+      if (!secrets.containsKey(credential)) {
+        throw e;
+      }
+    }
+    return requireNonNull(secrets.get(credential));
+  }
+
+  /** Forgets the secrets and loads the certificate again, for a server that a process restarts. */
+  public void reloadCredentials() {
+    BlockingCalls.assertOffEventLoop();
+    SslContext context = usesTls ? createServerSslContext() : null;
+    String nodeSecret = readSecret(Credential.NODE);
+    synchronized (this) {
+      serverSslContext = context;
+      secrets.clear();
+      secrets.put(Credential.NODE, nodeSecret);
+    }
+  }
+
+  private String readSecret(Credential credential) {
+    Path file = getSecretFile(path, credential);
+    try {
+      String secret = Files.readString(file).strip();
+      if (secret.isEmpty()) {
+        throw new ClusterConfigException(file + " is empty");
+      }
+      return secret;
+    } catch (IOException e) {
+      throw new ClusterConfigException("cannot read the " + credential + " credential: " + e, e);
+    }
   }
 
   /** Returns whether every connection, MySQL and HTTP included, must use TLS. */
@@ -186,13 +223,7 @@ public final class ClusterDirectory {
 
   public synchronized SslContext getServerSslContext() {
     if (serverSslContext == null) {
-      serverSslContext =
-          buildSslContext(() -> {
-            List<X509Certificate> chain = PemFiles.readCertificates(getNodeCertificateFile(path));
-            certificateExpiry = chain.getFirst().getNotAfter().toInstant();
-            return SslContextBuilder.forServer(
-                PemFiles.readPrivateKey(getNodeKeyFile(path), chain.getFirst()), chain);
-          });
+      serverSslContext = createServerSslContext();
     }
     return serverSslContext;
   }
@@ -213,13 +244,27 @@ public final class ClusterDirectory {
     return certificateExpiry;
   }
 
+  private SslContext createServerSslContext() {
+    return buildSslContext(() -> {
+      List<X509Certificate> chain = PemFiles.readCertificates(getNodeCertificateFile(path));
+      SslContextBuilder builder =
+          SslContextBuilder.forServer(
+              PemFiles.readPrivateKey(getNodeKeyFile(path), chain.getFirst()), chain);
+      certificateExpiry = chain.getFirst().getNotAfter().toInstant();
+      return builder;
+    });
+  }
+
   private SslContext createClientSslContext() {
     Path file = getAuthorityCertificateFile(path);
-    authorityModifiedMillis = file.toFile().lastModified();
-    return buildSslContext(() ->
-        SslContextBuilder.forClient()
-            .trustManager(new CachingTrustManager(PemFiles.readCertificates(file)))
-            .endpointIdentificationAlgorithm(null));
+    long modifiedMillis = file.toFile().lastModified();
+    SslContext context =
+        buildSslContext(() ->
+            SslContextBuilder.forClient()
+                .trustManager(new CachingTrustManager(PemFiles.readCertificates(file)))
+                .endpointIdentificationAlgorithm(null));
+    authorityModifiedMillis = modifiedMillis;
+    return context;
   }
 
   private SslContext buildSslContext(Supplier<SslContextBuilder> builder) {

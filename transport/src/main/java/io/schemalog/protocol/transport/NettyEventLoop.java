@@ -2,7 +2,6 @@ package io.schemalog.protocol.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
-import io.netty.handler.ssl.SslContext;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -129,12 +128,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * @param processServices may offer {@link Service#PROCESS}
    */
   public Channel listen(HostedNode node, ServiceRegistry processServices) {
-    SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
+    if (directory.usesTls()) {
+      // Reports an invalid file here, rather than as a failure of every connection.
+      directory.getServerSslContext();
+    }
     return thread.listen(
         node.config.transportAddress(),
         channel -> {
-          if (ssl != null) {
-            channel.pipeline().addLast(new TlsHandler(ssl));
+          if (directory.usesTls()) {
+            channel.pipeline().addLast(new TlsHandler(directory.getServerSslContext()));
           }
           channel
               .pipeline()
