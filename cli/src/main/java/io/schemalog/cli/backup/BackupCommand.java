@@ -76,6 +76,8 @@ public final class BackupCommand implements Runnable {
       List<NodeName> sources = copy.selectSources();
       Files.setPosixFilePermissions(
           PrivateFiles.createDirectories(output), PosixFilePermissions.fromString("rwx------"));
+      // Fails for all but one of several commands that have found the directory empty.
+      Files.createDirectory(Manifest.getShardDirectory(output, 0));
       copyConfiguration(loop.getDirectory(), output);
       List<LogPosition> positions = copy.copyShards(sources, output);
       Manifest.write(output, Instant.now().truncatedTo(ChronoUnit.SECONDS), positions);

@@ -6,6 +6,8 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.launcher.PrivateFiles;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,10 +21,14 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -46,21 +52,21 @@ record Manifest(Instant time, List<LogPosition> positions, SortedMap<String, Str
   static void write(Path backup, Instant time, List<LogPosition> positions) throws IOException {
     StringBuilder text = new StringBuilder(HEADER + "\ntime " + time + "\n");
     positions.forEach(position -> text.append("position ").append(position).append('\n'));
-    try (Stream<Path> paths = Files.walk(backup)) {
-      Futures.mapConcurrently(
-              paths.filter(Files::isRegularFile).sorted().toList(),
-              MAX_CONCURRENT_FILES,
-              file ->
-                  "file %s %s\n"
-                      .formatted(
-                          copyFile(file, OutputStream.nullOutputStream()), backup.relativize(file)))
-          .forEach(text::append);
-    }
+    Futures.mapConcurrently(
+            listWrittenFiles(backup, positions.size()),
+            MAX_CONCURRENT_FILES,
+            file ->
+                "file %s %s\n"
+                    .formatted(
+                        copyFile(file, OutputStream.nullOutputStream()), backup.relativize(file)))
+        .forEach(text::append);
     PrivateFiles.write(
         backup.resolve(FILE_NAME), text + TRAILER + computeChecksum(text.toString()) + "\n");
   }
 
-  /** Reads the manifest of {@code backup}, and refuses one that is missing or damaged. */
+  /**
+   * Reads the manifest of {@code backup}, and refuses one that is missing, incomplete or damaged.
+   */
   static Manifest read(Path backup) throws IOException {
     Path file = backup.resolve(FILE_NAME);
     if (!Files.isRegularFile(file)) {
@@ -90,7 +96,9 @@ record Manifest(Instant time, List<LogPosition> positions, SortedMap<String, Str
         throw createDamageError(file, "has the invalid line '" + line + "'");
       }
     }
-    return new Manifest(time, positions, checksums);
+    Manifest manifest = new Manifest(time, positions, checksums);
+    manifest.requireComplete(backup);
+    return manifest;
   }
 
   /** Reads every listed file, and throws if one is missing or differs. */
@@ -113,6 +121,40 @@ record Manifest(Instant time, List<LogPosition> positions, SortedMap<String, Str
     if (!copyFile(file, output).equals(checksums.get(name))) {
       throw createDamageError(file, "fails its checksum");
     }
+  }
+
+  /** Release 0.4.0 listed no file of a backup that it wrote through a symbolic link. */
+  private void requireComplete(Path backup) {
+    if (!checksums.containsKey(ClusterDirectory.getClusterFile(Path.of("")).toString())
+        || positions.isEmpty()
+        || !IntStream.range(0, positions.size()).allMatch(this::hasCheckpointAndLog)) {
+      throw new CommandException(
+          ExitStatus.FAILURE,
+          backup
+              + " is incomplete: its manifest does not list cluster.yaml and each shard's checkpoint and log");
+    }
+  }
+
+  private boolean hasCheckpointAndLog(int shard) {
+    List<String> names = listShardFiles(shard);
+    return names.stream().anyMatch(name -> name.endsWith("/checkpoint"))
+        && names.stream().anyMatch(name -> name.endsWith(".log"));
+  }
+
+  /** Does not walk {@code backup}, which may be a symbolic link or hold a lost+found. */
+  private static NavigableSet<Path> listWrittenFiles(Path backup, int shardCount)
+      throws IOException {
+    NavigableSet<Path> files = new TreeSet<>(List.of(ClusterDirectory.getClusterFile(backup)));
+    Arrays.stream(Credential.values())
+        .map(credential -> ClusterDirectory.getSecretFile(backup, credential))
+        .filter(Files::exists)
+        .forEach(files::add);
+    for (int shard = 0; shard < shardCount; shard++) {
+      try (Stream<Path> entries = Files.list(getShardDirectory(backup, shard))) {
+        entries.forEach(files::add);
+      }
+    }
+    return files;
   }
 
   /** Returns the checksum of the copied bytes. */
