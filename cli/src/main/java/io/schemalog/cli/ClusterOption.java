@@ -1,5 +1,6 @@
 package io.schemalog.cli;
 
+import io.schemalog.launcher.ClusterLock;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.transport.NettyEventLoop;
@@ -20,6 +21,11 @@ public final class ClusterOption {
 
   public ClusterDirectory open() {
     return ClusterDirectory.open(path);
+  }
+
+  /** Locks the existing cluster against other commands; {@link #open} then reads a stable file. */
+  public ClusterLock lock() {
+    return ClusterLock.lockDirectory(open().path());
   }
 
   /** Starts an event loop that authenticates as an administrator. */

@@ -35,9 +35,9 @@ public final class ClusterInitializer {
   public static ClusterDirectory create(
       Path path, ClusterLayout layout, MysqlFile.@Nullable Content mysql) {
     ClusterConfig config = layout.createConfig(UUID.randomUUID().toString());
-    ClusterDirectory cluster =
-        createWithoutData(path, config.withMysql(mysql == null ? null : mysql.sources()), Map.of());
-    try {
+    try (var _ = ClusterLock.lockDirectory(path)) {
+      ClusterDirectory cluster =
+          writeFiles(path, config.withMysql(mysql == null ? null : mysql.sources()), Map.of());
       if (mysql != null) {
         writeMysqlLogin(cluster, mysql);
       }
@@ -47,17 +47,21 @@ public final class ClusterInitializer {
       }
       return cluster;
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot create a cluster in " + cluster.path() + ": " + e, e);
+      throw new UncheckedIOException("cannot create a cluster in " + path + ": " + e, e);
     }
   }
 
   /** Writes all files but the servers' data. Generates the secrets that {@code secrets} lacks. */
   public static ClusterDirectory createWithoutData(
       Path path, ClusterConfig config, Map<Credential, String> secrets) {
-    Path directory = path.toAbsolutePath();
-    if (Files.exists(directory) && !Files.isDirectory(directory)) {
-      throw new LaunchException(directory + " is not a directory");
+    try (var _ = ClusterLock.lockDirectory(path)) {
+      return writeFiles(path, config, secrets);
     }
+  }
+
+  private static ClusterDirectory writeFiles(
+      Path path, ClusterConfig config, Map<Credential, String> secrets) {
+    Path directory = path.toAbsolutePath();
     Path data = directory.resolve("data");
     for (Path existing : List.of(ClusterDirectory.getClusterFile(directory), data)) {
       if (Files.exists(existing) && !FileTrees.isEmptyDirectory(existing)) {

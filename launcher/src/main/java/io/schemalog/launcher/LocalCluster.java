@@ -118,6 +118,14 @@ public final class LocalCluster {
 
   /** Runs {@code nodes} in one process on this one's standard streams, and returns its status. */
   public int runInForeground(List<NodeName> nodes) throws IOException, InterruptedException {
+    Process process;
+    try (var _ = ClusterLock.lockDirectory(directory.path())) {
+      process = startInForeground(nodes);
+    }
+    return process.waitFor();
+  }
+
+  private Process startInForeground(List<NodeName> nodes) throws IOException {
     for (NodeName node : nodes) {
       if (findProcess(node).isPresent()) {
         throw new LaunchException(node + " is already running");
@@ -137,7 +145,8 @@ public final class LocalCluster {
     for (NodeName node : nodes) {
       runFiles.writePidFile(node, process);
     }
-    return process.waitFor();
+    waitUntilFound(nodes.getFirst(), process);
+    return process;
   }
 
   /** Stops {@code node} alone, after it has handed a primary's role over. */

@@ -16,6 +16,8 @@ public final class NodePorts {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
   private NodePorts() {}
 
   /** Returns whether {@code host} is one of this machine's addresses. */
@@ -56,14 +58,24 @@ public final class NodePorts {
   /** Waits until {@code node} accepts connections, and returns false if its process exits first. */
   static boolean waitUntilListening(NodeConfig node, ProcessHandle process) {
     while (process.isAlive()) {
-      try (Socket socket = new Socket()) {
-        socket.connect(node.transportAddress().resolve());
+      if (isListening(node)) {
         return true;
-      } catch (IOException _) {
-        Futures.sleep(POLL_INTERVAL.multipliedBy(2));
       }
+      Futures.sleep(POLL_INTERVAL.multipliedBy(2));
     }
     return false;
+  }
+
+  /**
+   * Returns whether a process, on any machine, accepts connections at the address of {@code node}.
+   */
+  public static boolean isListening(NodeConfig node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(node.transportAddress().resolve(), CONNECT_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** A killed process holds its sockets for a moment after it has stopped looking alive. */

@@ -108,9 +108,11 @@ public final class RollingRestart {
         "Restarting "
             + nodes.getFirst()
             + (nodes.size() > 1 ? " and " + (nodes.size() - 1) + " more" : ""));
-    Futures.forEachConcurrently(
-        processes, processes.size(), process -> local.stopProcess(process.getFirst()));
-    local.startNodes(nodes, _ -> {});
+    try (var _ = ClusterLock.lockDirectory(local.getDirectory().path())) {
+      Futures.forEachConcurrently(
+          processes, processes.size(), process -> local.stopProcess(process.getFirst()));
+      local.startNodes(nodes, _ -> {});
+    }
   }
 
   /** A restarted server recovers only with both its peers, so all three must serve. */

@@ -31,6 +31,7 @@ public sealed interface BackupRequest {
                 writer.writeVarLong(request.lastIndex());
               },
               reader -> new ReadLog(reader.readVarLong(), reader.readVarLong()))
+          .add(3, ReadGenerations.class, (_, _) -> {}, _ -> new ReadGenerations())
           .build();
 
   RpcProtocol<BackupRequest, BackupResponse> PROTOCOL =
@@ -49,4 +50,7 @@ public sealed interface BackupRequest {
    * {@code firstIndex}, or at the oldest stored entry if that is later.
    */
   record ReadLog(long firstIndex, long lastIndex) implements BackupRequest {}
+
+  /** Gets {@link BackupResponse.KnownGenerations}, also during recovery. Needs revision 2. */
+  record ReadGenerations() implements BackupRequest {}
 }

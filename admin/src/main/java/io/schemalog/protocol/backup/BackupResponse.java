@@ -17,6 +17,14 @@ public sealed interface BackupResponse {
               reader -> new Unavailable(reader.readString()))
           .add(2, CheckpointBytes.class, CheckpointBytes::encode, CheckpointBytes::decode)
           .add(3, LogPage.class, LogPage::encode, LogPage::decode)
+          .add(
+              4,
+              KnownGenerations.class,
+              (response, writer) ->
+                  writer.writeList(
+                      response.generations(),
+                      (generation, output) -> output.writeVarInt(generation)),
+              reader -> new KnownGenerations(reader.readList(ByteReader::readVarInt)))
           .build();
 
   /** This server cannot answer now; another server of the shard may. */
@@ -69,4 +77,7 @@ public sealed interface BackupResponse {
       return new Entry(reader.readVarLong(), reader.readLong(), reader.readBytes());
     }
   }
+
+  /** The highest generation that the server knows of each of its shard's members. */
+  record KnownGenerations(List<Integer> generations) implements BackupResponse {}
 }

@@ -9,6 +9,7 @@ import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
+import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import java.util.List;
@@ -26,11 +27,17 @@ record BackupService(Member member, Executor loop, Executor background)
 
   @Override
   public void handleRequest(BackupRequest request, Consumer<BackupResponse> responder) {
-    if (member.role() == Role.RECOVERING) {
+    if (member.role() == Role.RECOVERING && !(request instanceof BackupRequest.ReadGenerations)) {
       responder.accept(new BackupResponse.Unavailable("the server is recovering"));
       return;
     }
     switch (request) {
+      case BackupRequest.ReadGenerations _ -> {
+        Generations known = member.createHello().generations();
+        responder.accept(
+            new BackupResponse.KnownGenerations(
+                List.of(known.first(), known.second(), known.third())));
+      }
       case BackupRequest.ReadCheckpoint(long minimumIndex, long checkpointIndex, long offset) ->
           member.readCheckpoint(
               new CheckpointRequest(minimumIndex, checkpointIndex, offset),

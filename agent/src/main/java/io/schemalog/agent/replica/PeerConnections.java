@@ -92,7 +92,8 @@ final class PeerConnections {
     }
 
     void send(Envelope envelope) {
-      if (connections.isEmpty()) {
+      if (connections.isEmpty()
+          || connections.getLast().getPeerRevision() < envelope.message().getRequiredRevision()) {
         return;
       }
       connections.getLast().send(envelope);

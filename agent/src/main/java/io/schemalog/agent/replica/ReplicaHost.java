@@ -24,6 +24,7 @@ import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.replication.storage.MemberFile;
+import io.schemalog.replication.storage.RestoreMarker;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -81,14 +82,14 @@ public final class ReplicaHost {
     return (long) cluster.clusterId().hashCode() << Integer.SIZE | shard;
   }
 
-  /**
-   * Makes a copy of the shard's files the data directory of server {@code name}, in {@code term}.
-   */
+  /** Makes a copy of the shard's files the data directory of server {@code name}. */
   public static void adoptCopy(
-      ClusterConfig cluster, NodeName name, Path dataDirectory, long term) {
+      ClusterConfig cluster, NodeName name, Path dataDirectory, RestoreMarker marker) {
     MemberConfig config = createMemberConfig(cluster, name);
     try (LocalDisk copy = new LocalDisk(dataDirectory)) {
-      new MemberFile(copy, config.logId(), config.member(), config.generations()).saveTerm(term);
+      new MemberFile(copy, config.logId(), config.member(), config.generations())
+          .saveTerm(marker.startTerm());
+      marker.create(copy);
     }
   }
 

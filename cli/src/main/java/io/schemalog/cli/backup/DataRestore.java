@@ -3,6 +3,7 @@ package io.schemalog.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.replica.ReplicaHost;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
@@ -12,6 +13,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.replication.storage.MemberFile;
+import io.schemalog.replication.storage.RestoreMarker;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,13 +22,14 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
+import java.security.SecureRandom;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces the servers' data in a stopped cluster. An interrupted run can be repeated. */
+/** Replaces the servers' data in a stopped, locked cluster. An interrupted run can be repeated. */
 record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
   private static final int MAX_CONCURRENT_SERVERS = 8;
 
@@ -66,7 +69,7 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
     boolean keepsPrevious = hasExistingData();
     Path previous = createPreviousDirectory(data, staging);
 
-    // From here on, servers refuse the previous data, which has an earlier generation.
+    // From here on, servers refuse previous data of an earlier generation.
     ClusterInitializer.update(target, config);
     try {
       moveServerDirectories(data, previous);
@@ -134,17 +137,23 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + directory + ": " + e, e);
     }
-    ReplicaHost.adoptCopy(config, server, directory, computeTerm(server.shard()));
+    LogPosition position = manifest.positions().get(server.shard());
+    ReplicaHost.adoptCopy(
+        config,
+        server,
+        directory,
+        new RestoreMarker(position.index(), position.term(), computeTerm(position)));
   }
 
   /**
    * Returns a term that the original cluster never had, so that no lost position is used again,
-   * also for a reader that stores no checksum. The clock separates two restores of one backup.
+   * also for a reader that stores no checksum. The clock, in microseconds so that it soon passes
+   * the backup's term, orders two restores. The random part separates them if the clock is wrong.
    */
-  private long computeTerm(int shard) {
+  private static long computeTerm(LogPosition position) {
     return Math.max(
-        manifest.positions().get(shard).term() + TERM_GAP,
-        Duration.between(TERM_EPOCH, Instant.now()).toSeconds());
+            position.term() + TERM_GAP, ChronoUnit.MICROS.between(TERM_EPOCH, Instant.now()))
+        + new SecureRandom().nextLong(TERM_GAP);
   }
 
   private Path getDataPath() {

@@ -5,7 +5,7 @@ import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.LocalCluster;
-import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.launcher.NodePorts;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -13,16 +13,19 @@ import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.HandshakeException;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +41,9 @@ import picocli.CommandLine.Parameters;
     },
     footer = "%nExample:%n  schemalog restore backups/monday --cluster restored --base-port 14300")
 public final class RestoreCommand implements Runnable {
+  private static final int MAX_CONCURRENT_PROBES = 256;
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Parameters(paramLabel = "DIR", description = "The backup.")
@@ -62,23 +68,32 @@ public final class RestoreCommand implements Runnable {
       manifest.verifyFiles(backup);
       ClusterDirectory source = ClusterDirectory.open(backup);
       boolean isNew = Files.notExists(ClusterDirectory.getClusterFile(cluster.getPath()));
-      ClusterDirectory target = isNew ? createDirectory(source) : openStoppedDirectory(source);
-      DataRestore data = new DataRestore(source.path(), manifest, target);
-      ClusterConfig config = createConfig(source.config(), target.config(), data.hasExistingData());
-      List<NodeName> servers = selectServers(config);
-      Path previousData = data.restoreServers(config, servers);
-      if (previousData != null) {
-        System.err.println("The previous data is kept in " + previousData + ".");
+      if (isNew) {
+        createDirectory(source);
       }
-      System.out.printf(
-          "Restored %d server(s) in %s to %s. Start them with 'cluster up'.%n",
-          servers.size(), target.path(), manifest.time());
+      try (var _ = cluster.lock()) {
+        restoreServers(manifest, source, isNew ? cluster.open() : openStoppedDirectory(source));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore " + backup + ": " + e, e);
     }
   }
 
-  private ClusterDirectory createDirectory(ClusterDirectory source) {
+  private void restoreServers(Manifest manifest, ClusterDirectory source, ClusterDirectory target)
+      throws IOException {
+    DataRestore data = new DataRestore(source.path(), manifest, target);
+    ClusterConfig config = createConfig(source.config(), target.config(), data.hasExistingData());
+    List<NodeName> servers = selectServers(config);
+    Path previousData = data.restoreServers(config, servers);
+    if (previousData != null) {
+      System.err.println("The previous data is kept in " + previousData + ".");
+    }
+    System.out.printf(
+        "Restored %d server(s) in %s to %s. Start them with 'cluster up'.%n",
+        servers.size(), target.path(), manifest.time());
+  }
+
+  private void createDirectory(ClusterDirectory source) {
     ClusterConfig config = source.config();
     int shift = basePort == null ? 0 : basePort - config.routers().getFirst().address().port();
     for (NodeConfig node : config.nodes()) {
@@ -92,7 +107,11 @@ public final class RestoreCommand implements Runnable {
         secrets.put(credential, source.getSecret(credential));
       }
     }
-    return ClusterInitializer.createWithoutData(cluster.getPath(), config, secrets);
+    if (shift == 0 && !config.usesTls()) {
+      // Only this secret keeps the new directory's commands from reaching the original's nodes.
+      secrets.remove(Credential.ADMIN);
+    }
+    ClusterInitializer.createWithoutData(cluster.getPath(), config, secrets);
   }
 
   private ClusterDirectory openStoppedDirectory(ClusterDirectory source) {
@@ -111,29 +130,36 @@ public final class RestoreCommand implements Runnable {
       throw createRefusal("nodes of " + target.path() + " are running; run 'cluster down' first");
     }
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      Set<NodeName> running = findRunningServers(loop);
-      if (!running.isEmpty()) {
-        throw createRefusal(
-            running.iterator().next() + " is running; run 'cluster down' on every machine first");
-      }
+      var rpc = new RpcClient<>(loop, ControlRequest.PROTOCOL);
+      boolean isSameCluster = source.config().clusterId().equals(target.config().clusterId());
+      Futures.forEachConcurrently(
+          target.config().nodes(),
+          MAX_CONCURRENT_PROBES,
+          node -> {
+            // A node that is paused, or has other secrets or certificates, completes no handshake.
+            if (NodePorts.isListening(node) && (isSameCluster || isOwnServer(rpc, node.name()))) {
+              throw createRefusal(
+                  "%s is running, or another process listens at %s; run 'cluster down' on every machine first"
+                      .formatted(node.name(), node.transportAddress()));
+            }
+          });
     }
     return target;
   }
 
-  private static Set<NodeName> findRunningServers(NettyEventLoop loop) {
+  private static boolean isOwnServer(RpcClient<?, ?> rpc, NodeName node) {
     try {
-      return new ControlClient(loop)
-          .getStatuses(
-              loop.getDirectory().config().servers().stream().map(NodeConfig::name).toList())
-          .keySet();
-    } catch (HandshakeException _) {
-      return Set.of(); // The address belongs to a node of another cluster.
+      var _ = Futures.await(rpc.getPeerRevision(node, HANDSHAKE_TIMEOUT));
+      return true;
+    } catch (HandshakeException | UncheckedIOException _) {
+      return false; // The address belongs to another cluster, such as that of the backup.
     }
   }
 
   /**
-   * Returns the target's settings and addresses under the backup's cluster id. Every server gets a
-   * new generation, which fences the data of any machine that was not restored.
+   * Returns the target's settings and addresses under the backup's cluster id. Several machines
+   * must compute equal generations, whatever data they have and however often they are restored. On
+   * one machine they always rise, so that the servers refuse what an interrupted restore has left.
    */
   private static ClusterConfig createConfig(
       ClusterConfig source, ClusterConfig target, boolean hasExistingData) {
@@ -146,11 +172,13 @@ public final class RestoreCommand implements Runnable {
       throw createRefusal("the directory holds another cluster's data; pass another --cluster DIR");
     }
     ClusterConfig config = new ClusterConfig(source.clusterId(), target.settings(), target.nodes());
+    boolean isOneMachine =
+        target.servers().stream().map(server -> server.address().host()).distinct().count() == 1;
     for (NodeConfig server : target.servers()) {
       int generation =
           Math.max(
               source.getNode(server.name()).generation() + 1,
-              server.generation() + (hasExistingData ? 1 : 0));
+              server.generation() + (isOneMachine ? 1 : 0));
       config = config.withNode(new NodeConfig(server.name(), server.address(), generation));
     }
     return config;

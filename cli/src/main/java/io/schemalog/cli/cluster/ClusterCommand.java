@@ -4,6 +4,7 @@ import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.ProgressReporter;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
+import io.schemalog.launcher.ClusterLock;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
@@ -90,16 +91,21 @@ public final class ClusterCommand {
           @Nullable String host) {
     boolean isNew =
         host == null && Files.notExists(ClusterDirectory.getClusterFile(cluster.getPath()));
-    ClusterDirectory directory =
-        isNew
-            ? createOnLoopback(cluster, layout, mysql.readAndCheck(/* requiresAllServers= */ true))
-            : mysql.applyTo(updateSettings(cluster.open(), layout));
-    List<NodeName> nodes = selectNodes(directory.config(), host);
-    ProgressReporter progress = new ProgressReporter();
-    LocalCluster local = new LocalCluster(directory);
-    AotTraining.prepareCache(local);
-    local.startNodes(
-        nodes, count -> progress.report("Started " + count + " of " + nodes.size() + " nodes"));
+    if (isNew) {
+      createOnLoopback(cluster, layout, mysql.readAndCheck(/* requiresAllServers= */ true));
+    }
+    List<NodeName> nodes;
+    LocalCluster local;
+    try (var _ = cluster.lock()) {
+      ClusterDirectory directory =
+          isNew ? cluster.open() : mysql.applyTo(updateSettings(cluster.open(), layout));
+      nodes = selectNodes(directory.config(), host);
+      ProgressReporter progress = new ProgressReporter();
+      local = new LocalCluster(directory);
+      AotTraining.prepareCache(local);
+      local.startNodes(
+          nodes, count -> progress.report("Started " + count + " of " + nodes.size() + " nodes"));
+    }
     if (host != null) {
       System.out.println(
           nodes.size()
@@ -134,8 +140,9 @@ public final class ClusterCommand {
       @Mixin ClusterOption cluster,
       @Parameters(paramLabel = "NODE", description = "Such as shard17-a or router3.")
           NodeName node) {
-    LocalCluster local = new LocalCluster(cluster.open());
-    local.startNodes(List.of(node), _ -> {});
+    try (var _ = cluster.lock()) {
+      new LocalCluster(cluster.open()).startNodes(List.of(node), _ -> {});
+    }
     System.out.println(node + " is running.");
   }
 
@@ -147,9 +154,11 @@ public final class ClusterCommand {
       @Mixin ClusterOption cluster,
       @Parameters(paramLabel = "NODE", description = "Such as shard17-a or router3.")
           NodeName node) {
-    ClusterDirectory directory = cluster.open();
-    NodePorts.requireLocal(directory.config().getNode(node));
-    new LocalCluster(directory).stop(node);
+    try (var _ = cluster.lock()) {
+      ClusterDirectory directory = cluster.open();
+      NodePorts.requireLocal(directory.config().getNode(node));
+      new LocalCluster(directory).stop(node);
+    }
     System.out.println(node + " is stopped.");
   }
 
@@ -170,7 +179,8 @@ public final class ClusterCommand {
               paramLabel = "DURATION",
               description = "How long to wait for a shard or router to serve (default: 5m).")
           Duration timeout) {
-    try (NettyEventLoop loop = cluster.startAdminLoop()) {
+    try (var _ = ClusterLock.lockRestarts(cluster.open().path());
+        NettyEventLoop loop = cluster.startAdminLoop()) {
       LocalCluster local = new LocalCluster(loop.getDirectory());
       List<NodeName> running =
           selectNodes(loop.getDirectory().config(), host).stream()
@@ -179,7 +189,9 @@ public final class ClusterCommand {
       if (running.isEmpty()) {
         throw new LaunchException("no such node runs on this machine; use 'cluster up'");
       }
-      AotTraining.prepareCache(local);
+      try (var _ = cluster.lock()) {
+        AotTraining.prepareCache(local);
+      }
       new RollingRestart(loop, timeout, new ProgressReporter()::report).restartNodes(running);
       System.out.println("Restarted " + running.size() + " nodes.");
     }
@@ -190,11 +202,13 @@ public final class ClusterCommand {
       description = "Stops all nodes on this machine and keeps their data.",
       footer = "%nExample:%n  schemalog cluster down")
   void stopAll(@Mixin ClusterOption cluster) {
-    System.out.println("Stopped " + new LocalCluster(cluster.open()).stopAll() + " processes.");
+    try (var _ = cluster.lock()) {
+      System.out.println("Stopped " + new LocalCluster(cluster.open()).stopAll() + " processes.");
+    }
   }
 
   /** Writes nothing if a port is busy, so that the command can be repeated with other ports. */
-  private static ClusterDirectory createOnLoopback(
+  private static void createOnLoopback(
       ClusterOption cluster, LayoutOptions options, MysqlFile.@Nullable Content mysql) {
     ClusterLayout layout =
         options.createLayout(ClusterLayout.LOOPBACK, ClusterLayout.LOOPBACK, mysql);
@@ -203,7 +217,7 @@ public final class ClusterCommand {
     } catch (LaunchException e) {
       throw new LaunchException(e.getMessage() + "; pass another --base-port");
     }
-    return ClusterInitializer.create(cluster.getPath(), layout, mysql);
+    ClusterInitializer.create(cluster.getPath(), layout, mysql);
   }
 
   /** Runs {@code processCheck} after each poll that finds a problem; it throws to end the wait. */

@@ -57,16 +57,20 @@ final class ReplaceCommand implements Runnable {
       throw new IllegalArgumentException(
           server + " holds no data; start it again with 'cluster start'");
     }
+    try (var _ = cluster.lock()) {
+      replaceServer(server);
+    }
+  }
+
+  private void replaceServer(NodeName server) {
     ClusterDirectory directory = cluster.open();
     NodeConfig previous = directory.config().getNode(server);
-    ClusterConfig config =
-        directory
-            .config()
-            .withNode(
-                new NodeConfig(
-                    server,
-                    Objects.requireNonNullElse(address, previous.address()),
-                    previous.generation() + 1));
+    ClusterConfig config;
+    try (NettyEventLoop loop = cluster.startAdminLoop()) {
+      config =
+          ReplacementConfig.create(
+              loop, server, Objects.requireNonNullElse(address, previous.address()));
+    }
     if (config.usesTls() != directory.usesTls()) {
       throw new IllegalArgumentException(
           "a cluster on loopback cannot move a server to " + address);

@@ -46,7 +46,7 @@ public final class ClusterFile {
     for (NodeConfig node : config.nodes()) {
       text.append("  " + node.name() + ": \"" + node.address() + "\"\n");
     }
-    text.append("# Written by 'cluster replace'.\ngenerations:\n");
+    text.append("# Written by 'cluster replace' and 'restore'.\ngenerations:\n");
     for (NodeConfig node : config.servers()) {
       if (node.generation() > 0) {
         text.append("  " + node.name() + ": " + node.generation() + "\n");

@@ -4,7 +4,7 @@ package io.schemalog.protocol.cluster;
  * One node of the cluster file. A node uses consecutive ports from {@code address}: a server two
  * (node protocol, HTTP) and a router three (MySQL, HTTP, node protocol).
  *
- * @param generation how often the server has been replaced; its peers fence earlier generations
+ * @param generation rises when the server is replaced; its peers fence earlier generations
  */
 public record NodeConfig(NodeName name, Address address, int generation) {
   public NodeConfig {

@@ -1,21 +1,31 @@
 package io.schemalog.replication.member;
 
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
+import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 
 import io.schemalog.replication.Role;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.message.PeerMessage;
+import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.Hello;
+import io.schemalog.replication.message.PeerMessage.NotRestored;
+import io.schemalog.replication.message.PeerMessage.RaftMessage;
+import io.schemalog.replication.message.PeerMessage.VoteRequest;
 import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftHost;
 import io.schemalog.replication.raft.RaftNode;
 import io.schemalog.replication.storage.CheckpointStore;
 import io.schemalog.replication.storage.MemberFile;
+import io.schemalog.replication.storage.RestoreMarker;
 import io.schemalog.replication.storage.SegmentLog;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects a {@link RaftNode} to the member's files and peers, and fences. Event loop only. */
 final class Consensus implements RaftHost, Peers {
+  private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final MemberConfig config;
@@ -66,6 +76,9 @@ final class Consensus implements RaftHost, Peers {
     if (raft.commitIndex() > 0 && memberFile.hasCreationFlag()) {
       memberFile.deleteCreationFlag();
     }
+    if (raft.leaderMember() != NO_MEMBER) {
+      memberFile.deleteRestoreMarker();
+    }
   }
 
   Role computeRole(Role currentRole, long appliedIndex, long appliedTerm) {
@@ -83,9 +96,13 @@ final class Consensus implements RaftHost, Peers {
       }
       return Role.PRIMARY;
     }
-    return currentRole == Role.RECOVERING && appliedIndex < recoveredIndex
+    return currentRole == Role.RECOVERING && !hasAppliedRecoveredLog(appliedIndex)
         ? Role.RECOVERING
         : Role.REPLICA;
+  }
+
+  boolean hasAppliedRecoveredLog(long appliedIndex) {
+    return appliedIndex >= recoveredIndex;
   }
 
   /** Gives up the log from a damaged entry onward, which is like restarting with an old disk. */
@@ -159,9 +176,58 @@ final class Consensus implements RaftHost, Peers {
     memberFile.saveTerm(term);
   }
 
+  /**
+   * Every machine starts with the flags of all servers, so a replacement may find an unused one.
+   * Only that of an original member shows that no log exists.
+   */
   @Override
   public boolean mayCreateLog() {
-    return memberFile.hasCreationFlag();
+    return memberFile.hasCreationFlag()
+        && IntStream.range(0, MEMBER_COUNT)
+            .anyMatch(member -> memberFile.generations().get(member) == 0);
+  }
+
+  /**
+   * All members recover after a restore, so no election is won without this one. Only the choice
+   * between stopping the candidate and waiting depends on the clock of the restore.
+   */
+  @Override
+  public boolean admitCandidate(int candidate, long incarnation, VoteRequest request) {
+    RestoreMarker marker = memberFile.findRestoreMarker();
+    if (marker == null || !marker.isBehind(request.lastIndex(), request.lastTerm())) {
+      return true;
+    }
+    LOG.warn(
+        "Member {} has entries after the restored backup, so the shard waits. Restore the same backup there; or, if this directory is an old copy, move it aside",
+        candidate);
+    if (request.lastTerm() < marker.startTerm()) {
+      send(candidate, new NotRestored(incarnation));
+    }
+    return false;
+  }
+
+  @Override
+  public void prepareVote() {
+    memberFile.deleteRestoreMarker();
+  }
+
+  void receive(int sender, long incarnation, RaftMessage message) {
+    RestoreMarker marker = memberFile.findRestoreMarker();
+    if (marker != null && message instanceof Append append && append.term() < marker.startTerm()) {
+      // A rejection would let this leader, which ran through the restore, win a later term.
+      send(sender, new NotRestored(incarnation));
+    } else {
+      raft.receive(sender, incarnation, message);
+    }
+  }
+
+  void onNotRestored(int sender, NotRestored notice) {
+    if (notice.recipientIncarnation() == raft.incarnation()) {
+      throw new IllegalStateException(
+          "member "
+              + sender
+              + " was restored from a backup that ends before this log; restore the same backup here, or move the data directory aside");
+    }
   }
 
   @Override

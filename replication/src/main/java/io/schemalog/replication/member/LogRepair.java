@@ -60,7 +60,7 @@ final class LogRepair {
 
   /** Sends the request if it is due, and returns when to retry. */
   long advance() {
-    if (request == null || !holdsEntry(request.index(), request.term())) {
+    if (request == null || !log.holdsEntry(request.index(), request.term())) {
       request = null;
       return MemberRuntime.NO_DEADLINE;
     }
@@ -75,7 +75,7 @@ final class LogRepair {
 
   void onRequest(int sender, RepairRequest peerRequest) {
     long index = peerRequest.index();
-    boolean held = holdsEntry(index, peerRequest.term());
+    boolean held = log.holdsEntry(index, peerRequest.term());
     List<LogEntry> entries = held ? log.readEntries(index, settings.batchBytes()) : List.of();
     // If this copy is unreadable too, an empty reply could make the sender discard its suffix.
     if (!held || !entries.isEmpty()) {
@@ -85,7 +85,7 @@ final class LogRepair {
 
   void onReply(int sender, RepairReply reply) {
     if (!new RepairRequest(reply.index(), reply.term()).equals(request)
-        || !holdsEntry(reply.index(), reply.term())) {
+        || !log.holdsEntry(reply.index(), reply.term())) {
       return;
     }
     if (!reply.entries().isEmpty()) {
@@ -106,9 +106,5 @@ final class LogRepair {
 
   private boolean isStored(long index) {
     return index > log.baseIndex() && index <= log.lastIndex();
-  }
-
-  private boolean holdsEntry(long index, long term) {
-    return isStored(index) && log.getTerm(index) == term;
   }
 }

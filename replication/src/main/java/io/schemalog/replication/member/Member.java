@@ -8,9 +8,12 @@ import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.message.PeerMessage.BackfillReply;
+import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.message.PeerMessage.Hello;
+import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
 import io.schemalog.replication.message.PeerMessage.RepairRequest;
@@ -41,6 +44,7 @@ public final class Member implements ReplicatedLog {
   private final Consensus consensus;
   private final CheckpointTransfer transfer;
   private final LogRepair repair;
+  private final LogBackfill backfill;
   private final Scrubber scrubber;
   private final PrimaryRequests requests;
   private final LogTailReader tailReader;
@@ -73,6 +77,7 @@ public final class Member implements ReplicatedLog {
     consensus = new Consensus(config, environment, memberFile, log, checkpointer);
     transfer = new CheckpointTransfer(runtime, consensus, checkpointer, settings);
     repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);
+    backfill = new LogBackfill(runtime, consensus, log, settings);
     scrubber = new Scrubber(runtime, log.reader(), checkpointer, settings);
     requests = new PrimaryRequests(runtime);
     tailReader = new LogTailReader(log);
@@ -87,6 +92,7 @@ public final class Member implements ReplicatedLog {
   public void close() {
     runtime.stop();
     role = Role.RECOVERING;
+    backfill.close();
     log.close();
   }
 
@@ -240,6 +246,7 @@ public final class Member implements ReplicatedLog {
   @Override
   public void pruneThrough(long index) {
     checkpointer.pruneThrough(index);
+    backfill.pruneThrough(index);
     runtime.requestStep();
   }
 
@@ -262,11 +269,14 @@ public final class Member implements ReplicatedLog {
   private void dispatch(Envelope envelope) {
     int sender = envelope.sender();
     switch (envelope.message()) {
-      case RaftMessage message -> consensus.raft().receive(sender, envelope.incarnation(), message);
+      case RaftMessage message -> consensus.receive(sender, envelope.incarnation(), message);
       case CheckpointRequest request -> transfer.onRequest(sender, request);
       case CheckpointChunk chunk -> transfer.onChunk(sender, chunk);
       case RepairRequest request -> repair.onRequest(sender, request);
       case RepairReply reply -> repair.onReply(sender, reply);
+      case BackfillRequest request -> backfill.onRequest(sender, request);
+      case BackfillReply reply -> backfill.onReply(sender, reply);
+      case NotRestored notice -> consensus.onNotRestored(sender, notice);
       case Hello _ -> {}
     }
     // Other handlers of this event loop iteration must not see a role that has just ended.
@@ -296,6 +306,10 @@ public final class Member implements ReplicatedLog {
     deadlineMillis = Math.min(deadlineMillis, requests.advance(raft, applier.appliedIndex()));
     deadlineMillis = Math.min(deadlineMillis, transfer.advance(raft.leaderMember()));
     deadlineMillis = Math.min(deadlineMillis, repair.advance());
+    // The prune index is current only once the log has been applied.
+    if (consensus.hasAppliedRecoveredLog(applier.appliedIndex())) {
+      deadlineMillis = Math.min(deadlineMillis, backfill.advance());
+    }
     if (role != Role.RECOVERING) {
       deadlineMillis = Math.min(deadlineMillis, scrubber.advance());
     }
@@ -318,6 +332,9 @@ public final class Member implements ReplicatedLog {
   private void updateRole(StateMachine listener) {
     RaftNode raft = consensus.raft();
     Role newRole = consensus.computeRole(role, applier.appliedIndex(), applier.appliedTerm());
+    if (role == Role.RECOVERING && newRole == Role.REPLICA && backfill.isPending()) {
+      newRole = Role.RECOVERING;
+    }
     if (newRole != role || raft.term() != term || raft.leaderMember() != leader) {
       role = newRole;
       term = raft.term();

@@ -11,10 +11,13 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
+import io.schemalog.replication.message.PeerMessage.BackfillReply;
+import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
+import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
@@ -161,6 +164,30 @@ final class EnvelopeCodec implements Codec<Envelope> {
               })
           .add(14, Ping.class, (_, _) -> {}, _ -> new Ping())
           .add(15, DelayNotice.class, (_, _) -> {}, _ -> new DelayNotice())
+          .add(
+              16,
+              NotRestored.class,
+              (notice, writer) -> writer.writeLong(notice.recipientIncarnation()),
+              reader -> new NotRestored(reader.readLong()))
+          .add(
+              17,
+              BackfillRequest.class,
+              (request, writer) -> {
+                writer.writeVarLong(request.firstIndex());
+                writer.writeVarLong(request.lastIndex());
+                writer.writeVarLong(request.term());
+              },
+              reader ->
+                  new BackfillRequest(readNumber(reader), readNumber(reader), readNumber(reader)))
+          .add(
+              18,
+              BackfillReply.class,
+              (reply, writer) -> {
+                writer.writeVarLong(reply.previousTerm());
+                writer.writeVarLong(reply.entries().getFirst().index());
+                writeEntries(reply.entries(), writer);
+              },
+              EnvelopeCodec::readBackfillReply)
           .build();
 
   @Override
@@ -216,6 +243,15 @@ final class EnvelopeCodec implements Codec<Envelope> {
         readNumber(reader),
         readNumber(reader),
         readEntries(previousIndex + 1, reader));
+  }
+
+  private static BackfillReply readBackfillReply(ByteReader reader) {
+    BackfillReply reply =
+        new BackfillReply(readNumber(reader), readEntries(readNumber(reader), reader));
+    if (reply.entries().isEmpty()) {
+      throw new MalformedDataException("a backfill reply has no entry");
+    }
+    return reply;
   }
 
   private static void writeEntries(List<LogEntry> entries, ByteWriter writer) {

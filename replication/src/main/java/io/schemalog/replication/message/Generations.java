@@ -4,7 +4,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 
 /**
- * How often each of the three members has been replaced, as far as one member knows. A member whose
+ * The generation of each of the three members, as far as one member knows. A member whose
  * generation is lower than a known one is fenced.
  */
 public record Generations(int first, int second, int third) {
@@ -29,7 +29,8 @@ public record Generations(int first, int second, int third) {
    * term, which release 0.3.0 sends in its place.
    */
   public long toMembership() {
-    return (1L << 62) + ((long) first << 40) + ((long) second << 20) + third;
+    return (1L << 62)
+        + Math.floorMod(((long) first << 40) + ((long) second << 20) + third, 1L << 62);
   }
 
   public void encode(ByteWriter writer) {

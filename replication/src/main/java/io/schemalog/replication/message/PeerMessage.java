@@ -15,6 +15,15 @@ public sealed interface PeerMessage {
         || this instanceof RepairRequest;
   }
 
+  /** Returns the protocol revision that a recipient needs to decode this message. */
+  default int getRequiredRevision() {
+    return this instanceof NotRestored
+            || this instanceof BackfillRequest
+            || this instanceof BackfillReply
+        ? 2
+        : 0;
+  }
+
   /** Has no effect beyond the fields of its {@link Envelope}. */
   record Hello() implements PeerMessage {}
 
@@ -100,4 +109,20 @@ public sealed interface PeerMessage {
 
   /** Answers a {@link RepairRequest}; {@code entries} is empty if the sender lacks that entry. */
   record RepairReply(long index, long term, List<LogEntry> entries) implements PeerMessage {}
+
+  /** Stops a candidate whose log has entries that the sender's restore has discarded. */
+  record NotRestored(long recipientIncarnation) implements PeerMessage {}
+
+  /**
+   * Asks for the entries from {@code firstIndex} through {@code lastIndex}, which are of {@code
+   * term}.
+   *
+   * @param firstIndex 0 for the start of the recipient's segment that holds {@code lastIndex}
+   */
+  record BackfillRequest(long firstIndex, long lastIndex, long term) implements PeerMessage {}
+
+  /**
+   * Has one or more of the first entries of a {@link BackfillRequest}, and the term before them.
+   */
+  record BackfillReply(long previousTerm, List<LogEntry> entries) implements PeerMessage {}
 }

@@ -108,6 +108,7 @@ final class Election {
 
   /** Campaigns in the current term, which the caller has just entered. */
   void startVote() {
+    context.host.prepareVote();
     votedFor = context.self;
     restartTimer();
     requestVotes(Phase.VOTE);
@@ -115,7 +116,10 @@ final class Election {
 
   void answerVoteRequest(int candidate, long incarnation, VoteRequest request) {
     int comparison = compareWithOwnLog(request);
-    boolean eligible = comparison >= 0 && (request.lastIndex() > 0 || context.host.mayCreateLog());
+    boolean eligible =
+        comparison >= 0
+            && (request.lastIndex() > 0 || context.host.mayCreateLog())
+            && context.host.admitCandidate(candidate, incarnation, request);
     boolean granted =
         request.preVote()
             ? decidePreVote(candidate, request, eligible, comparison)
@@ -175,6 +179,7 @@ final class Election {
       return false;
     }
     if (eligible && (votedFor == NO_MEMBER || votedFor == candidate)) {
+      context.host.prepareVote();
       votedFor = candidate;
       phase = Phase.IDLE;
       restartTimer();

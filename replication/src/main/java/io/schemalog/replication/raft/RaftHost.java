@@ -1,6 +1,7 @@
 package io.schemalog.replication.raft;
 
 import io.schemalog.replication.message.PeerMessage;
+import io.schemalog.replication.message.PeerMessage.VoteRequest;
 
 /** What a {@link RaftNode} needs from its surroundings, besides the log. */
 public interface RaftHost {
@@ -17,6 +18,12 @@ public interface RaftHost {
 
   /** Returns whether the creation flag permits this member to help start an empty log. */
   boolean mayCreateLog();
+
+  /** Returns false if {@code candidate} would bring back entries that a restore has discarded. */
+  boolean admitCandidate(int candidate, long incarnation, VoteRequest request);
+
+  /** Precedes each vote of this member, which may let the log grow past a restored position. */
+  void prepareVote();
 
   /** Returns whether a durable checkpoint covers {@code index}, and begins to obtain one if not. */
   boolean requireCheckpoint(long index);

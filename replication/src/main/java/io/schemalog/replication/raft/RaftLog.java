@@ -33,6 +33,11 @@ public interface RaftLog {
   /** Durably deletes all entries and continues after {@code baseIndex}. */
   void reset(long baseIndex, long baseTerm, long baseTimestampMillis);
 
+  /** Returns whether the entry at {@code index} is stored, and is of {@code term}. */
+  default boolean holdsEntry(long index, long term) {
+    return index > baseIndex() && index <= lastIndex() && getTerm(index) == term;
+  }
+
   default long lastTerm() {
     return getTerm(lastIndex());
   }

@@ -3,6 +3,7 @@ package io.schemalog.replication.storage;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.message.Generations;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ public final class MemberFile {
   private long term;
   private Generations generations;
   private boolean creationFlag;
+  private @Nullable RestoreMarker restoreMarker;
 
   /**
    * Reads or creates the file.
@@ -38,6 +40,7 @@ public final class MemberFile {
     this.member = member;
     generations = configuredGenerations;
     creationFlag = disk.listFiles().contains(CREATION_FLAG_NAME);
+    restoreMarker = RestoreMarker.find(disk);
     byte[] content = disk.readFile(FILE_NAME);
     ByteReader reader = Checksums.unseal(content);
     if (reader != null) {
@@ -75,6 +78,18 @@ public final class MemberFile {
     disk.delete(CREATION_FLAG_NAME);
     disk.syncDirectory();
     creationFlag = false;
+  }
+
+  public @Nullable RestoreMarker findRestoreMarker() {
+    return restoreMarker;
+  }
+
+  public void deleteRestoreMarker() {
+    if (restoreMarker != null) {
+      disk.delete(restoreMarker.getFileName());
+      disk.syncDirectory();
+      restoreMarker = null;
+    }
   }
 
   private void decode(ByteReader reader) {

@@ -21,7 +21,9 @@ record SegmentList(List<Segment> segments) {
     List<Segment> segments = new ArrayList<>();
     for (Segment segment : listSegments(disk)) {
       if (!segments.isEmpty() && segments.getLast().term != segment.previousTerm) {
-        LOG.warn("The segment before {} is missing; the log now starts there", segment.fileName);
+        LOG.warn(
+            "The segment before {} is missing; the peers will supply the earlier entries",
+            segment.fileName);
         segments.forEach(older -> older.delete(disk));
         segments.clear();
       }
@@ -81,6 +83,10 @@ record SegmentList(List<Segment> segments) {
 
   SegmentList slice(int fromPosition, int toPosition) {
     return new SegmentList(segments.subList(fromPosition, toPosition));
+  }
+
+  SegmentList withFirst(Segment segment) {
+    return new SegmentList(Stream.concat(Stream.of(segment), segments.stream()).toList());
   }
 
   /** Returns the first {@code keptCount} segments followed by {@code segment}. */

@@ -67,6 +67,11 @@ public final class SegmentLog implements RaftLog {
     return reader;
   }
 
+  /** Returns the writer of segments before the base index. A log has at most one. */
+  public LogPrefixWriter createPrefixWriter() {
+    return new LogPrefixWriter(disk, syncs, reader, settings.indexIntervalBytes());
+  }
+
   /** Lets readers see the written entries through {@code commitIndex}. */
   public void publishCommitIndex(long commitIndex) {
     reader.readableIndex = Math.min(commitIndex, writer.lastIndex());
@@ -336,7 +341,12 @@ public final class SegmentLog implements RaftLog {
   }
 
   private SegmentWriter openWriter(Segment segment, long maxIndex) {
-    return new SegmentWriter(disk, syncs, segment, maxIndex, settings.indexIntervalBytes());
+    return new SegmentWriter(
+        disk.openForWriting(segment.fileName),
+        syncs,
+        segment,
+        maxIndex,
+        settings.indexIntervalBytes());
   }
 
   private void replaceWriter(SegmentWriter replacement) {

@@ -24,12 +24,12 @@ final class SegmentWriter {
   private long lastIndex;
   private long lastTimestampMillis;
 
-  /** Opens or creates the segment's file and scans its valid records, up to {@code maxIndex}. */
+  /** Scans the valid records of the segment's {@code file}, up to {@code maxIndex}. */
   SegmentWriter(
-      Disk disk, SyncSequence syncs, Segment segment, long maxIndex, int indexIntervalBytes) {
+      DiskFile file, SyncSequence syncs, Segment segment, long maxIndex, int indexIntervalBytes) {
     this.syncs = syncs;
     this.segment = segment;
-    this.file = disk.openForWriting(segment.fileName);
+    this.file = file;
     this.indexIntervalBytes = indexIntervalBytes;
     lastIndex = segment.firstIndex - 1;
     lastTimestampMillis = segment.firstTimestampMillis;

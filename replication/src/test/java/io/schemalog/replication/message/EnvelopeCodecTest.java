@@ -40,7 +40,10 @@ final class EnvelopeCodecTest {
           new CheckpointRequest(1, 2, 3),
           new CheckpointChunk(1, 2, 3, new byte[] {4}),
           new RepairRequest(1, 2),
-          new RepairReply(4, 2, ENTRIES));
+          new RepairReply(4, 2, ENTRIES),
+          new PeerMessage.NotRestored(1),
+          new PeerMessage.BackfillRequest(1, 2, 3),
+          new PeerMessage.BackfillReply(1, ENTRIES));
 
   @Test
   void everyMessageSurvivesEncoding() {
@@ -53,7 +56,7 @@ final class EnvelopeCodecTest {
 
   @Property(tries = 5000)
   void alteredBytesDecodeOrAreReportedAsMalformed(
-      @ForAll @IntRange(max = 12) int messageIndex,
+      @ForAll @IntRange(max = 15) int messageIndex,
       @ForAll @IntRange(max = 60) int position,
       @ForAll byte[] replacement) {
     byte[] bytes = encodeMessage(MESSAGES.get(messageIndex));

@@ -95,6 +95,11 @@ final class SimulatedFaults {
     return machines.get(memberIndex);
   }
 
+  /** Records damage that a scripted scenario has done. */
+  void markDamaged(int memberIndex) {
+    damaged = machines.get(memberIndex);
+  }
+
   boolean isDamaged(int memberIndex) {
     return machines.get(memberIndex).equals(damaged);
   }

@@ -1,0 +1,130 @@
+package io.schemalog.acceptance.recovery;
+
+import static io.schemalog.acceptance.TestCluster.waitUntil;
+import static io.schemalog.acceptance.recovery.TestMachines.HOSTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.launcher.FileTrees;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.NodeName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores and replacements on machines whose directories differ. */
+final class SeveralMachinesTest {
+  private static final NodeName LAST_SERVER = NodeName.server(0, 2);
+
+  @TempDir private Path root;
+  private TestMachines machines;
+
+  @BeforeEach
+  void takeBackup() throws SQLException {
+    machines = new TestMachines(root);
+    machines.startAndWait();
+    machines.execute("CREATE TABLE item (id INT PRIMARY KEY)");
+    machines.execute("INSERT INTO item VALUES (1)");
+    machines.runCommand(HOSTS.getFirst(), "backup " + root.resolve("backup")).requireSuccess();
+  }
+
+  @AfterEach
+  void killNodes() {
+    machines.close();
+  }
+
+  @Test
+  void unrestoredServerExitsAndCanBeRebuilt() throws SQLException {
+    restoreAndStartAll();
+    machines.execute("INSERT INTO item VALUES (2)");
+    machines.killAll();
+    for (String host : HOSTS.subList(0, 2)) {
+      FileTrees.delete(machines.getPath(host).resolve("data"));
+      runRestore(host).requireSuccess();
+    }
+    machines.startAll();
+    LocalCluster unrestored = machines.getNodes(HOSTS.getLast());
+    waitUntil("the unrestored server exits", () -> unrestored.findProcess(LAST_SERVER).isEmpty());
+    assertThat(unrestored.getLogFile(LAST_SERVER))
+        .content()
+        .contains("restore the same backup here");
+
+    // The restored nodes keep running, and the third server is rebuilt from them.
+    FileTrees.delete(machines.getPath(HOSTS.getLast()).resolve("data"));
+    machines.startAndWait();
+    assertHasRowsOfBackup();
+  }
+
+  @Test
+  void machinesAgreeWhateverDataTheyHadAndHoweverOftenTheyAreRestored() throws SQLException {
+    restoreAndStartAll();
+    machines.execute("INSERT INTO item VALUES (2)");
+    machines.killAll();
+    runRestore(HOSTS.getFirst()).requireSuccess();
+    FileTrees.delete(machines.getPath(HOSTS.get(1)).resolve("data"));
+    FileTrees.delete(machines.getPath(HOSTS.getLast()));
+    machines.copyTemplate(HOSTS.getLast());
+    restoreAndStartAll();
+    assertHasRowsOfBackup();
+  }
+
+  @Test
+  void restoreIsRefusedWhileANodeRunsThatCompletesNoHandshake() throws IOException {
+    String last = HOSTS.getLast();
+    machines.getNodes(last).killAll();
+    Files.writeString(machines.getPath(last).resolve("secrets/admin.secret"), "other");
+    assertThat(runRestore(last).errors()).contains("is running");
+
+    machines.getNodes(HOSTS.get(1)).killAll();
+    machines.getNodes(HOSTS.getFirst()).kill(NodeName.server(0, 0));
+    machines.getNodes(HOSTS.getFirst()).pause(NodeName.router(0));
+    assertThat(runRestore(last).errors()).contains("router0 is running");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementFromAnOutdatedClusterFileFencesTheRunningServer(boolean arePeersPaused) {
+    restoreAndStartAll();
+    machines.copyTemplate("new");
+    for (int member = 0; arePeersPaused && member < 2; member++) {
+      machines.getNodes(HOSTS.get(member)).pause(NodeName.server(0, member));
+    }
+    machines
+        .runCommand(
+            "new", "cluster replace shard0-c --address 127.0.0.4:" + FreePorts.reservePorts(2))
+        .requireSuccess();
+    for (int member = 0; member < 2; member++) {
+      machines.getNodes(HOSTS.get(member)).resume(NodeName.server(0, member));
+    }
+    LocalCluster former = machines.getNodes(HOSTS.getLast());
+    waitUntil("the replaced server exits", () -> former.findProcess(LAST_SERVER).isEmpty());
+    machines.runCommand("new", "cluster wait --timeout 1m").requireSuccess();
+    assertThat(machines.getNodes("new").findProcess(LAST_SERVER)).isPresent();
+  }
+
+  private void restoreAndStartAll() {
+    machines.killAll();
+    HOSTS.forEach(host -> runRestore(host).requireSuccess());
+    machines.startAndWait();
+  }
+
+  private CommandResult runRestore(String host) {
+    return machines.runCommand(host, "restore " + root.resolve("backup") + " --host " + host);
+  }
+
+  private void assertHasRowsOfBackup() throws SQLException {
+    try (Connection connection = machines.connect()) {
+      assertThat(TestCluster.queryRows(connection, "SELECT id FROM item")).containsExactly("1");
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.schemalog.acceptance.recovery;
+
+import static io.schemalog.acceptance.CommandResult.runSchemalog;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.launcher.ClusterInitializer;
+import io.schemalog.launcher.ClusterLayout;
+import io.schemalog.launcher.FileTrees;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.rpc.Futures;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One shard on three loopback hosts, each with its own copy of a {@code cluster init} directory.
+ */
+final class TestMachines implements AutoCloseable {
+  static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
+
+  private final Path root;
+  private final List<String> machines = new ArrayList<>();
+
+  TestMachines(Path root) {
+    this.root = root;
+    ClusterInitializer.create(
+        root.resolve("template"),
+        new ClusterLayout(1, 1, HOSTS, FreePorts.reservePorts(9), Settings.DEFAULTS));
+    HOSTS.forEach(this::copyTemplate);
+  }
+
+  void copyTemplate(String machine) {
+    FileTrees.copy(root.resolve("template"), getPath(machine));
+    machines.add(machine);
+  }
+
+  Path getPath(String machine) {
+    return root.resolve(machine);
+  }
+
+  LocalCluster getNodes(String machine) {
+    return new LocalCluster(ClusterDirectory.open(getPath(machine)));
+  }
+
+  /** Runs {@code command}, whose arguments are separated by spaces, in the machine's directory. */
+  CommandResult runCommand(String machine, String command) {
+    return runSchemalog((command + " --cluster " + getPath(machine)).split(" ", -1));
+  }
+
+  /** Ignores the exit statuses, since a server may be fenced while its command runs. */
+  void startAll() {
+    Futures.forEachConcurrently(
+        HOSTS, HOSTS.size(), host -> runCommand(host, "cluster up --host " + host));
+  }
+
+  void startAndWait() {
+    startAll();
+    runCommand(HOSTS.getFirst(), "cluster wait --timeout 1m").requireSuccess();
+  }
+
+  Connection connect() throws SQLException {
+    ClusterDirectory directory = ClusterDirectory.open(getPath(HOSTS.getFirst()));
+    return DriverManager.getConnection(
+        "jdbc:mysql://" + directory.config().routers().getFirst().address() + "/orders",
+        ClusterDirectory.APPLICATION_USER,
+        directory.getSecret(Credential.APPLICATION));
+  }
+
+  void execute(String sql) throws SQLException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  void killAll() {
+    machines.forEach(machine -> getNodes(machine).killAll());
+  }
+
+  @Override
+  public void close() {
+    killAll();
+  }
+}

@@ -1,0 +1,65 @@
+package io.schemalog.cli.cluster;
+
+import io.schemalog.protocol.backup.BackupRequest;
+import io.schemalog.protocol.backup.BackupResponse;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.protocol.rpc.RpcClient;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Gives a replacement a generation that no process has had. The local cluster file may be outdated,
+ * whereas both peers have stored the generation of every process that took part in their shard.
+ */
+final class ReplacementConfig {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Instant GENERATION_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
+
+  private ReplacementConfig() {}
+
+  /** Returns the configuration of {@code loop} with the next generation of {@code server}. */
+  static ClusterConfig create(NettyEventLoop loop, NodeName server, Address address) {
+    ClusterConfig config = loop.getDirectory().config();
+    var rpc = new RpcClient<>(loop, BackupRequest.PROTOCOL);
+    int minimumGeneration = 0;
+    for (NodeName peer : NodeName.serversOf(server.shard())) {
+      if (peer.equals(server)) {
+        continue;
+      }
+      List<Integer> generations = fetchGenerations(rpc, peer);
+      if (generations.isEmpty()) {
+        // Exceeds what the silent peer knows, unless this clock is behind; then the peer fences it.
+        minimumGeneration =
+            Math.toIntExact(Duration.between(GENERATION_EPOCH, Instant.now()).toMinutes());
+      }
+      for (int member = 0; member < generations.size(); member++) {
+        NodeConfig node = config.getNode(NodeName.server(server.shard(), member));
+        int generation = Math.max(node.generation(), generations.get(member));
+        config = config.withNode(new NodeConfig(node.name(), node.address(), generation));
+      }
+    }
+    int generation = Math.max(config.getNode(server).generation() + 1, minimumGeneration);
+    return config.withNode(new NodeConfig(server, address, generation));
+  }
+
+  /** Returns an empty list if {@code peer} does not answer or runs release 0.4.0. */
+  private static List<Integer> fetchGenerations(
+      RpcClient<BackupRequest, BackupResponse> rpc, NodeName peer) {
+    try {
+      return Futures.await(rpc.getPeerRevision(peer, TIMEOUT)) >= 2
+              && Futures.await(rpc.call(peer, new BackupRequest.ReadGenerations(), TIMEOUT))
+                  instanceof BackupResponse.KnownGenerations(List<Integer> generations)
+          ? generations
+          : List.of();
+    } catch (UncheckedIOException _) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,34 @@
+# Restores that machines disagree about
+
+Found by an independent tester (a model).
+
+## How it showed
+
+A server that was not restored brought the later entries back. Restored servers fenced each other if one machine had lost its disk or repeated an
+interrupted restore. One refused handshake hid all running servers from `restore`.
+
+## Cause
+
+Each machine raised the generations by its own state: by one if it had data. The fence needs all machines to compute the same number, and a higher one than any
+unrestored server has. No rule on local state gives both.
+
+## Fix
+
+We considered, by reasoning: always adding one, with a marker for an interrupted restore, which still fails for a machine set up from the `cluster init`
+directory; and generations from the clock, with which restored machines fence each other.
+
+On several machines the generation is now the greater of the file's and the backup's plus one, so repeating changes nothing. A marker file holds the
+backup's last entry instead. Every start recovers, so the first election is unanimous, and a marked server votes for no later log. That needs no clock. It also
+tells such a candidate to exit, but only if the candidate's last term is below the restore's. Otherwise the marked disk could be an old copy, which the fault model
+tolerates, and must not end its peers.
+
+A node counts as running if its address accepts a connection. That covers routers, paused processes, and other secrets or certificates.
+
+## Test
+
+`SeveralMachinesTest`: `unrestoredServerExitsAndCanBeRebuilt`, `machinesAgreeWhateverDataTheyHadAndHoweverOftenTheyAreRestored` and `restoreIsRefusedWhileANodeRunsThatCompletesNoHandshake`.
+
+## Cost
+
+One new file and one new replication message. If a disk is rolled back to the moment between a restore and the first start, and no two other servers run, the shard
+waits until that directory is moved aside; the log says so. `restore` is also refused if another program listens at a node's address.

@@ -1,0 +1,51 @@
+package io.schemalog.launcher;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Excludes other commands from a cluster directory until it is closed or its process exits. A
+ * command reads the cluster file after it has the lock. Not reentrant.
+ */
+public final class ClusterLock implements AutoCloseable {
+  private final FileChannel channel;
+
+  private ClusterLock(Path directory, String fileName) {
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw new LaunchException(directory + " is not a directory");
+    }
+    try {
+      Path file = PrivateFiles.createDirectories(directory.resolve("run")).resolve(fileName);
+      channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (channel.tryLock() == null) {
+        System.err.println("Waiting: another command holds " + file);
+        var _ = channel.lock();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot lock " + directory + ": " + e, e);
+    }
+  }
+
+  /** Waits until no other command changes the files or processes of {@code directory}. */
+  public static ClusterLock lockDirectory(Path directory) {
+    return new ClusterLock(directory.toAbsolutePath(), "command.lock");
+  }
+
+  /** Waits for other rolling restarts only, since one may be waiting for a server to be started. */
+  public static ClusterLock lockRestarts(Path directory) {
+    return new ClusterLock(directory.toAbsolutePath(), "restart.lock");
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
