@@ -14,10 +14,12 @@ import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.follow.Tailer;
 import io.schemalog.binlog.snapshot.ReplicaSnapshot;
 import io.schemalog.binlog.snapshot.SnapshotOpener;
+import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.monitoring.MetricRegistry;
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -38,6 +40,7 @@ final class MysqlBackend implements ShardBackend {
   private final AgentContext context;
   private final MysqlShard shard;
   private final Path spoolDirectory;
+  private final RowLimit rowLimit;
   private final SnapshotOpener snapshots;
   private @Nullable Tailer tailer;
   private @Nullable ChangeExecutor executor;
@@ -51,8 +54,10 @@ final class MysqlBackend implements ShardBackend {
     this.shard = new MysqlShard(environment.directory(), environment.name().shard());
     this.spoolDirectory =
         environment.directory().path().resolve("spool").resolve(environment.name().toString());
+    this.rowLimit =
+        RowLimit.forHeap(environment.directory().config().settings().get(Settings.SERVER_HEAP));
     this.history = context.state().getHistory();
-    this.snapshots = new SnapshotOpener(shard, captureEntry());
+    this.snapshots = new SnapshotOpener(shard, rowLimit, captureEntry());
   }
 
   @Override
@@ -77,7 +82,15 @@ final class MysqlBackend implements ShardBackend {
     }
     if (term != null) {
       Tailer created =
-          new Tailer(shard, context.loop(), term, () -> applied, () -> history, spoolDirectory);
+          new Tailer(
+              shard,
+              context.loop(),
+              term,
+              () -> applied,
+              () -> history,
+              context.log().reader(),
+              spoolDirectory,
+              rowLimit);
       ChangeExecutor createdExecutor =
           new ChangeExecutor(shard, created.getMonitor(), context, term, () -> applied);
       tailer = created;
@@ -175,6 +188,7 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public void close() {
     setLeaderTerm(null);
+    snapshots.close();
   }
 
   private SnapshotOpener.AppliedEntry captureEntry() {

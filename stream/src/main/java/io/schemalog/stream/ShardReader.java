@@ -159,6 +159,11 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
             onRefusal(new PositionPrunedException(cursor.describe(), pruned.oldestPosition()));
         case Foreign foreign ->
             onRefusal(new ForeignPositionException(cursor.describe(), foreign.reason()));
+        case StreamMessage.SnapshotRefused(String reason) ->
+            finish(
+                new Delivery.Failed(
+                    new IllegalStateException(
+                        "shard " + shard + " cannot give a snapshot: " + reason)));
         case Unavailable unavailable when unavailable.isFallback() ->
             onFallback(unavailable.reason());
         case Unavailable unavailable -> moveToNextServer(unavailable.reason());

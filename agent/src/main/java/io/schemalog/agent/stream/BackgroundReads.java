@@ -111,6 +111,8 @@ final class BackgroundReads {
     try {
       T result = read.task().get();
       return () -> read.callback().accept(result);
+    } catch (SnapshotRefusedException e) {
+      return () -> read.channel().refuseSnapshot(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       // A SqlException means that the store has aborted the snapshot to free memory.
       if (!(e instanceof LogReadException

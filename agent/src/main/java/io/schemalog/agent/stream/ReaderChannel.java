@@ -102,6 +102,14 @@ final class ReaderChannel {
     finish(new Unavailable(reason, false));
   }
 
+  /** Makes the reader give up its snapshot, if it knows that message. */
+  void refuseSnapshot(String reason) {
+    finish(
+        connection.getPeerRevision() >= 2
+            ? new StreamMessage.SnapshotRefused(reason)
+            : new Unavailable(reason, false));
+  }
+
   /** Sends {@code last} and closes. If it is lost, the reader asks again. */
   void finish(Response last) {
     if (!closed) {

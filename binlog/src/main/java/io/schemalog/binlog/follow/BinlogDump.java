@@ -3,7 +3,7 @@ package io.schemalog.binlog.follow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.binlog.event.EventReader;
+import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.source.GtidSet;
@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Statement;
 import org.mariadb.jdbc.client.Completion;
@@ -53,9 +54,10 @@ final class BinlogDump {
   private final Context context;
   private final CRC32 checksum = new CRC32();
   private boolean hasChecksums;
-  private byte[] array = new byte[0];
-  private int offset;
-  private int length;
+  private BinlogEvent event = new BinlogEvent(new byte[0], 0, 0);
+
+  /** Null unless {@link #event} spans packets and is not finished. */
+  private @Nullable PacketInput packets;
 
   /** Requests all transactions but {@code excluded}. Only closing {@code session} ends the dump. */
   BinlogDump(MysqlSession session, GtidSet excluded) throws SQLException {
@@ -72,11 +74,12 @@ final class BinlogDump {
   }
 
   /**
-   * Reads the next event, and verifies its checksum. Blocks for about a heartbeat at most.
+   * Starts the next event. Blocks for about a heartbeat at most.
    *
    * @return false for a heartbeat or another event that is not part of the log's content
    */
   boolean readEvent() throws IOException, UnfollowableException {
+    finishEvent();
     ReadableByteBuf packet = reader.readReusablePacket();
     int header = packet.getUnsignedByte();
     if (header == ERROR_HEADER) {
@@ -88,9 +91,19 @@ final class BinlogDump {
     } else if (header != OK_HEADER) {
       throw new IOException("the server has ended the binary log");
     }
-    array = packet.buf();
-    offset = packet.pos() + 1;
-    length = packet.readableBytes() - 1;
+    if (packet.readableBytes() == PacketInput.MAX_PACKET_BYTES) {
+      packet.skip();
+      packets = new PacketInput(reader, packet);
+      checksum.reset();
+      event =
+          requireNonNull(
+              BinlogEvent.read(
+                  new CheckedInputStream(packets, checksum), hasChecksums ? CHECKSUM_BYTES : 0));
+      return true;
+    }
+    byte[] array = packet.buf();
+    int offset = packet.pos() + 1;
+    int length = packet.readableBytes() - 1;
     int type = array[offset + EventTypes.TYPE_OFFSET];
     if (type == EventTypes.HEARTBEAT || type == EventTypes.ROTATE) {
       return false;
@@ -104,37 +117,47 @@ final class BinlogDump {
       length -= CHECKSUM_BYTES;
       checksum.reset();
       checksum.update(array, offset, length);
-      int stored = ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN).getInt(offset + length);
-      if (stored != (int) checksum.getValue()) {
-        throw new UnfollowableException("an event of the binary log fails its checksum");
-      }
+      verifyChecksum(array, offset + length);
     }
+    event = new BinlogEvent(array, offset, length);
     return true;
+  }
+
+  /** Returns the event, which is valid until {@link #finishEvent} or the next read. */
+  BinlogEvent getEvent() {
+    return event;
+  }
+
+  /** Skips the event's unread bytes. An event of several packets is verified only by this. */
+  void finishEvent() throws IOException, UnfollowableException {
+    if (packets == null) {
+      return;
+    }
+    event.skipRemainder();
+    byte[] trailer = packets.readNBytes(CHECKSUM_BYTES + 1);
+    packets = null;
+    if (trailer.length != (hasChecksums ? CHECKSUM_BYTES : 0)) {
+      throw new UnfollowableException("the length of an event differs from that of its packets");
+    }
+    if (hasChecksums) {
+      verifyChecksum(trailer, 0);
+    }
   }
 
   /** Returns null unless the event starts a transaction. */
   @Nullable GtidEvent findGtidEvent() {
-    EventReader body =
-        new EventReader(
-            array, offset + EventTypes.HEADER_LENGTH, length - EventTypes.HEADER_LENGTH);
-    return switch (array[offset + EventTypes.TYPE_OFFSET]) {
-      case EventTypes.GTID -> GtidEvent.parse(body);
-      case EventTypes.TAGGED_GTID -> GtidEvent.parseTagged(body);
+    return switch (event.getType()) {
+      case EventTypes.GTID -> GtidEvent.parse(event.getHead());
+      case EventTypes.TAGGED_GTID -> GtidEvent.parseTagged(event.getHead());
       default -> null;
     };
   }
 
-  /** Holds the event, with its header and without its checksum, until the next read. */
-  byte[] getArray() {
-    return array;
-  }
-
-  int getOffset() {
-    return offset;
-  }
-
-  int getLength() {
-    return length;
+  private void verifyChecksum(byte[] array, int offset) throws UnfollowableException {
+    if (ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN).getInt(offset)
+        != (int) checksum.getValue()) {
+      throw new UnfollowableException("an event of the binary log fails its checksum");
+    }
   }
 
   private static byte[] encodeSet(GtidSet set) {

@@ -18,7 +18,7 @@ final class ResumeCheck {
 
   static void checkRequirements(MysqlSession session, MysqlShard shard, int server)
       throws SQLException, UnfollowableException {
-    List<String> problems = ServerRequirements.findProblems(session, shard.getDatabase());
+    List<String> problems = ServerRequirements.findPrimaryProblems(session, shard.getDatabase());
     if (!problems.isEmpty()) {
       throw new UnfollowableException(
           "on the primary " + shard.getAddress(server) + ", " + String.join("; ", problems));
@@ -45,6 +45,11 @@ final class ResumeCheck {
           "the primary " + address + " has purged the binary log of " + unreadable);
     }
     return last == null || purged.contains(last) ? null : last;
+  }
+
+  static UnfollowableException createReuseError(Address address, Gtid gtid) {
+    return createForkError(
+        address, "has another transaction than the saved one under the GTID " + gtid);
   }
 
   static UnfollowableException createForkError(Address address, String difference) {

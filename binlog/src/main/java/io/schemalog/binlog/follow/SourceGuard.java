@@ -27,6 +27,9 @@ final class SourceGuard {
   private final boolean isAttaching;
   private @Nullable Topology checkedTopology;
 
+  /** Null unless there is a second primary. Until it passes, nothing is saved. */
+  private @Nullable Deadline switchoverEnd;
+
   /** A replica's executed set, which usually covers many further transactions. */
   private GtidSet replicated = GtidSet.EMPTY;
 
@@ -56,14 +59,23 @@ final class SourceGuard {
       } else if (attachedIndex == context.progress().getResyncIndex() && !isAttaching) {
         throw new IOException("the shard is to be resynchronized");
       }
-      String secondPrimary =
-          topology.findSecondPrimary(source, context.applied().get().stopReason());
-      if (secondPrimary != null) {
-        throw new UnfollowableException(secondPrimary);
-      }
+      checkSecondPrimary(topology);
       checkedTopology = topology;
     }
     return topology;
+  }
+
+  private void checkSecondPrimary(Topology topology) throws UnfollowableException {
+    String stopReason = context.applied().get().stopReason();
+    String secondPrimary = topology.findSecondPrimary(source, stopReason);
+    if (secondPrimary == null) {
+      switchoverEnd = null;
+    } else if (Topology.isSecondPrimaryStop(stopReason)
+        || (switchoverEnd != null && switchoverEnd.hasPassed())) {
+      throw new UnfollowableException(secondPrimary);
+    } else if (switchoverEnd == null) {
+      switchoverEnd = Deadline.after(TopologyMonitor.SWITCHOVER_DURATION);
+    }
   }
 
   /**
@@ -74,7 +86,7 @@ final class SourceGuard {
    */
   void awaitMajority(Gtid gtid, @Nullable String ddl)
       throws IOException, UnfollowableException, InterruptedException {
-    if (!replicated.contains(gtid)) {
+    if (switchoverEnd != null || !replicated.contains(gtid)) {
       awaitMajority(executed -> executed.contains(gtid), ddl);
     }
   }
@@ -87,7 +99,7 @@ final class SourceGuard {
       while (true) {
         Topology topology = checkSource();
         GtidSet executed = topology.findReplicaSet(source, test);
-        if (executed != null) {
+        if (executed != null && switchoverEnd == null) {
           replicated = executed;
           return;
         }

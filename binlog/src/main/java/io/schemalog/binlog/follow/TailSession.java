@@ -9,6 +9,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.translate.BinlogTranslator;
 import io.schemalog.binlog.translate.SourceTransaction;
 import io.schemalog.catalog.SchemaChange;
@@ -36,7 +37,7 @@ final class TailSession {
   private static final Logger LOG = LoggerFactory.getLogger(TailSession.class);
 
   /** Many times the interval of the server's heartbeats. */
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
   private final TailerContext context;
   private final int source;
@@ -64,19 +65,13 @@ final class TailSession {
   void followLog() throws IOException, SQLException, UnfollowableException, InterruptedException {
     MysqlShard shard = context.shard();
     try (MysqlSession session = new MysqlSession(shard.getConnector(source, SILENCE_TIMEOUT));
-        BinlogTranslator translator =
-            new BinlogTranslator(
-                shard.getDatabase(),
-                shard.getConnector(source, Tailer.QUERY_TIMEOUT),
-                context.history(),
-                () -> context.applied().get().attempts(),
-                start,
-                context.spoolDirectory())) {
+        BinlogTranslator translator = context.createTranslator(source, start)) {
       ResumeCheck.checkRequirements(session, shard, source);
       GtidSet executed = session.queryExecutedSet();
-      GtidSet purged = GtidSet.parse(session.queryValue("SELECT @@GLOBAL.gtid_purged"));
+      GtidSet purged = session.queryPurgedSet();
       anchor = ResumeCheck.checkSets(start, executed, purged, address);
       guard.checkSource();
+      new AnchorCheck(context, source, guard).checkAnchors(start, purged);
       GtidSet resumeSet = start.getResumeSet();
       BinlogDump dump =
           new BinlogDump(session, anchor == null ? resumeSet : resumeSet.remove(anchor));
@@ -89,7 +84,7 @@ final class TailSession {
           } else {
             clearStopIfCurrent(executed);
           }
-          guard.checkSource();
+          recordRetention(guard.checkSource());
         }
       } finally {
         // An orderly close would first read what the server is still sending.
@@ -115,8 +110,8 @@ final class TailSession {
       appendDeferredRecords();
       return;
     }
-    try (SourceTransaction transaction =
-        translator.acceptEvent(dump.getArray(), dump.getOffset(), dump.getLength())) {
+    try (SourceTransaction transaction = translator.acceptEvent(dump.getEvent())) {
+      dump.finishEvent();
       if (transaction == null) {
         return;
       } else if (anchor != null) {
@@ -130,8 +125,7 @@ final class TailSession {
 
   private void checkAnchor(GtidEvent event) throws UnfollowableException {
     if (event.commitMicros() != start.lastCommitMicros()) {
-      throw ResumeCheck.createForkError(
-          address, "has another transaction than the saved one under the GTID " + event.gtid());
+      throw ResumeCheck.createReuseError(address, event.gtid());
     }
     anchor = null;
   }
@@ -172,6 +166,33 @@ final class TailSession {
         context.appender().awaitApplied();
       }
     }
+  }
+
+  /** Logs whether the server, whose history is verified, has purged the last saved transaction. */
+  private void recordRetention(Topology topology)
+      throws UnfollowableException, InterruptedException {
+    GtidSet purged = requireNonNull(topology.findState(source)).purged();
+    if (anchor == null && findRetentionChange(purged) != null) {
+      context.appender().awaitApplied();
+      SourceRecord record = findRetentionChange(purged);
+      if (record != null) {
+        context.appender().append(new LogRecord.Followed(record));
+      }
+    }
+  }
+
+  private @Nullable SourceRecord findRetentionChange(GtidSet purged) {
+    AppliedSource applied = context.applied().get();
+    SourceState state = requireNonNull(applied.state());
+    Gtid last = state.lastGtid();
+    // The record would end a stop, or the incomplete transaction.
+    if (last == null || applied.stopReason() != null || state.isInsideTransaction()) {
+      return null;
+    }
+    boolean isRetained = !purged.contains(last);
+    return isRetained == state.anchors().isLastRetained()
+        ? null
+        : state.createRetentionRecord(isRetained);
   }
 
   /** A saved transaction also ends a stop, so this matters only while MySQL is idle. */

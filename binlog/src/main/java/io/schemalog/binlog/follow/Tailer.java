@@ -5,6 +5,8 @@ import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.binlog.schema.FirstDefinitions;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.RowLimit;
+import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
@@ -17,6 +19,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.replication.LogReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -51,7 +54,9 @@ public final class Tailer implements AutoCloseable {
       PrimaryTerm term,
       Supplier<AppliedSource> applied,
       Supplier<SchemaHistory> history,
-      Path spoolDirectory) {
+      LogReader log,
+      Path spoolDirectory,
+      RowLimit rowLimit) {
     context =
         new TailerContext(
             shard,
@@ -60,7 +65,9 @@ public final class Tailer implements AutoCloseable {
             new TailerProgress(),
             applied,
             history,
-            spoolDirectory);
+            log,
+            spoolDirectory,
+            rowLimit);
     thread =
         Thread.ofPlatform()
             .name("tailer-" + shard.shard())
@@ -180,11 +187,17 @@ public final class Tailer implements AutoCloseable {
     context.progress().setWaitReason(null);
     FirstDefinitions definitions =
         FirstDefinitions.read(connector, context.shard().getDatabase(), context.history().get());
+    SourceState start =
+        definitions
+            .state()
+            .withFirstAnchors(
+                new AnchorCheck(context, source, guard)
+                    .readAnchors(definitions.state().executed()));
     guard.awaitMajority(executed -> executed.containsAll(definitions.state().executed()), null);
     SchemaChange change = definitions.change();
     boolean hasEffect = context.history().get().check(change) instanceof ChangeCheck.Applicable;
     ByteWriter state = new ByteWriter();
-    definitions.state().encode(state);
+    start.encode(state);
     context
         .appender()
         .append(

@@ -1,8 +1,12 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.binlog.source.RowLimit;
+import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.binlog.translate.BinlogTranslator;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.replication.LogReader;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 
@@ -19,4 +23,22 @@ record TailerContext(
     TailerProgress progress,
     Supplier<AppliedSource> applied,
     Supplier<SchemaHistory> history,
-    Path spoolDirectory) {}
+    LogReader log,
+    Path spoolDirectory,
+    RowLimit rowLimit) {
+
+  /**
+   * Returns a translator for the events of {@code server} after the applied state {@code start}.
+   */
+  BinlogTranslator createTranslator(int server, SourceState start) {
+    return new BinlogTranslator(
+        shard.getDatabase(),
+        shard.getConnector(server, Tailer.QUERY_TIMEOUT),
+        history,
+        () -> applied.get().attempts(),
+        start,
+        new IncompleteTransaction(log, history.get().knownIndex()),
+        spoolDirectory,
+        rowLimit);
+  }
+}

@@ -4,38 +4,44 @@ import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.schemalog.agent.stream.SnapshotRefusedException;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.SessionLease;
 import io.schemalog.catalog.TableDefinition;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NoSuchElementException;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The rows that some tables of one MySQL server had at a known GTID set. Every method but {@link
  * #close} blocks, and is confined to one thread at a time.
  */
 public final class MysqlSnapshot implements AutoCloseable {
-  private static final int LOCK_TIMEOUT_SECONDS = 2;
-  private static final int FETCH_ROW_COUNT = 64;
+  /** How long DDL, and so the replica's applier and its queries, may wait for this snapshot. */
+  private static final int MAX_DDL_WAIT_SECONDS = 3;
+
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   /** Tables without transactions are copied to memory under the lock, up to this much in all. */
   private static final long MAX_COPIED_BYTES = 32 << 20;
 
   /** Tables are locked against DDL in groups of this many, while their rows are read. */
   private static final int GROUP_SIZE = 50;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MysqlSnapshot.class);
 
   /** Checks that tables which are locked against DDL still have the expected definitions. */
   @FunctionalInterface
@@ -46,18 +52,34 @@ public final class MysqlSnapshot implements AutoCloseable {
 
   private final MysqlSession session;
   private final DefinitionCheck check;
-  private List<String> lockedTables = List.of();
+  private final MysqlSession probeSession;
+  private final SnapshotMemory memory;
+  private volatile List<String> lockedTables = List.of();
+  private volatile @Nullable TableScan scan;
+  private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
   private final String database;
   private final NavigableMap<String, TableDefinition> tables;
   private final Map<String, List<byte[]>> copiedRows = new HashMap<>();
   private GtidSet executed = GtidSet.EMPTY;
 
+  /** Of a copied table. The first scan throws it, which is how a reader learns of a refusal. */
+  private @Nullable SnapshotRefusedException refusal;
+
   private MysqlSnapshot(
-      MysqlSession session,
+      MysqlConnector connector,
       String database,
       Map<String, TableDefinition> tables,
-      DefinitionCheck check) {
-    this.session = session;
+      DefinitionCheck check,
+      SnapshotMemory memory)
+      throws SQLException {
+    this.session = new MysqlSession(connector);
+    try {
+      this.probeSession = new MysqlSession(connector);
+    } catch (SQLException failure) {
+      session.abort();
+      throw failure;
+    }
+    this.memory = memory;
     this.check = check;
     this.database = database;
     this.tables = new TreeMap<>(tables);
@@ -74,12 +96,19 @@ public final class MysqlSnapshot implements AutoCloseable {
       MysqlConnector connector,
       String database,
       Map<String, TableDefinition> tables,
-      DefinitionCheck check)
+      DefinitionCheck check,
+      SnapshotMemory memory)
       throws SQLException {
-    MysqlSnapshot snapshot =
-        new MysqlSnapshot(new MysqlSession(connector), database, tables, check);
+    MysqlSnapshot snapshot = new MysqlSnapshot(connector, database, tables, check, memory);
     try (MysqlSession lockSession = new MysqlSession(connector)) {
-      snapshot.startTransaction(lockSession);
+      try {
+        snapshot.startTransaction(lockSession);
+      } catch (SnapshotRefusedException refusal) {
+        snapshot.refusal = refusal;
+      } finally {
+        // An orderly close would first read the rest of a result.
+        lockSession.abort();
+      }
       return snapshot;
     } catch (SQLException | RuntimeException failure) {
       snapshot.close();
@@ -94,29 +123,73 @@ public final class MysqlSnapshot implements AutoCloseable {
 
   /**
    * Returns the rows of one of the tables, in the row codec. Tables are read whole, in name order.
-   * Failures are {@link UncheckedIOException}s; MySQL refuses a table that DDL has rebuilt.
+   * Failures are {@link UncheckedIOException}s; MySQL refuses a table that DDL has rebuilt. A
+   * {@link SnapshotRefusedException} would recur in any other snapshot.
    */
   public Iterator<byte[]> scanRows(String table) {
-    if (!lockedTables.contains(table)) {
-      try {
-        lockTables(tables.tailMap(table).keySet().stream().limit(GROUP_SIZE).toList());
-      } catch (SQLException failure) {
-        throw wrapFailure(table, failure);
-      }
+    if (refusal != null) {
+      throw refusal;
     }
-    List<byte[]> copied = copiedRows.remove(table);
-    return copied != null ? copied.iterator() : new RowIterator(session, table);
+    try {
+      if (!lockedTables.contains(table)) {
+        lockTables(tables.tailMap(table).keySet().stream().limit(GROUP_SIZE).toList());
+      }
+      List<byte[]> copied = copiedRows.remove(table);
+      return copied != null ? copied.iterator() : startScan(session, table);
+    } catch (SQLException failure) {
+      throw TableScan.wrapFailure(table, failure);
+    }
   }
 
   /** Thread-safe, and does not wait for the rest of a result. */
   @Override
   public void close() {
+    closed.complete(null);
     session.abort();
+    probeSession.abort();
+    TableScan last = scan;
+    if (last != null) {
+      last.releaseMemory();
+    }
+  }
+
+  /** Thread-safe. */
+  void runAfterClose(Runnable listener) {
+    var _ = closed.thenRun(listener);
+  }
+
+  private TableScan startScan(MysqlSession source, String table) throws SQLException {
+    TableScan started =
+        new TableScan(source, database, table, requireNonNull(tables.get(table)), memory);
+    scan = started;
+    return started;
+  }
+
+  /** Closes this snapshot if DDL waits for it for too long. A query waits behind such DDL. */
+  private void probeUntilClosed() {
+    try {
+      while (!closed.isDone()) {
+        List<String> group = lockedTables;
+        probeSession.execute(group.isEmpty() ? "DO 0" : formatEmptyQuery(group));
+        Thread.sleep(PROBE_INTERVAL);
+      }
+    } catch (SQLException | InterruptedException failure) {
+      if (!closed.isDone()) {
+        LOG.warn(
+            "a snapshot ends, since DDL on {} may wait for it: {}",
+            lockedTables,
+            failure.getMessage());
+        close();
+      }
+    }
   }
 
   private void startTransaction(MysqlSession lockSession) throws SQLException {
     // A reader that stops reading must not make MySQL end the transaction.
     session.execute("SET net_write_timeout = 3600, wait_timeout = 3600, lock_wait_timeout = 60");
+    SessionLease.acquireLease(session, probeSession);
+    probeSession.execute("SET lock_wait_timeout = " + MAX_DDL_WAIT_SECONDS);
+    Thread.ofVirtual().name("mysql-snapshot-probe").start(this::probeUntilClosed);
     List<String> untransactional = new ArrayList<>();
     for (List<String> row :
         lockSession.queryRows(
@@ -127,29 +200,22 @@ public final class MysqlSnapshot implements AutoCloseable {
       }
     }
     if (!tables.isEmpty()) {
-      lockSession.execute(
-          "SET lock_wait_timeout = "
-              + LOCK_TIMEOUT_SECONDS
-              + ", wait_timeout = 5, net_write_timeout = 5");
-      lockSession.execute(
-          tables.keySet().stream()
-              .map(table -> qualify(table) + " READ")
-              .collect(joining(",", "LOCK TABLES ", "")));
+      ReadLocks.lockTables(lockSession, tables.keySet().stream().map(this::qualify).toList());
     }
     session.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
     session.execute("SAVEPOINT unlocked");
     executed = lockSession.queryExecutedSet();
+    long maxCopiedBytes = Math.min(MAX_COPIED_BYTES, memory.getLimit().maxBytes());
     long copiedBytes = 0;
     for (String table : untransactional) {
       List<byte[]> rows = new ArrayList<>();
-      for (Iterator<byte[]> scan = new RowIterator(lockSession, table); scan.hasNext(); ) {
-        rows.add(scan.next());
+      for (Iterator<byte[]> copy = startScan(lockSession, table); copy.hasNext(); ) {
+        rows.add(copy.next());
         copiedBytes += rows.getLast().length + 32;
-        if (copiedBytes > MAX_COPIED_BYTES) {
-          lockSession.abort();
-          throw new SQLException(
+        if (copiedBytes > maxCopiedBytes) {
+          throw new SnapshotRefusedException(
               "table `%s` is not in InnoDB, and a snapshot can have only %d bytes of such tables"
-                  .formatted(table, MAX_COPIED_BYTES));
+                  .formatted(table, maxCopiedBytes));
         }
       }
       copiedRows.put(table, rows);
@@ -159,71 +225,20 @@ public final class MysqlSnapshot implements AutoCloseable {
 
   /** Releases the metadata locks of the tables that have been read, and takes those of others. */
   private void lockTables(List<String> group) throws SQLException {
+    lockedTables = List.of();
     session.execute("ROLLBACK TO SAVEPOINT unlocked");
-    session.execute(
-        group.stream()
-            .map(table -> "(SELECT 1 FROM " + qualify(table) + " LIMIT 0)")
-            .collect(joining(" UNION ALL ")));
-    check.checkTables(group, session.queryExecutedSet());
+    session.execute(formatEmptyQuery(group));
     lockedTables = group;
+    check.checkTables(group, session.queryExecutedSet());
   }
 
-  private static UncheckedIOException wrapFailure(String table, SQLException failure) {
-    return new UncheckedIOException(
-        new IOException("cannot read table `" + table + "`: " + failure.getMessage(), failure));
+  private String formatEmptyQuery(List<String> group) {
+    return group.stream()
+        .map(table -> "(SELECT 1 FROM " + qualify(table) + " LIMIT 0)")
+        .collect(joining(" UNION ALL "));
   }
 
   private String qualify(String table) {
     return quoteIdentifier(database) + "." + quoteIdentifier(table);
-  }
-
-  private final class RowIterator implements Iterator<byte[]> {
-    private final String table;
-    private final SelectedRowEncoder encoder;
-    private final ResultSet result;
-    private byte @Nullable [] next;
-
-    private RowIterator(MysqlSession source, String table) {
-      this.table = table;
-      this.encoder = new SelectedRowEncoder(requireNonNull(tables.get(table)));
-      try {
-        Statement statement = source.getConnection().createStatement();
-        statement.setEscapeProcessing(false);
-        statement.setFetchSize(FETCH_ROW_COUNT);
-        statement.closeOnCompletion();
-        result =
-            statement.executeQuery(
-                "SELECT " + encoder.formatSelectList() + " FROM " + qualify(table));
-      } catch (SQLException failure) {
-        throw wrapFailure(table, failure);
-      }
-      advance();
-    }
-
-    @Override
-    public boolean hasNext() {
-      return next != null;
-    }
-
-    @Override
-    public byte[] next() {
-      byte[] row = next;
-      if (row == null) {
-        throw new NoSuchElementException();
-      }
-      advance();
-      return row;
-    }
-
-    private void advance() {
-      try {
-        next = result.next() ? encoder.encodeRow(result) : null;
-        if (next == null) {
-          result.close();
-        }
-      } catch (SQLException failure) {
-        throw wrapFailure(table, failure);
-      }
-    }
   }
 }

@@ -12,8 +12,7 @@ import java.util.function.Consumer;
 /** A snapshot for the stream service. It waits for MySQL on threads of its own. */
 public record ReplicaSnapshot(LogPosition position, MysqlSnapshot rows)
     implements StreamSource.RowSnapshot {
-  private static final Executor THREADS =
-      task -> Thread.ofVirtual().name("mysql-snapshot").start(task);
+  static final Executor THREADS = task -> Thread.ofVirtual().name("mysql-snapshot").start(task);
 
   /** Returns at once, and later calls one of the callbacks on {@code loop}. */
   public static void open(

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.value.ZeroDates;
@@ -14,11 +15,11 @@ import io.schemalog.sql.ddl.render.SqlText;
 import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /** Selects a table's values as exact text, and encodes them as their row images are encoded. */
 final class SelectedRowEncoder {
   private final TableDefinition definition;
-  private final ByteWriter writer = new ByteWriter();
 
   SelectedRowEncoder(TableDefinition definition) {
     this.definition = definition;
@@ -30,18 +31,36 @@ final class SelectedRowEncoder {
         .collect(joining(","));
   }
 
-  byte[] encodeRow(ResultSet result) throws SQLException {
-    writer.clear();
+  /** Returns the expression for the stored bytes of a row's large objects; empty if it has none. */
+  String formatLargeObjectSize() {
+    return definition.columns().stream()
+        .filter(column ->
+            column.type().family() == TypeKind.Family.JSON || column.type().kind().isLargeObject())
+        .map(column ->
+            "IFNULL(%s(%s), 0)"
+                .formatted(
+                    column.type().family() == TypeKind.Family.JSON ? "JSON_STORAGE_SIZE" : "LENGTH",
+                    SqlText.quoteIdentifier(column.name())))
+        .collect(joining(" + "));
+  }
+
+  /**
+   * Returns null if MySQL has sent no text for a JSON value, as above {@code max_allowed_packet}.
+   */
+  byte @Nullable [] encodeRow(ResultSet result) throws SQLException {
+    ByteWriter writer = new ByteWriter();
     int columnNumber = 0;
     for (ColumnType type : definition.columnTypes()) {
       byte[] text = result.getBytes(++columnNumber);
       if (text == null) {
         RowCodec.writeNull(writer);
+      } else if (text.length == 0 && type.family() == TypeKind.Family.JSON) {
+        return null;
       } else {
-        writeField(text, type);
+        writeField(text, type, writer);
       }
     }
-    return writer.toByteArray();
+    return writer.finish();
   }
 
   /** Every result is a string, so the driver interprets none. MySQL shows a FLOAT with 6 digits. */
@@ -55,7 +74,7 @@ final class SelectedRowEncoder {
     };
   }
 
-  private void writeField(byte[] bytes, ColumnType type) {
+  private static void writeField(byte[] bytes, ColumnType type, ByteWriter writer) {
     switch (type.family()) {
       case STRING, BYTES, ENUM, SET, JSON -> RowCodec.writeBytes(bytes, writer);
       case INTEGER, BIT, YEAR, DECIMAL ->

@@ -4,6 +4,7 @@ import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -44,9 +46,13 @@ public final class SnapshotOpener {
 
   private final MysqlShard shard;
   private final Set<BlockingQueue<AppliedEntry>> observers = new CopyOnWriteArraySet<>();
+  private final SnapshotMemory memory;
+  private final Set<MysqlSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
   private volatile AppliedEntry latest;
 
-  public SnapshotOpener(MysqlShard shard, AppliedEntry initial) {
+  public SnapshotOpener(MysqlShard shard, RowLimit rowLimit, AppliedEntry initial) {
+    this.memory = new SnapshotMemory(rowLimit);
     this.shard = shard;
     this.latest = initial;
   }
@@ -57,6 +63,12 @@ public final class SnapshotOpener {
     for (BlockingQueue<AppliedEntry> observer : observers) {
       observer.add(entry);
     }
+  }
+
+  /** Ends all snapshots, also those that are being opened, without waiting. */
+  public void close() {
+    closed = true;
+    openSnapshots.forEach(rows -> ReplicaSnapshot.THREADS.execute(rows::close));
   }
 
   /** Tries each server that is not the primary. Blocks. */
@@ -90,9 +102,15 @@ public final class SnapshotOpener {
             connector,
             shard.getDatabase(),
             tables,
-            (names, executed) -> checkUnchanged(names, executed, start));
+            (names, executed) -> checkUnchanged(names, executed, start),
+            memory);
+    openSnapshots.add(rows);
+    rows.runAfterClose(() -> openSnapshots.remove(rows));
     boolean isOpened = false;
     try {
+      if (closed) {
+        throw new SQLException("the server is stopping");
+      }
       AppliedEntry entry = findEntry(rows.executed(), start, entries);
       if (!selectTables(entry.history(), filter).equals(tables)) {
         throw new SQLException("a selected table has just changed");
@@ -118,14 +136,31 @@ public final class SnapshotOpener {
     GtidSet logged =
         state.lastGtid() == null ? state.executed() : state.executed().add(state.lastGtid());
     try (MysqlSession session = new MysqlSession(connector)) {
-      if (ServerState.query(session).actsAsPrimary()) {
-        throw new SQLException("it is the primary");
-      }
-      if (!session
-          .queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 1)", logged.toString())
-          .equals("0")) {
-        throw new SQLException("it lags behind");
-      }
+      checkReplica(session, logged);
+      ReadLocks.waitUntilExecuted(session, logged.toString());
+      // The settings must also have held for the transactions that were awaited.
+      checkReplica(session, logged);
+    }
+  }
+
+  private static void checkReplica(MysqlSession session, GtidSet logged) throws SQLException {
+    ServerState server = ServerState.query(session);
+    // A promoted server can keep its replication channel.
+    if (server.isWritable()
+        && (server.sourceUuid() == null || !session.queryRows("SHOW REPLICAS").isEmpty())) {
+      throw new SQLException("it may be the primary");
+    } else if (!server.isUsableReplica()) {
+      throw new SQLException(
+          server.isRefusedBySource()
+              ? server.replicationError()
+              : String.join("; ", server.replicaProblems()));
+    } else if (!server.isApplying()) {
+      throw new SQLException("its applier does not run, as while it loads a dump");
+    } else if (!logged.containsAll(server.getOwnTransactions())) {
+      throw new SQLException(
+          "it has the unsaved transactions "
+              + server.getOwnTransactions().subtract(logged)
+              + " of its own");
     }
   }
 

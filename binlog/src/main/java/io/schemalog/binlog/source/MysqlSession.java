@@ -73,6 +73,10 @@ public final class MysqlSession implements AutoCloseable {
     return GtidSet.parse(queryValue("SELECT @@GLOBAL.gtid_executed"));
   }
 
+  public GtidSet queryPurgedSet() throws SQLException {
+    return GtidSet.parse(queryValue("SELECT @@GLOBAL.gtid_purged"));
+  }
+
   /** Closes the connection from any thread, without reading the rest of a result. */
   public void abort() {
     try {

@@ -44,8 +44,7 @@ public record SourceContext(
     return writer.finish();
   }
 
-  static SourceContext fromBytes(byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
+  static SourceContext decode(ByteReader reader) {
     Collation collation = new Collation(reader.readString());
     Map<String, Gtid> prepared = new HashMap<>();
     for (int count = reader.readLength(); count > 0; count--) {

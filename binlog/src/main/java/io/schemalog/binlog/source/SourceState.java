@@ -1,9 +1,13 @@
 package io.schemalog.binlog.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.change.SourceRecord;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param executed the transactions that the log holds completely, or that precede its first
  *     definitions
- * @param lastGtid the transaction of the last record, or null if there has been none
+ * @param lastGtid the transaction of the last record, or else the last before the first
+ *     definitions; null if the binary log had none
  * @param partialRowCount the rows of {@code lastGtid} in the log if it is incomplete, otherwise 0
  */
 public record SourceState(
@@ -19,16 +24,60 @@ public record SourceState(
     @Nullable Gtid lastGtid,
     long lastCommitMicros,
     long partialRowCount,
-    SourceContext context) {
+    SourceContext context,
+    Anchors anchors) {
+
+  /** Creates a state without anchors. */
+  public SourceState(
+      GtidSet executed,
+      @Nullable Gtid lastGtid,
+      long lastCommitMicros,
+      long partialRowCount,
+      SourceContext context) {
+    this(executed, lastGtid, lastCommitMicros, partialRowCount, context, Anchors.EMPTY);
+  }
 
   /** Returns the state after {@code record}. */
   public SourceState advance(SourceRecord record) {
+    ByteReader changed = new ByteReader(record.context());
     return new SourceState(
         record.isLast() ? executed.add(record.gtid()) : executed,
         record.gtid(),
         record.commitMicros(),
         record.isLast() ? 0 : record.firstRowNumber() + record.countRows(),
-        record.context().length == 0 ? context : SourceContext.fromBytes(record.context()));
+        changed.remaining() == 0 ? context : SourceContext.decode(changed),
+        Anchors.decode(changed, anchors.advance(record)));
+  }
+
+  /** Returns the state of the first definitions with {@code transactions}, which precede them. */
+  public SourceState withFirstAnchors(List<Anchors.Anchor> transactions) {
+    return transactions.stream()
+        .max(Comparator.comparingLong(Anchors.Anchor::commitMicros))
+        .map(last ->
+            new SourceState(
+                executed,
+                last.gtid(),
+                last.commitMicros(),
+                0,
+                context,
+                new Anchors(transactions, true)))
+        .orElse(this);
+  }
+
+  /**
+   * Returns a record that repeats the complete {@link #lastGtid} only to set {@link
+   * Anchors#isLastRetained}.
+   */
+  public SourceRecord createRetentionRecord(boolean isLastRetained) {
+    return new SourceRecord(
+        requireNonNull(lastGtid),
+        lastCommitMicros,
+        true,
+        0,
+        List.of(),
+        List.of(),
+        null,
+        encodeContext(new Anchors(anchors.transactions(), isLastRetained)));
   }
 
   /** Returns whether the log holds only the first records of {@link #lastGtid}. */
@@ -53,15 +102,29 @@ public record SourceState(
     writer.writeNullable(lastGtid, Gtid::encode);
     writer.writeVarLong(lastCommitMicros);
     writer.writeVarLong(partialRowCount);
-    writer.writeBytes(context.toBytes());
+    writer.writeBytes(encodeContext(anchors));
   }
 
   public static SourceState decode(ByteReader reader) {
+    GtidSet executed = GtidSet.parse(reader.readString());
+    Gtid lastGtid = reader.readNullable(Gtid::decode);
+    long lastCommitMicros = reader.readVarLong();
+    long partialRowCount = reader.readVarLong();
+    ByteReader context = new ByteReader(reader.readBytes());
     return new SourceState(
-        GtidSet.parse(reader.readString()),
-        reader.readNullable(Gtid::decode),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        SourceContext.fromBytes(reader.readBytes()));
+        executed,
+        lastGtid,
+        lastCommitMicros,
+        partialRowCount,
+        SourceContext.decode(context),
+        Anchors.decode(context, Anchors.EMPTY));
+  }
+
+  /** The anchors follow the context's fields, where a release before 0.4.1 ignores them. */
+  private byte[] encodeContext(Anchors trailer) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeRaw(context.toBytes());
+    trailer.encode(writer);
+    return writer.finish();
   }
 }

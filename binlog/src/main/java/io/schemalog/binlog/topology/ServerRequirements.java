@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The settings and privileges that following a MySQL server requires; see docs/mysql.md. */
 public final class ServerRequirements {
@@ -26,9 +27,19 @@ public final class ServerRequirements {
               "binlog_row_image", "FULL",
               "binlog_row_metadata", "FULL",
               "log_replica_updates", "ON",
-              "replica_preserve_commit_order", "ON",
-              "sync_binlog", "1",
-              "innodb_flush_log_at_trx_commit", "1"));
+              "replica_preserve_commit_order", "ON"));
+
+  private static final Map<String, String> DURABILITY_SETTINGS =
+      new TreeMap<>(Map.of("sync_binlog", "1", "innodb_flush_log_at_trx_commit", "1"));
+
+  /** With other values, a replica keeps the GTID of a change that has failed on it. */
+  private static final Map<String, String> APPLIER_SETTINGS =
+      new TreeMap<>(Map.of("replica_skip_errors", "OFF", "replica_exec_mode", "STRICT"));
+
+  /** Those that decide whether a replica has, and keeps, the transactions that it reports. */
+  static final List<String> REPLICA_SETTING_NAMES =
+      Stream.concat(DURABILITY_SETTINGS.keySet().stream(), APPLIER_SETTINGS.keySet().stream())
+          .toList();
 
   public static final List<String> GLOBAL_PRIVILEGES =
       List.of("REPLICATION SLAVE", "REPLICATION CLIENT", "BACKUP_ADMIN", "XA_RECOVER_ADMIN");
@@ -49,30 +60,64 @@ public final class ServerRequirements {
           "Replicate_Wild_Ignore_Table",
           "Replicate_Rewrite_DB");
 
+  static final String FILTER_PREFIX = "remove the filter ";
+
   private ServerRequirements() {}
 
-  /** Returns what must be changed on the server, each as an instruction. */
+  /** Returns what must be changed on the server for either role, each as an instruction. */
   public static List<String> findProblems(MysqlSession session, String database)
       throws SQLException {
+    return findProblems(session, database, APPLIER_SETTINGS);
+  }
+
+  private static List<String> findProblems(
+      MysqlSession session, String database, Map<String, String> roleSettings) throws SQLException {
+    Map<String, String> settings = new TreeMap<>(SETTINGS);
+    settings.putAll(DURABILITY_SETTINGS);
+    settings.putAll(roleSettings);
     Map<String, String> values = new HashMap<>();
     session
         .queryRows(
             "SHOW GLOBAL VARIABLES WHERE Variable_name IN ('version', '"
-                + String.join("', '", SETTINGS.keySet())
+                + String.join("', '", settings.keySet())
                 + "')")
         .forEach(row -> values.put(row.get(0), row.get(1)));
     if (!values.getOrDefault("version", "").startsWith("8.4.")) {
       return List.of("use MySQL 8.4 (the version is " + values.get("version") + ")");
     }
     List<String> problems = new ArrayList<>();
-    SETTINGS.forEach((name, expected) -> {
+    addWrongSettings(settings, values, problems);
+    List<String> missingGrants = findMissingGrants(session, database, DATABASE_PRIVILEGES);
+    problems.addAll(missingGrants.isEmpty() ? findFilters(session) : missingGrants);
+    return problems;
+  }
+
+  /** Returns what must be changed on the server before it is followed as the primary. */
+  public static List<String> findPrimaryProblems(MysqlSession session, String database)
+      throws SQLException {
+    return findProblems(session, database, Map.of());
+  }
+
+  /**
+   * Adds an instruction for each wrong one of the {@code values} of {@link #REPLICA_SETTING_NAMES}.
+   */
+  static void addReplicaSettings(Map<String, String> values, List<String> problems) {
+    addWrongSettings(DURABILITY_SETTINGS, values, problems);
+    addWrongSettings(APPLIER_SETTINGS, values, problems);
+  }
+
+  /** Adds an instruction for each filter in the current row of {@code SHOW REPLICA STATUS}. */
+  static void addChannelFilters(ResultSet channel, List<String> problems) throws SQLException {
+    addFilters(channel, FILTER_COLUMNS, problems);
+  }
+
+  private static void addWrongSettings(
+      Map<String, String> settings, Map<String, String> values, List<String> problems) {
+    settings.forEach((name, expected) -> {
       if (!expected.equals(values.get(name))) {
         problems.add("set " + name + "=" + expected + " (it is " + values.get(name) + ")");
       }
     });
-    List<String> missingGrants = findMissingGrants(session, database, DATABASE_PRIVILEGES);
-    problems.addAll(missingGrants.isEmpty() ? findFilters(session) : missingGrants);
-    return problems;
   }
 
   /** Returns the GRANT statements that the account lacks for rollouts. */
@@ -137,26 +182,21 @@ public final class ServerRequirements {
   private static List<String> findFilters(MysqlSession session) throws SQLException {
     List<String> problems = new ArrayList<>();
     try (Statement statement = session.getConnection().createStatement()) {
-      addFilters(statement.executeQuery("SHOW REPLICA STATUS"), FILTER_COLUMNS, problems);
-      addFilters(
-          statement.executeQuery("SHOW BINARY LOG STATUS"),
-          List.of("Binlog_Do_DB", "Binlog_Ignore_DB"),
-          problems);
+      for (ResultSet channel = statement.executeQuery("SHOW REPLICA STATUS"); channel.next(); ) {
+        addChannelFilters(channel, problems);
+      }
+      for (ResultSet log = statement.executeQuery("SHOW BINARY LOG STATUS"); log.next(); ) {
+        addFilters(log, List.of("Binlog_Do_DB", "Binlog_Ignore_DB"), problems);
+      }
     }
     return problems;
   }
 
-  private static void addFilters(ResultSet rows, List<String> columns, List<String> problems)
+  private static void addFilters(ResultSet row, List<String> columns, List<String> problems)
       throws SQLException {
-    while (rows.next()) {
-      for (String column : columns) {
-        if (!rows.getString(column).isEmpty()) {
-          problems.add(
-              "remove the filter "
-                  + column.toLowerCase(Locale.ROOT)
-                  + "="
-                  + rows.getString(column));
-        }
+    for (String column : columns) {
+      if (!row.getString(column).isEmpty()) {
+        problems.add(FILTER_PREFIX + column.toLowerCase(Locale.ROOT) + "=" + row.getString(column));
       }
     }
   }

@@ -5,32 +5,55 @@ import io.schemalog.binlog.source.MysqlSession;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one MySQL server reports.
  *
  * @param isReceiving whether its replication receiver runs, connected or not
+ * @param isApplying whether its replication applier runs
  * @param sourceUuid the server to which the receiver is connected, or null if it is not
  * @param replicationError the last error of its receiver or applier, or null if it has none
  * @param isRefusedBySource whether its source has refused its GTID set, so that the two may use one
  *     GTID for different transactions
  * @param lagSeconds the larger of its lag and its delay, or -1 if it does not replicate
+ * @param replicaProblems the settings and filters with which it may lack an executed transaction
  */
 public record ServerState(
     String uuid,
     GtidSet executed,
+    GtidSet purged,
     boolean isWritable,
     boolean isReceiving,
+    boolean isApplying,
     @Nullable String sourceUuid,
     @Nullable String replicationError,
     boolean isRefusedBySource,
-    long lagSeconds) {
+    long lagSeconds,
+    List<String> replicaProblems) {
   /** {@code ER_SERVER_SOURCE_FATAL_ERROR_READING_BINLOG}. */
   private static final int SOURCE_FATAL_ERROR = 13114;
 
+  private static final List<String> VARIABLES =
+      Stream.concat(
+              Stream.of("server_uuid", "gtid_executed", "gtid_purged", "read_only"),
+              ServerRequirements.REPLICA_SETTING_NAMES.stream())
+          .toList();
+
+  /** Reads the executed set first, so that nothing else is older than its transactions. */
   public static ServerState query(MysqlSession session) throws SQLException {
+    List<String> row =
+        session.queryRows("SELECT @@GLOBAL." + String.join(", @@GLOBAL.", VARIABLES)).getFirst();
+    Map<String, String> values = new HashMap<>();
+    VARIABLES.forEach(name -> values.put(name, row.get(VARIABLES.indexOf(name))));
+    List<String> problems = new ArrayList<>();
+    ServerRequirements.addReplicaSettings(values, problems);
+    boolean isApplying = false;
     boolean isReceiving = false;
     boolean isRefused = false;
     String sourceUuid = null;
@@ -41,6 +64,8 @@ public record ServerState(
       while (channel.next()) {
         String receiver = channel.getString("Replica_IO_Running");
         isReceiving |= !"No".equals(receiver);
+        isApplying |= "Yes".equals(channel.getString("Replica_SQL_Running"));
+        ServerRequirements.addChannelFilters(channel, problems);
         isRefused |= channel.getInt("Last_IO_Errno") == SOURCE_FATAL_ERROR;
         sourceUuid = "Yes".equals(receiver) ? channel.getString("Source_UUID") : sourceUuid;
         if (channel.getString("Seconds_Behind_Source") != null) {
@@ -52,17 +77,36 @@ public record ServerState(
         }
       }
     }
-    List<String> values =
-        session.queryRows("SELECT @@server_uuid, @@GLOBAL.gtid_executed, @@read_only").getFirst();
     return new ServerState(
-        values.get(0),
-        GtidSet.parse(values.get(1)),
-        values.get(2).equals("0"),
+        row.get(0),
+        GtidSet.parse(row.get(1)),
+        GtidSet.parse(row.get(2)),
+        row.get(3).equals("0"),
         isReceiving,
+        isApplying,
         sourceUuid,
         error,
         isRefused,
-        lagSeconds);
+        lagSeconds,
+        problems);
+  }
+
+  /** Returns whether this server, as a replica, applies whole transactions and syncs them. */
+  public boolean isUsableReplica() {
+    return !isRefusedBySource && replicaProblems.isEmpty();
+  }
+
+  boolean hasFilter() {
+    return replicaProblems.stream()
+        .anyMatch(problem -> problem.startsWith(ServerRequirements.FILTER_PREFIX));
+  }
+
+  /**
+   * Returns the transactions whose changes a usable replica has. While no applier runs, it may be
+   * loading a dump, which sets {@code gtid_purged} before its first table.
+   */
+  GtidSet getDurableSet() {
+    return isApplying ? executed : executed.subtract(purged);
   }
 
   /** Returns whether applications can write to the server, and it replicates from no other. */
@@ -71,20 +115,8 @@ public record ServerState(
   }
 
   /** Returns the executed transactions that originated on this server. */
-  GtidSet getOwnTransactions() {
+  public GtidSet getOwnTransactions() {
     // The keys with this prefix are the UUID and its tagged variants.
     return new GtidSet(executed.intervals().subMap(uuid, uuid + Character.MAX_VALUE));
-  }
-
-  ServerState withExecuted(GtidSet newExecuted) {
-    return new ServerState(
-        uuid,
-        newExecuted,
-        isWritable,
-        isReceiving,
-        sourceUuid,
-        replicationError,
-        isRefusedBySource,
-        lagSeconds);
   }
 }

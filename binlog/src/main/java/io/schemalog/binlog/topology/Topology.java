@@ -28,7 +28,8 @@ public record Topology(List<Observation> servers) {
    * @param state null if the server does not answer
    * @param connectionNumber changes whenever the server may have been replaced or restarted
    * @param tookWrites whether it has committed transactions of its own while another server was
-   *     followed, and has acted as a primary for longer than a switchover takes
+   *     followed, for longer than a switchover takes
+   * @param filtered what it has executed under a replication filter, as far as was observed
    * @param problem why it does not answer, or what must be changed on it
    */
   public record Observation(
@@ -36,6 +37,7 @@ public record Topology(List<Observation> servers) {
       @Nullable ServerState state,
       long connectionNumber,
       boolean tookWrites,
+      GtidSet filtered,
       @Nullable String problem) {}
 
   /**
@@ -53,6 +55,7 @@ public record Topology(List<Observation> servers) {
         .max(
             Comparator.<Integer, Boolean>comparing(this::hasReplicas)
                 .thenComparing(this::actsAsPrimary)
+                .thenComparing(server -> requireState(server).isWritable())
                 .thenComparing(server -> !requireState(server).isReceiving())
                 // The observation of the current one may be older than what was read from it.
                 .thenComparing(server ->
@@ -61,38 +64,46 @@ public record Topology(List<Observation> servers) {
         .orElse(NO_SERVER);
   }
 
-  /** Returns the executed set of a server other than {@code source} that satisfies {@code test}. */
+  /** Returns the durable set of a server other than {@code source} that satisfies {@code test}. */
   public @Nullable GtidSet findReplicaSet(int source, Predicate<GtidSet> test) {
     ServerState sourceState = findState(source);
     for (Observation server : servers) {
       ServerState state = server.state();
-      if (sourceState != null
-          && state != null
-          && !state.uuid().equals(sourceState.uuid())
-          && !state.isRefusedBySource()
-          && test.test(state.executed())) {
-        return state.executed();
+      if (sourceState != null && state != null && !state.uuid().equals(sourceState.uuid())) {
+        GtidSet durable = state.getDurableSet().subtract(server.filtered());
+        if (state.isUsableReplica() && test.test(durable)) {
+          return durable;
+        }
       }
     }
     return null;
   }
 
   /**
-   * Describes a second primary that takes writes beside {@code primary}, or returns null.
+   * Describes a second primary that has taken writes beside {@code primary}, or returns null.
    *
    * @param stopReason the shard's; it shows that an earlier leader has seen such writes
    */
   public @Nullable String findSecondPrimary(int primary, @Nullable String stopReason) {
-    boolean isKnown = stopReason != null && stopReason.startsWith(SECOND_PRIMARY_PREFIX);
     for (int server = 0; server < servers.size(); server++) {
       GtidSet diverged = findDivergedSet(server, primary);
-      if ((isKnown || servers.get(server).tookWrites()) && !diverged.isEmpty()) {
+      // An errant transaction alone does not make a writable replica a primary.
+      if (!diverged.isEmpty()
+          && (isSecondPrimaryStop(stopReason)
+              || servers.get(server).tookWrites()
+              || actsAsPrimary(server)
+              || hasReplicas(server))) {
         return SECOND_PRIMARY_PREFIX
             + "%s has committed %s, which %s lacks; make one of them read-only"
                 .formatted(servers.get(server).address(), diverged, servers.get(primary).address());
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code stopReason} is a result of {@link #findSecondPrimary}. */
+  public static boolean isSecondPrimaryStop(@Nullable String stopReason) {
+    return stopReason != null && stopReason.startsWith(SECOND_PRIMARY_PREFIX);
   }
 
   public List<SourceStatus.Server> describeServers(int primary) {
@@ -134,9 +145,14 @@ public record Topology(List<Observation> servers) {
 
   private GtidSet findDivergedSet(int server, int primary) {
     ServerState primaryState = findState(primary);
-    return server == primary || primaryState == null || !actsAsPrimary(server)
+    ServerState state = findState(server);
+    return server == primary
+            || primaryState == null
+            || state == null
+            || !state.isWritable()
+            || state.uuid().equals(primaryState.sourceUuid())
         ? GtidSet.EMPTY
-        : requireState(server).getOwnTransactions().subtract(primaryState.executed());
+        : state.getOwnTransactions().subtract(primaryState.executed());
   }
 
   private ServerState requireState(int server) {

@@ -2,6 +2,7 @@ package io.schemalog.binlog.topology;
 
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.SessionLease;
 import io.schemalog.binlog.topology.Topology.Observation;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSources;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Polls a shard's servers, each on a thread of its own, so that a silent one delays no other.
@@ -21,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 public final class TopologyMonitor implements AutoCloseable {
   private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ROLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LEASE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REQUIREMENTS_INTERVAL = Duration.ofSeconds(30);
 
   /**
@@ -30,7 +33,10 @@ public final class TopologyMonitor implements AutoCloseable {
   private static final Duration EXECUTED_INTERVAL = Duration.ofMillis(20);
 
   /** How long a new primary may take writes while the replicas still follow the former one. */
-  private static final Duration SWITCHOVER_DURATION = Duration.ofSeconds(3);
+  public static final Duration SWITCHOVER_DURATION = Duration.ofSeconds(3);
+
+  /** A replica's own transactions that are further apart are errant ones, and not a writer's. */
+  private static final Duration MAX_WRITE_INTERVAL = Duration.ofSeconds(30);
 
   /** MySQL hides that an account does not exist by requesting a random authentication plugin. */
   private static final Set<Integer> AUTHENTICATION_PLUGIN_ERRORS = Set.of(1251, 1524);
@@ -45,7 +51,7 @@ public final class TopologyMonitor implements AutoCloseable {
     this.shard = shard;
     List<Observation> unknown = new ArrayList<>();
     for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
-      unknown.add(new Observation(shard.getAddress(server), null, 0, false, null));
+      unknown.add(new Observation(shard.getAddress(server), null, 0, false, GtidSet.EMPTY, null));
       pollers.add(new Poller(server));
     }
     topology = new Topology(unknown);
@@ -110,6 +116,10 @@ public final class TopologyMonitor implements AutoCloseable {
     private final Thread thread;
     private final Semaphore requests = new Semaphore(0);
     private long connectionNumber;
+    private GtidSet filtered = GtidSet.EMPTY;
+    private Deadline writesEnd = Deadline.after(Duration.ZERO);
+    private @Nullable Deadline switchoverEnd;
+    private boolean tookWrites;
 
     Poller(int server) {
       this.server = server;
@@ -131,7 +141,8 @@ public final class TopologyMonitor implements AutoCloseable {
           } catch (SQLException e) {
             publish(
                 server,
-                new Observation(address, null, connectionNumber, false, describeFailure(e)));
+                new Observation(
+                    address, null, connectionNumber, false, GtidSet.EMPTY, describeFailure(e)));
             Thread.sleep(ROLE_INTERVAL);
           }
         }
@@ -143,38 +154,68 @@ public final class TopologyMonitor implements AutoCloseable {
     private void pollSession(MysqlSession session, Address address)
         throws SQLException, InterruptedException {
       Deadline requirementsDue = Deadline.after(Duration.ZERO);
+      Deadline leasesDue = Deadline.after(LEASE_INTERVAL);
       List<String> problems = List.of();
-      GtidSet earlierWrites = null;
-      Deadline switchoverEnd = null;
+      ServerState state = null;
+      filtered = GtidSet.EMPTY;
       while (!closed && address.equals(shard.getAddress(server))) {
-        if (requirementsDue.hasPassed() || !problems.isEmpty()) {
+        if (requirementsDue.hasPassed()
+            || !problems.isEmpty()
+            || (state != null && !state.replicaProblems().isEmpty())) {
           problems = ServerRequirements.findProblems(session, shard.getDatabase());
           requirementsDue = Deadline.after(REQUIREMENTS_INTERVAL);
         }
         String problem = problems.isEmpty() ? null : String.join("; ", problems);
         long roleDueNanos = System.nanoTime() + ROLE_INTERVAL.toNanos();
         shard.directory().reloadConfig();
-        ServerState state = ServerState.query(session);
-        GtidSet writes = state.getOwnTransactions();
-        boolean hasWritten = earlierWrites != null && !earlierWrites.equals(writes);
-        earlierWrites = writes;
-        if (server == source || !(hasWritten || state.actsAsPrimary())) {
-          switchoverEnd = null;
-        } else if (hasWritten && switchoverEnd == null) {
-          switchoverEnd = Deadline.after(SWITCHOVER_DURATION);
+        if (leasesDue.hasPassed()) {
+          SessionLease.killExpiredSessions(session);
+          leasesDue = Deadline.after(LEASE_INTERVAL);
         }
-        boolean tookWrites = switchoverEnd != null && switchoverEnd.hasPassed();
         while (true) {
-          publish(server, new Observation(address, state, connectionNumber, tookWrites, problem));
+          ServerState previous = state;
+          state = ServerState.query(session);
+          recordWrites(previous == null ? state : previous, state);
+          recordFiltered(previous, state);
+          publish(
+              server,
+              new Observation(address, state, connectionNumber, tookWrites, filtered, problem));
           Thread.sleep(EXECUTED_INTERVAL);
           long waitNanos = roleDueNanos - System.nanoTime();
           if (waitNanos <= 0 || !requests.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
             break;
           }
           requests.drainPermits();
-          state = state.withExecuted(session.queryExecutedSet());
         }
       }
+    }
+
+    private void recordWrites(ServerState previous, ServerState state) {
+      if (server == source || writesEnd.hasPassed()) {
+        switchoverEnd = null;
+        tookWrites = false;
+      }
+      if (server != source
+          && state.isWritable()
+          && !previous.getOwnTransactions().equals(state.getOwnTransactions())) {
+        writesEnd = Deadline.after(MAX_WRITE_INTERVAL);
+        if (switchoverEnd == null) {
+          switchoverEnd = Deadline.after(SWITCHOVER_DURATION);
+        }
+        tookWrites = switchoverEnd.hasPassed();
+      }
+    }
+
+    /** Removing a filter does not restore what it has dropped. Rebuilding the server does. */
+    private void recordFiltered(@Nullable ServerState previous, ServerState state) {
+      if (state.hasFilter() || (previous != null && previous.hasFilter())) {
+        filtered =
+            state
+                .executed()
+                .subtract(
+                    previous == null ? GtidSet.EMPTY : previous.executed().subtract(filtered));
+      }
+      filtered = filtered.subtract(state.purged());
     }
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.binlog.translate;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.CompressedEvents;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
@@ -10,6 +11,7 @@ import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.binlog.source.SourceState;
@@ -61,7 +63,9 @@ public final class BinlogTranslator implements Closeable {
   private final Supplier<SchemaHistory> history;
   private final Supplier<Attempts> attempts;
   private final SourceState start;
+  private final LoggedRecords loggedRecords;
   private final Path spoolDirectory;
+  private final RowLimit limit;
   private final RowEventReader rowReader;
   private final Map<String, PreparedRows> preparedRows = new HashMap<>();
   private SourceContext context;
@@ -73,6 +77,7 @@ public final class BinlogTranslator implements Closeable {
    *
    * @param history the applied history. Once a transaction has a {@link SourceTransaction#change},
    *     no event may be passed until the history includes that change.
+   * @param loggedRecords read only if {@code start} is inside a transaction
    * @param spoolDirectory for the rows of large transactions
    */
   public BinlogTranslator(
@@ -81,29 +86,33 @@ public final class BinlogTranslator implements Closeable {
       Supplier<SchemaHistory> history,
       Supplier<Attempts> attempts,
       SourceState start,
-      Path spoolDirectory) {
+      LoggedRecords loggedRecords,
+      Path spoolDirectory,
+      RowLimit limit) {
     this.database = database;
     this.server = new ServerFacts(connector);
     this.history = history;
     this.attempts = attempts;
     this.start = start;
+    this.loggedRecords = loggedRecords;
     this.spoolDirectory = spoolDirectory;
-    this.rowReader = new RowEventReader(database, server, this::findDefinition);
+    this.limit = limit;
+    this.rowReader = new RowEventReader(database, server, limit, this::findDefinition);
     this.context = start.context();
     this.returnedContext = context;
   }
 
   /**
-   * Reads one event, with its header and without its checksum.
+   * Reads as much of one event as matters.
    *
    * @return the transaction that the event ends, which the caller closes
    * @throws UnfollowableException if the shard must stop
    * @throws IOException if MySQL or the spool directory is unavailable
    */
-  public @Nullable SourceTransaction acceptEvent(byte[] event, int offset, int length)
+  public @Nullable SourceTransaction acceptEvent(BinlogEvent event)
       throws UnfollowableException, IOException {
     try {
-      return readEvent(new EventReader(event, offset, length));
+      return readEvent(event);
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
     } catch (UnfollowableException | RuntimeException failure) {
@@ -122,28 +131,26 @@ public final class BinlogTranslator implements Closeable {
     }
   }
 
-  private @Nullable SourceTransaction readEvent(EventReader event)
+  private @Nullable SourceTransaction readEvent(BinlogEvent event)
       throws UnfollowableException, IOException {
-    long epochSecond = event.readLittleEndian(4);
-    int type = event.readByte();
-    event.skip(EventTypes.HEADER_LENGTH - 5);
+    int type = event.getType();
     switch (type) {
-      case EventTypes.GTID -> startGroup(GtidEvent.parse(event));
-      case EventTypes.TAGGED_GTID -> startGroup(GtidEvent.parseTagged(event));
-      case EventTypes.TABLE_MAP -> rowReader.readTableMap(event);
+      case EventTypes.GTID -> startGroup(GtidEvent.parse(event.getHead()));
+      case EventTypes.TAGGED_GTID -> startGroup(GtidEvent.parseTagged(event.getHead()));
+      case EventTypes.TABLE_MAP -> rowReader.readTableMap(readBody(event));
       case EventTypes.WRITE_ROWS,
           EventTypes.UPDATE_ROWS,
           EventTypes.DELETE_ROWS,
           EventTypes.PARTIAL_UPDATE_ROWS ->
-          rowReader.readRows(type, event, getGroup().rows);
+          rowReader.readRows(event, getGroup().rows);
       case EventTypes.QUERY -> {
-        return readQuery(QueryEvent.parse(epochSecond, event), getGroup());
+        return readQuery(QueryEvent.parse(event.getEpochSecond(), readBody(event)), getGroup());
       }
       case EventTypes.XID -> {
         return finishGroup();
       }
       case EventTypes.XA_PREPARE -> {
-        return event.readByte() == 0 ? prepareXa(getGroup()) : finishGroup();
+        return event.getHead().readByte() == 0 ? prepareXa(getGroup()) : finishGroup();
       }
       case EventTypes.TRANSACTION_PAYLOAD -> {
         return readCompressedEvents(event);
@@ -171,12 +178,17 @@ public final class BinlogTranslator implements Closeable {
     return null;
   }
 
-  private @Nullable SourceTransaction readCompressedEvents(EventReader body)
+  private EventReader readBody(BinlogEvent event) throws UnfollowableException, IOException {
+    limit.checkSize("a statement or table map", event.getBodyLength());
+    return event.readBody();
+  }
+
+  private @Nullable SourceTransaction readCompressedEvents(BinlogEvent payload)
       throws UnfollowableException, IOException {
-    try (CompressedEvents events = new CompressedEvents(body)) {
+    try (CompressedEvents events = new CompressedEvents(payload)) {
       SourceTransaction transaction = null;
-      for (byte[] event = events.readEvent(); event != null; event = events.readEvent()) {
-        transaction = readEvent(new EventReader(event, 0, event.length));
+      for (BinlogEvent event = events.readEvent(); event != null; event = events.readEvent()) {
+        transaction = readEvent(event);
       }
       return transaction;
     }
@@ -267,12 +279,18 @@ public final class BinlogTranslator implements Closeable {
     rowReader.limitCache();
   }
 
-  private SourceTransaction finishGroup() throws UnfollowableException {
+  private SourceTransaction finishGroup() throws UnfollowableException, IOException {
     Group finished = getGroup();
+    long loggedRowCount = isPartlyLogged(finished.header.gtid()) ? start.partialRowCount() : 0;
+    if (loggedRowCount > 0) {
+      try (RowSpool allRows = finished.rows) {
+        finished.rows = new RowSpool(spoolDirectory);
+        RowDifference.copyUnloggedRows(allRows, loggedRecords, loggedRowCount, finished.rows);
+      }
+    }
     byte[] changedContext = context.equals(returnedContext) ? null : context.toBytes();
     returnedContext = context;
     group = null;
-    long loggedRowCount = isPartlyLogged(finished.header.gtid()) ? start.partialRowCount() : 0;
     return new SourceTransaction(
         finished.header, finished.change, finished.rows, changedContext, loggedRowCount, history);
   }

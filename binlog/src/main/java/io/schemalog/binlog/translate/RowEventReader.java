@@ -1,7 +1,9 @@
 package io.schemalog.binlog.translate;
 
+import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.row.TableDecoder;
+import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.TableDefinition;
@@ -20,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * when its bytes or the history have changed. Confined to one thread.
  */
 final class RowEventReader {
-  /** A row event must fit one log entry. */
-  private static final int MAX_EVENT_BYTES = 46 << 20;
+  private static final String ROW_SUBJECT = "a changed row with its images";
 
   private static final int MAX_CACHED_MAPS = 20_000;
   private static final int TABLE_ID_LENGTH = 6;
@@ -31,6 +32,7 @@ final class RowEventReader {
 
   private final String database;
   private final ServerFacts server;
+  private final RowLimit limit;
   private final Function<String, @Nullable TableDefinition> definitions;
   private final Map<Long, MappedTable> tablesById = new HashMap<>();
   private TableDecoder.Buffers buffers = new TableDecoder.Buffers();
@@ -39,9 +41,11 @@ final class RowEventReader {
   RowEventReader(
       String database,
       ServerFacts server,
+      RowLimit limit,
       Function<String, @Nullable TableDefinition> definitions) {
     this.database = database;
     this.server = server;
+    this.limit = limit;
     this.definitions = definitions;
   }
 
@@ -71,9 +75,8 @@ final class RowEventReader {
     }
   }
 
-  void readRows(int eventType, EventReader body, RowSpool spool)
-      throws UnfollowableException, IOException {
-    long tableId = body.readLittleEndian(TABLE_ID_LENGTH);
+  void readRows(BinlogEvent event, RowSpool spool) throws UnfollowableException, IOException {
+    long tableId = event.getHead().readLittleEndian(TABLE_ID_LENGTH);
     MappedTable table = tablesById.get(tableId);
     if (table == null) {
       throw new MalformedDataException("a row event has no table map for id " + tableId);
@@ -83,10 +86,12 @@ final class RowEventReader {
       return;
     }
     try {
-      checkSize(body.remaining());
+      limit.checkSize(ROW_SUBJECT, event.getBodyLength() - TABLE_ID_LENGTH);
+      EventReader body = event.readBody();
+      body.skip(TABLE_ID_LENGTH);
       images.clear();
-      int rowCount = decoder.writeRows(eventType, body, images, buffers);
-      checkSize(images.size());
+      int rowCount = decoder.writeRows(event.getType(), body, images, buffers);
+      limit.checkSize(ROW_SUBJECT, images.size());
       if (rowCount > 0) {
         spool.addBatch(new RowBatch(decoder.getTable(), 0, rowCount, images.toByteArray()));
       }
@@ -115,16 +120,6 @@ final class RowEventReader {
       return new TableDecoder(table, definition, body, server);
     } catch (UnfollowableException failure) {
       throw addTable(table, failure);
-    }
-  }
-
-  private static void checkSize(int byteCount) throws UnfollowableException {
-    if (byteCount > MAX_EVENT_BYTES) {
-      throw new UnfollowableException(
-          "a changed row has "
-              + byteCount
-              + " bytes in its images, and the limit is "
-              + MAX_EVENT_BYTES);
     }
   }
 

@@ -8,7 +8,6 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.change.RowBatch;
-import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.change.SourceRecord;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,13 +27,13 @@ public final class SourceTransaction implements Closeable {
   private final @Nullable SchemaChange change;
   private final RowSpool rows;
   private final byte[] context;
-  private final long loggedRowCount;
+
   private final Supplier<SchemaHistory> history;
   private boolean hasReadChange;
   private int blockIndex;
   private long rowNumber;
 
-  /** The log already holds the first {@code loggedRowCount} rows. */
+  /** The log already holds {@code loggedRowCount} rows, which are not in {@code rows}. */
   SourceTransaction(
       GtidEvent header,
       @Nullable SchemaChange change,
@@ -46,7 +45,7 @@ public final class SourceTransaction implements Closeable {
     this.change = change;
     this.rows = rows;
     this.context = context == null ? UNCHANGED : context;
-    this.loggedRowCount = loggedRowCount;
+    this.rowNumber = loggedRowCount;
     this.history = history;
   }
 
@@ -73,15 +72,14 @@ public final class SourceTransaction implements Closeable {
       blockIndex = rows.isEmpty() ? 1 : 0;
       return createRecord(0, List.of(), List.of(), change);
     }
-    while (blockIndex < rows.getBlockCount()) {
-      long firstRowNumber = Math.max(rowNumber, loggedRowCount);
-      List<String> laterTables = rows.listTablesAfter(blockIndex);
-      List<RowBatch> batches = selectUnloggedRows(rows.readBlock(blockIndex++));
-      if (!batches.isEmpty() || blockIndex == rows.getBlockCount()) {
-        return createRecord(firstRowNumber, laterTables, batches, null);
-      }
+    if (blockIndex == rows.getBlockCount()) {
+      return null;
     }
-    return null;
+    List<String> laterTables = rows.listTablesAfter(blockIndex);
+    List<RowBatch> batches = addVersionIndexes(rows.readBlock(blockIndex++));
+    SourceRecord record = createRecord(rowNumber, laterTables, batches, null);
+    rowNumber += record.countRows();
+    return record;
   }
 
   @Override
@@ -89,20 +87,12 @@ public final class SourceTransaction implements Closeable {
     rows.close();
   }
 
-  private List<RowBatch> selectUnloggedRows(List<RowBatch> block) {
+  private List<RowBatch> addVersionIndexes(List<RowBatch> block) {
     List<RowBatch> batches = new ArrayList<>(block.size());
     for (RowBatch batch : block) {
-      long skippedCount = loggedRowCount - rowNumber;
-      rowNumber += batch.rowCount();
+
       TableVersion version = requireNonNull(history.get().findCurrent(batch.table()));
-      if (skippedCount <= 0) {
-        batches.add(new RowBatch(batch.table(), version.index(), batch.rowCount(), batch.images()));
-      } else if (skippedCount < batch.rowCount()) {
-        // Another server's binary log can divide the same rows into other events.
-        List<RowImages> remaining =
-            batch.decodeRows().subList((int) skippedCount, batch.rowCount());
-        batches.add(RowBatch.of(batch.table(), version.index(), remaining));
-      }
+      batches.add(new RowBatch(batch.table(), version.index(), batch.rowCount(), batch.images()));
     }
     return batches;
   }

@@ -2,15 +2,18 @@ package io.schemalog.binlog.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.schema.FirstDefinitions;
 import io.schemalog.binlog.snapshot.MysqlSnapshot;
+import io.schemalog.binlog.snapshot.SnapshotMemory;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.LogPosition;
@@ -29,12 +32,14 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -112,6 +117,8 @@ final class FollowedDatabase implements AutoCloseable {
     ByteWriter writer = new ByteWriter();
     state.encode(writer);
     state = SourceState.decode(new ByteReader(writer.toByteArray()));
+    Queue<SourceRecord> logged = new ArrayDeque<>(records);
+    logged.removeIf(record -> !record.gtid().equals(state.lastGtid()));
     translator =
         new BinlogTranslator(
             "orders",
@@ -119,7 +126,9 @@ final class FollowedDatabase implements AutoCloseable {
             () -> history,
             () -> Attempts.EMPTY,
             state,
-            directory.resolve("spool"));
+            logged::poll,
+            directory.resolve("spool"),
+            RowLimit.LARGEST);
     resumeSet = state.getResumeSet();
     fileOffset = MAGIC_LENGTH;
   }
@@ -166,7 +175,9 @@ final class FollowedDatabase implements AutoCloseable {
         file.readFully(event);
         fileOffset += event.length + CHECKSUM_LENGTH;
         try (SourceTransaction transaction =
-            isSkipped(event) ? null : translator.acceptEvent(event, 0, event.length)) {
+            isSkipped(event)
+                ? null
+                : translator.acceptEvent(new BinlogEvent(event, 0, event.length))) {
           for (SourceRecord record;
               transaction != null && (record = transaction.readRecord()) != null; ) {
             applyRecord(record);
@@ -187,7 +198,9 @@ final class FollowedDatabase implements AutoCloseable {
   Map<String, List<byte[]>> readSnapshot() throws SQLException {
     Map<String, List<byte[]>> tables = new HashMap<>();
     Map<String, TableDefinition> definitions = history.catalog().toSortedMap();
-    try (MysqlSnapshot snapshot = MysqlSnapshot.open(mysql, "orders", definitions, (_, _) -> {})) {
+    try (MysqlSnapshot snapshot =
+        MysqlSnapshot.open(
+            mysql, "orders", definitions, (_, _) -> {}, new SnapshotMemory(RowLimit.LARGEST))) {
       for (String table : definitions.keySet()) {
         tables.put(table, new ArrayList<>());
         snapshot.scanRows(table).forEachRemaining(tables.get(table)::add);

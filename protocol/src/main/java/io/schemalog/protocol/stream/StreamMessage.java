@@ -44,6 +44,11 @@ public sealed interface StreamMessage {
               CascadingTables.class,
               (message, writer) -> writer.writeStrings(message.names()),
               reader -> new CascadingTables(reader.readStrings()))
+          .add(
+              50,
+              SnapshotRefused.class,
+              (message, writer) -> writer.writeString(message.reason()),
+              reader -> new SnapshotRefused(reader.readString()))
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -289,6 +294,9 @@ public sealed interface StreamMessage {
 
   /** Precedes {@link Subscribed} if selected tables of MySQL have cascading foreign keys there. */
   record CascadingTables(List<String> names) implements Response {}
+
+  /** Ends a subscription whose snapshot no server can give, from revision 2 of the protocol. */
+  record SnapshotRefused(String reason) implements Response {}
 
   /** The snapshot is complete. Further batches come from the log. */
   record SnapshotEnd() implements Response {}

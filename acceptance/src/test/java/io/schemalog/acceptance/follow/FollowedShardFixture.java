@@ -1,0 +1,98 @@
+package io.schemalog.acceptance.follow;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import io.schemalog.stream.StreamRefusedException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a MySQL shard of its own, whose cluster is not started. */
+@Timeout(600)
+abstract class FollowedShardFixture {
+  FollowedShard shard;
+  LocalMysql primary;
+  LocalMysql replica;
+  LocalMysql otherReplica;
+
+  @BeforeEach
+  final void startShard(@TempDir Path directory) throws Exception {
+    shard = new FollowedShard(directory);
+    primary = shard.mysql.getPrimary();
+    replica = shard.mysql.getReplicas().get(0);
+    otherReplica = shard.mysql.getReplicas().get(1);
+  }
+
+  @AfterEach
+  final void stopShard() {
+    shard.close();
+  }
+
+  final CommandResult runSnapshot(String tables) {
+    return shard.run("stream", "--from", "snapshot", "--until", "now", "--tables", tables);
+  }
+
+  final ChangeStreamReader openSnapshot(String tables) throws StreamRefusedException {
+    return ChangeStreamReader.open(
+        shard.cluster,
+        new ReaderOptions("snapshot")
+            .from(StartPoint.SNAPSHOT)
+            .tables(List.of(tables))
+            .bufferBytes(1)
+            .untilNow(true));
+  }
+
+  /** Reads to the end, and returns the rows of {@code table} since the snapshot's last start. */
+  static int countSnapshotRows(ChangeStreamReader reader, String table) throws Exception {
+    int rowCount = 0;
+    while (!reader.isFinished()) {
+      for (ChangeEvent event : reader.poll(Duration.ofSeconds(1))) {
+        if (event instanceof ChangeEvent.SnapshotStarted) {
+          rowCount = 0;
+        } else if (event instanceof ChangeEvent.RowChanged row && row.table().equals(table)) {
+          rowCount++;
+        }
+      }
+    }
+    return rowCount;
+  }
+
+  final void switchPrimary(LocalMysql promoted) throws SQLException {
+    shard.mysql.getPrimary().execute("SET GLOBAL super_read_only = ON");
+    shard.mysql.waitForReplicas();
+    shard.mysql.promote(promoted);
+    for (LocalMysql server : shard.mysql.getReplicas()) {
+      server.replicateFrom(promoted);
+    }
+  }
+
+  final Map<NodeName, ControlResponse.Status> getServerStatuses() {
+    try (NettyEventLoop loop =
+        NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
+      return new ControlClient(loop).getStatuses(NodeName.serversOf(0));
+    }
+  }
+
+  static long queryStatus(LocalMysql server, String name) throws SQLException {
+    try (MysqlSession session = new MysqlSession(server)) {
+      return Long.parseLong(session.queryRows("SHOW GLOBAL STATUS LIKE ?", name).getFirst().get(1));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.protocol.control.SourceStatus;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Forks and second primaries that the last saved transaction alone does not show. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlForkTest extends FollowedShardFixture {
+
+  @Test
+  void reusedGtidBeforeTheFirstDefinitionsIsAFork() throws Exception {
+    String gtid = commitForkedTransaction();
+    shard.startCluster();
+
+    switchPrimary(replica);
+
+    assertStopsAtNextWrite("another transaction than the saved one under the GTID " + gtid);
+  }
+
+  @Test
+  void reusedGtidOfAFormerPrimaryIsAFork() throws Exception {
+    shard.startCluster();
+    String gtid = commitForkedTransaction();
+    // An errant transaction, and the empty ones that are injected for it, are no fork.
+    for (LocalMysql server : List.of(replica, otherReplica, primary)) {
+      server.execute("SET gtid_next = '" + new UUID(7, 7) + ":1'", "BEGIN", "COMMIT");
+    }
+    shard.execute(
+        "SET gtid_next = '" + new UUID(8, 8) + ":1'", "INSERT item VALUES (2, 'other origin')");
+    shard.waitUntilSaved();
+    switchPrimary(otherReplica);
+    shard.execute("INSERT item VALUES (3, 'second primary')");
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+
+    assertStopsAtNextWrite("another transaction than the saved one under the GTID " + gtid);
+  }
+
+  @Test
+  void reusedGtidThatAllServersHavePurgedStopsTheShard() throws Exception {
+    shard.startCluster();
+    commitForkedTransaction();
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+
+    switchPrimary(replica);
+    purgeBinaryLogs();
+    restartPrimary();
+    shard.run("cluster", "up").requireSuccess();
+
+    assertStopsAtNextWrite("a fork cannot be excluded");
+  }
+
+  @Test
+  void observedPurgeOfAnIdleShardIsNoFork() throws Exception {
+    shard.startCluster();
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.waitUntilSaved();
+    long appliedIndex = getAppliedIndex();
+
+    purgeBinaryLogs();
+    FollowedShard.waitUntil(() -> getAppliedIndex() > appliedIndex);
+    restartPrimary();
+    shard.execute("INSERT item VALUES (2, 'two')");
+
+    shard.waitUntilSaved();
+    assertThat(shard.readRows()).hasSize(2);
+  }
+
+  @Test
+  void secondPrimaryThatWroteDuringAnOutageStopsTheShard() throws Exception {
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    replica.execute(
+        "STOP REPLICA",
+        "SET GLOBAL read_only = OFF",
+        "INSERT shop.item VALUES (1, 'second primary')");
+    shard.execute("INSERT item VALUES (1, 'former primary')");
+
+    shard.run("cluster", "up").requireSuccess();
+
+    assertStopsAtNextWrite("two primaries");
+    assertThat(shard.readRows()).isEmpty();
+  }
+
+  /**
+   * Gives {@link #replica} another transaction than the others under one GTID, and returns that.
+   */
+  private String commitForkedTransaction() throws SQLException {
+    replica.execute("STOP REPLICA");
+    String gtid = shard.execute("INSERT item VALUES (1, 'saved')");
+    replica.execute(
+        "SET GLOBAL super_read_only = OFF",
+        "SET gtid_next = '" + gtid + "'",
+        "INSERT shop.item VALUES (1, 'reused')");
+    replica.replicateFrom(primary);
+    return gtid;
+  }
+
+  private void assertStopsAtNextWrite(String expectedCause) throws SQLException {
+    GtidSet write = GtidSet.parse(shard.execute("INSERT item VALUES (9, 'after the fork')"));
+    SourceStatus result =
+        shard.waitForStatus(status ->
+            status.state() == SourceStatus.State.STOPPED
+                || GtidSet.parse(status.savedGtids()).containsAll(write));
+    assertThat(result.problem()).contains(expectedCause);
+  }
+
+  private void purgeBinaryLogs() throws Exception {
+    shard.mysql.waitForReplicas();
+    for (LocalMysql server : List.of(primary, replica, otherReplica)) {
+      try (MysqlSession session = new MysqlSession(server)) {
+        FollowedShard.waitUntil(() -> {
+          session.execute("FLUSH LOCAL BINARY LOGS");
+          session.execute("PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY");
+          return session
+              .queryValue("SELECT @@GLOBAL.gtid_purged = @@GLOBAL.gtid_executed")
+              .equals("1");
+        });
+      }
+    }
+  }
+
+  /** MySQL reports its start in whole seconds, so this first lets the current second end. */
+  private void restartPrimary() throws Exception {
+    Thread.sleep(Duration.ofSeconds(2));
+    shard.mysql.getPrimary().restart();
+  }
+
+  private long getAppliedIndex() {
+    return getServerStatuses().values().stream()
+        .mapToLong(status -> status.appliedPosition().index())
+        .max()
+        .orElseThrow();
+  }
+}

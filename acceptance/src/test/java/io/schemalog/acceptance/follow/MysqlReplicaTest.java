@@ -1,0 +1,101 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.sql.SQLException;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A replica's GTID set counts only while it proves that the replica has the data. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlReplicaTest extends FollowedShardFixture {
+
+  @Test
+  void changeStaysPendingWhileTheOnlyReplicaMayLackIt() throws Exception {
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+
+    replica.execute("SET GLOBAL sync_binlog = 0");
+    assertPending(shard.execute("ALTER TABLE item ADD unsynced INT"));
+    replica.execute("SET GLOBAL sync_binlog = 1");
+    shard.waitUntilSaved();
+
+    replica.execute("STOP REPLICA");
+    String dumped = shard.execute("INSERT item (id) VALUES (1)");
+    replica.execute("SET GLOBAL gtid_purged = '+" + dumped + "'");
+    assertPending(dumped);
+    replica.execute(
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        "INSERT shop.item (id) VALUES (1)",
+        "START REPLICA");
+    shard.waitUntilSaved();
+
+    setIgnoredTables("shop.item");
+    String filtered = shard.execute("ALTER TABLE item ADD filtered INT");
+    assertPending(filtered);
+    setIgnoredTables("");
+    assertPending(filtered);
+    otherReplica.execute("START REPLICA");
+    shard.waitUntilSaved();
+  }
+
+  @Test
+  void filteredReplicaGivesNoSnapshot() throws Exception {
+    shard.startCluster();
+    setIgnoredTables("shop.item");
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    shard.waitUntilSaved();
+
+    assertSnapshotsHaveOneRow();
+  }
+
+  @Test
+  void primaryWhoseReceiverRunsIsFollowedAndNotLocked() throws Exception {
+    shard.startCluster();
+    primary.execute("SET GLOBAL super_read_only = ON");
+    replica.execute("SET GLOBAL read_only = OFF");
+    otherReplica.replicateFrom(replica);
+    replica.execute("INSERT shop.item VALUES (1, 'one')");
+    String executed = ReplicaSet.queryExecutedSet(replica).toString();
+
+    shard.waitForStatus(status -> status.savedGtids().equals(executed));
+
+    assertSnapshotsHaveOneRow();
+    assertThat(queryStatus(replica, "Com_lock_tables")).isZero();
+  }
+
+  /** Each snapshot starts with a random server. */
+  private void assertSnapshotsHaveOneRow() throws Exception {
+    for (int count = 0; count < 20; count++) {
+      try (ChangeStreamReader reader = openSnapshot("item")) {
+        assertThat(countSnapshotRows(reader, "item")).isOne();
+      }
+    }
+  }
+
+  private void setIgnoredTables(String tables) throws SQLException {
+    replica.execute(
+        "STOP REPLICA SQL_THREAD",
+        "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (" + tables + ")",
+        "START REPLICA SQL_THREAD");
+  }
+
+  /** Lets the leader poll the replica, which reports {@code gtid}, for another second. */
+  private void assertPending(String gtid) throws SQLException {
+    GtidSet expected = GtidSet.parse(gtid);
+    ReplicaSet.waitUntilExecuted(replica, expected);
+    long minPendingMillis = shard.getStatus().pendingMillis() + 1_000;
+    Predicate<SourceStatus> isSaved =
+        status -> GtidSet.parse(status.savedGtids()).containsAll(expected);
+    assertThat(shard.waitForStatus(isSaved.or(status -> status.pendingMillis() > minPendingMillis)))
+        .matches(isSaved.negate(), gtid + " is pending");
+  }
+}

@@ -1,0 +1,108 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ChangeStreamReader;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A snapshot is complete, and neither stalls nor stops its replica's applier. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlSnapshotTest extends FollowedShardFixture {
+
+  @Test
+  void reorganizedPartitionKeepsItsRows() throws Exception {
+    shard.startCluster();
+    for (int number = 1; number < 50; number++) {
+      shard.execute("CREATE TABLE filler_" + number + " (n INT)");
+    }
+    shard.execute(
+        "CREATE TABLE tag (id INT, n INT, PRIMARY KEY (id, n), KEY (n)) TABLESPACE innodb_file_per_table PARTITION BY RANGE (id) (PARTITION p0 VALUES LESS THAN (10), PARTITION p2 VALUES LESS THAN MAXVALUE)",
+        "INSERT tag VALUES (1, 1), (11, 1), (21, 1)");
+    try (ChangeStreamReader reader = startStalledSnapshot()) {
+      shard.execute(
+          "ALTER TABLE tag REORGANIZE PARTITION p2 INTO (PARTITION p1 VALUES LESS THAN (20), PARTITION p2 VALUES LESS THAN MAXVALUE)");
+      shard.mysql.waitForReplicas();
+
+      assertThat(countSnapshotRows(reader, "tag")).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void stalledConsumerDoesNotBlockDdl() throws Exception {
+    shard.startCluster();
+    otherReplica.kill();
+    try (ChangeStreamReader reader = startStalledSnapshot()) {
+      shard.execute("ALTER TABLE item ADD note TEXT");
+
+      shard.waitUntilSaved();
+      assertThat(countSnapshotRows(reader, "document")).isEqualTo(1_000);
+    }
+  }
+
+  @Test
+  void pausedServerDoesNotBlockDdl() throws Exception {
+    shard.startCluster();
+    otherReplica.kill();
+    try (ChangeStreamReader reader = startStalledSnapshot()) {
+      shard.getNodes().pause(findSnapshotServer());
+      shard.execute("ALTER TABLE item ADD note TEXT");
+
+      shard.waitUntilSaved();
+      assertThat(countSnapshotRows(reader, "document")).isEqualTo(1_000);
+    }
+  }
+
+  @Test
+  void tablesAreNotLockedWhileAReceivedTransactionIsOpen() throws Exception {
+    shard.execute("CREATE TABLE payment (id INT PRIMARY KEY)", "INSERT payment VALUES (1)");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    otherReplica.kill();
+    try (MysqlSession report = new MysqlSession(replica)) {
+      report.execute("BEGIN");
+      report.execute("SELECT * FROM shop.payment FOR SHARE");
+      shard.execute(
+          "BEGIN", "UPDATE payment SET id = 2", "INSERT item VALUES (1, 'one')", "COMMIT");
+      FollowedShard.waitUntil(() -> queryStatus(replica, "Innodb_row_lock_current_waits") > 0);
+      long connectionCount = queryStatus(replica, "Connections");
+
+      try (ChangeStreamReader reader = openSnapshot("*")) {
+        // Each attempt makes at most four connections.
+        FollowedShard.waitUntil(() ->
+            Long.parseLong(
+                    report.queryRows("SHOW GLOBAL STATUS LIKE 'Connections'").getFirst().get(1))
+                > connectionCount + 8);
+        assertThat(queryStatus(replica, "Com_lock_tables")).isZero();
+        report.execute("COMMIT");
+        assertThat(countSnapshotRows(reader, "item")).isOne();
+      }
+    }
+  }
+
+  /** Returns a reader that has read only the first rows of its first table. */
+  private ChangeStreamReader startStalledSnapshot() throws Exception {
+    shard.execute(
+        "CREATE TABLE document (body TEXT)",
+        "INSERT document WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT REPEAT('x', 5000) FROM s");
+    shard.waitUntilSaved();
+    ChangeStreamReader reader = openSnapshot("*");
+    FollowedShard.waitUntil(() ->
+        reader.poll(Duration.ofSeconds(1)).stream()
+            .anyMatch(ChangeEvent.RowChanged.class::isInstance));
+    return reader;
+  }
+
+  private NodeName findSnapshotServer() {
+    return getServerStatuses().entrySet().stream()
+        .filter(server -> !server.getValue().readers().isEmpty())
+        .findFirst()
+        .orElseThrow()
+        .getKey();
+  }
+}

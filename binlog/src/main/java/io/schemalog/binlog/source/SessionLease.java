@@ -1,0 +1,38 @@
+package io.schemalog.binlog.source;
+
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Lets any member end a session whose owner is paused or cut off. MySQL's timeouts cannot, since
+ * the session may wait for a slow consumer for much longer. The lease is a user-level lock of a
+ * second session, which has a short timeout.
+ */
+public final class SessionLease {
+  private static final int UNKNOWN_THREAD_ERROR = 1094;
+
+  private SessionLease() {}
+
+  /** Makes {@code leased} expire when {@code holder} ends, as it does once it is idle for 10 s. */
+  public static void acquireLease(MysqlSession leased, MysqlSession holder) throws SQLException {
+    String id = leased.queryValue("SELECT CONNECTION_ID()");
+    holder.execute("SET wait_timeout = 10");
+    holder.execute("DO GET_LOCK('schemalog.lease." + id + "', 0)");
+    leased.execute("DO GET_LOCK('schemalog.leased." + id + "', 0)");
+  }
+
+  /** Ends the sessions on the server of {@code session} whose leases have expired. */
+  public static void killExpiredSessions(MysqlSession session) throws SQLException {
+    for (List<String> row :
+        session.queryRows(
+            "SELECT id FROM information_schema.processlist WHERE IS_USED_LOCK(CONCAT('schemalog.leased.', id)) = id AND IS_FREE_LOCK(CONCAT('schemalog.lease.', id))")) {
+      try {
+        session.execute("KILL " + row.getFirst());
+      } catch (SQLException failure) {
+        if (failure.getErrorCode() != UNKNOWN_THREAD_ERROR) {
+          throw failure;
+        }
+      }
+    }
+  }
+}
