@@ -155,4 +155,35 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- Runs the known issues after the other tests, which their exhausted heaps would disturb. -->
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.5.4</version>
+        <configuration>
+          <forkCount>1</forkCount>
+          <systemPropertyVariables>
+            <schemalog.home>${maven.multiModuleProjectDirectory}</schemalog.home>
+          </systemPropertyVariables>
+          <properties>
+            <configurationParameters>
+              jqwik.database = ${project.build.directory}/jqwik-database
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.375
+            </configurationParameters>
+          </properties>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -18,10 +18,12 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public enum ExternalTool {
   ALEMBIC("", "python3", "-c", "import alembic, MySQLdb"),
+  C_COMPILER("", "cc", "--version"),
   CHROMEDRIVER("", "chromedriver", "--version"),
   CHROMIUM("", "chromium", "--version"),
   DBD_MARIADB("", "perl", "-MDBD::MariaDB", "-e", "1"),
   DJANGO("", "python3", "-c", "import django, MySQLdb"),
+  FAKETIME("", "faketime", "now", "true"),
   KNEX("", "node", "--eval", "require('knex'); require('mysql2')"),
   MARIADB_CONNECTOR_C("", "python3", "-c", "import ctypes; ctypes.CDLL('libmariadb.so.3')"),
   /** MySQL's own client. Debian installs MariaDB's, which has other options, under this name. */
@@ -33,6 +35,8 @@ public enum ExternalTool {
   PROMTOOL("", "promtool", "--version"),
   PYMYSQL("", "python3", "-c", "import pymysql"),
   RAILS("", "ruby", "-ractive_record", "-rmysql2", "-e", "1"),
+  RELEASE_0_1_0("0.1.0", "sh", "-c", "\"$LEGACY_SCHEMALOG\" --version"),
+  RELEASE_0_3_0("0.3.0", "sh", "-c", "\"$OLD_SCHEMALOG\" --version"),
   SEQUELIZE("", "node", "--eval", "require('sequelize'); require('mysql2')"),
   SQLALCHEMY("", "python3", "-c", "import sqlalchemy, MySQLdb"),
   SYSBENCH("", "sysbench", "--version");

@@ -1,0 +1,1 @@
+../servers/temporary_cluster.py

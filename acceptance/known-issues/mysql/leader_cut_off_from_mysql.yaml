@@ -1,0 +1,2 @@
+issue: 'A leader that cannot reach MySQL keeps its role, while routers report `connected=1`.'
+failure: 'actual: columns \[''id''\], connected=1'

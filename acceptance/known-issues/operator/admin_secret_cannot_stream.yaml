@@ -1,0 +1,2 @@
+issue: '`stream` needs `stream.secret`, even with `admin.secret`.'
+failure: 'cannot read the STREAM credential'

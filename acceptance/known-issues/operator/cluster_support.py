@@ -1,0 +1,1 @@
+../servers/cluster_support.py

@@ -1,0 +1,2 @@
+issue: '`cluster down` misses a packed process whose servers have all moved.'
+failure: 'still running: \{\d'

@@ -1,0 +1,2 @@
+issue: 'A purged `XA PREPARE` of another database stops the shard.'
+failure: 'has purged the binary log'

@@ -1,0 +1,2 @@
+issue: 'A revert on MySQL is refused once a later `TRUNCATE` is pruned.'
+failure: 'a later change that has been pruned'
