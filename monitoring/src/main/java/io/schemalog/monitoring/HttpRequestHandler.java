@@ -11,8 +11,11 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.rpc.Futures;
@@ -25,14 +28,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Authenticates one request, answers it and closes the connection. */
-final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+/** Authenticates one request, answers it and closes the connection. A body is discarded. */
+final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   static final String HEALTH_PATH = "/health";
 
   private static final Logger LOG = LoggerFactory.getLogger(HttpRequestHandler.class);
 
   private final Map<String, MonitoringServer.Route> routes;
   private final @Nullable String password;
+  private @Nullable HttpRequest firstRequest;
+  private boolean answered;
 
   /** Creates a handler; {@code password} is null for a cluster that is entirely on loopback. */
   HttpRequestHandler(Map<String, MonitoringServer.Route> routes, @Nullable String password) {
@@ -41,10 +46,22 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (firstRequest == null) {
+      firstRequest = (HttpRequest) message;
+    }
+    if (!answered && (message instanceof LastHttpContent || message.decoderResult().isFailure())) {
+      answered = true;
+      context.channel().config().setAutoRead(false);
+      answerRequest(context, firstRequest, message.decoderResult().isFailure());
+    }
+  }
+
+  private void answerRequest(
+      ChannelHandlerContext context, HttpRequest request, boolean isMalformed) {
     CompletableFuture<HttpContent> content;
     try {
-      content = routeRequest(request);
+      content = isMalformed ? refuseRequest(400, "malformed HTTP request") : routeRequest(request);
     } catch (RuntimeException e) {
       content = CompletableFuture.failedFuture(e);
     }
@@ -53,10 +70,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
         .thenAccept(answer -> sendResponse(context, answer));
   }
 
-  private CompletableFuture<HttpContent> routeRequest(FullHttpRequest request) {
-    if (request.decoderResult().isFailure()) {
-      return refuseRequest(400, "malformed HTTP request");
-    }
+  private CompletableFuture<HttpContent> routeRequest(HttpRequest request) {
     QueryStringDecoder uri = new QueryStringDecoder(request.uri());
     if (!uri.path().equals(HEALTH_PATH)) {
       if (password != null && !hasPassword(request, password)) {

@@ -1,12 +1,12 @@
 package io.schemalog.monitoring;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.ConnectionLimiter;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,8 +19,10 @@ import java.util.function.Supplier;
  * cluster uses TLS, so does this port, and all but {@code /health} need the monitor credential.
  */
 public final class MonitoringServer {
-  private static final int MAX_BODY_BYTES = 1024;
   private static final int IDLE_TIMEOUT_SECONDS = 60;
+
+  /** The HTTP connections on all ports of this process. */
+  private static final ConnectionLimiter CONNECTIONS = new ConnectionLimiter(4 << 20);
 
   /** Answers a GET request, given the first value of each query parameter. Runs on the loop. */
   public interface Route {
@@ -69,6 +71,7 @@ public final class MonitoringServer {
         .listen(
             directory.config().getNode(node).httpAddress(),
             channel -> {
+              CONNECTIONS.addChannel(channel);
               if (directory.usesTls()) {
                 channel
                     .pipeline()
@@ -79,7 +82,6 @@ public final class MonitoringServer {
                   .addLast(
                       new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                       new HttpServerCodec(),
-                      new HttpObjectAggregator(MAX_BODY_BYTES),
                       new HttpRequestHandler(fixedRoutes, password));
             });
   }

@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
 final class ServerHandshake implements FrameReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(ServerHandshake.class);
 
+  /** The handshakes in progress on all ports of this process. */
+  private static final ConnectionLimiter HANDSHAKES = new ConnectionLimiter(256 << 10);
+
   private record Challenge(NettyConnection<?> connection, byte[] expectedProof) {}
 
   private final NettyEventLoop loop;
@@ -32,6 +35,7 @@ final class ServerHandshake implements FrameReceiver {
     this.node = dialedNode.config.name();
     this.dialedNode = dialedNode;
     this.processServices = processServices;
+    HANDSHAKES.addChannel(channel);
   }
 
   @Override
@@ -41,6 +45,7 @@ final class ServerHandshake implements FrameReceiver {
         throw new HandshakeException(
             challenge.connection().getPeerName() + " holds a different secret");
       }
+      HANDSHAKES.removeChannel(channel);
       challenge.connection().attach(channel);
       challenge.connection().open(Hello.readRevision(frame));
       return challenge.connection();
