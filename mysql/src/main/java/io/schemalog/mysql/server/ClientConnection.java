@@ -257,6 +257,10 @@ public final class ClientConnection {
     sendError(budget.createOverloadError("a result of " + resultBytes + " bytes"));
   }
 
+  void reserveLongData(int length) {
+    commands.reserveLongData(length);
+  }
+
   boolean cachesColumnNames() {
     return handshake.cachesColumnNames();
   }

@@ -33,6 +33,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   /** The memory that a command needs until its reply, parsed and encoded again, per byte of it. */
   private static final int COMMAND_EXPANSION = 8;
 
+  /** Shorter commands, such as COMMIT, are bounded by the connection limit and never shed. */
+  private static final int MAX_UNCHARGED_LENGTH = 256;
+
   /** Such a string stands for its bytes, which a conversion of the statement would change. */
   private static final Pattern INTRODUCED_STRING =
       Pattern.compile("(?i)\\b_(binary|latin1|ucs2|utf[0-9mble]{1,4})\\s*['\"]");
@@ -53,6 +56,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private final PacketAssembler assembler = new PacketAssembler();
   private final Queue<ByteBuf> input = new ArrayDeque<>(2);
   private long reservedBytes;
+  private boolean isShortCommand;
   private boolean truncated;
   private boolean dispatching;
   private boolean closing;
@@ -161,8 +165,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         if (packet != null) {
           dispatchCommand(packet);
         } else if (!truncated && !tryReserve(assembler.getBufferedLength(), ASSEMBLY_EXPANSION)) {
-          assembler.truncatePacket(
-              Math.max(ConnectionBudget.EXEMPT_LENGTH, statements.getMaxHeaderLength()));
+          assembler.truncatePacket(Math.max(MAX_UNCHARGED_LENGTH, statements.getMaxHeaderLength()));
           truncated = true;
         }
       }
@@ -210,11 +213,12 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
 
   /** Grows the current command's reservation, or gives all of it up if the budget is exhausted. */
   private boolean tryReserve(int length, int expansion) {
-    if (length <= ConnectionBudget.EXEMPT_LENGTH) {
+    isShortCommand = length <= ConnectionBudget.EXEMPT_LENGTH;
+    if (length <= MAX_UNCHARGED_LENGTH) {
       return true;
     }
     long required = estimateCommandBytes(length, expansion);
-    if (!budget.tryReserve(required - reservedBytes)) {
+    if (!budget.tryReserve(required - reservedBytes, isShortCommand)) {
       releaseReservation();
       return false;
     }
@@ -227,8 +231,17 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     return ConnectionBudget.estimateArrayBytes(2L * length) * expansion / 2;
   }
 
+  /** Charges the current command as if its packet had {@code length} more bytes. */
+  void reserveLongData(int length) {
+    isShortCommand &= length <= ConnectionBudget.EXEMPT_LENGTH;
+    reserveCommandMemory(estimateCommandBytes(length, COMMAND_EXPANSION));
+  }
+
   void reserveCommandMemory(long byteCount) {
-    if (!budget.tryReserve(byteCount)) {
+    if (byteCount <= COMMAND_EXPANSION * MAX_UNCHARGED_LENGTH) {
+      return;
+    }
+    if (!budget.tryReserve(byteCount, isShortCommand)) {
       throw budget.createRefusal("the parsed statement", reservedBytes + byteCount);
     }
     reservedBytes += byteCount;

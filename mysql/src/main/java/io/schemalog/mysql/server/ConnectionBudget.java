@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * let many connections exhaust the heap. Thread-safe.
  */
 public final class ConnectionBudget {
-  /** Packets and results up to this length are bounded by the connection limit instead. */
+  /** Longer commands and replies cannot exhaust the memory of those up to this length. */
   static final int EXEMPT_LENGTH = 16 * 1024;
 
   private static final long LARGE_PAGE_BYTES = 2 << 20;
@@ -34,7 +34,12 @@ public final class ConnectionBudget {
 
   /** Reserves {@code byteCount} bytes if they fit, and returns whether they did. */
   public boolean tryReserve(long byteCount) {
-    if (reserved.addAndGet(byteCount) <= limit) {
+    return tryReserve(byteCount, /* isShort= */ false);
+  }
+
+  /** A short statement or result may exceed the limit by an eighth, which long ones cannot take. */
+  public boolean tryReserve(long byteCount, boolean isShort) {
+    if (reserved.addAndGet(byteCount) <= (isShort ? limit + limit / 8 : limit)) {
       return true;
     }
     release(byteCount);
@@ -67,7 +72,7 @@ public final class ConnectionBudget {
         SqlError.OVERLOADED,
         "No memory for "
             + subject
-            + ": large statements and results may use "
+            + ": statements and results may use "
             + limit
             + " bytes in total");
   }

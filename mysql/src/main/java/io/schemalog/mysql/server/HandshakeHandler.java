@@ -44,6 +44,18 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private static final int DEFAULT_COLLATION_ID = 255;
   private static final int MAX_PACKET_LENGTH = 128 * 1024;
 
+  /** Drivers send less, so their handshakes succeed while long ones hold the budget. */
+  private static final int MAX_UNCHARGED_LENGTH = 2048;
+
+  /** A packet's buffer and its decoded strings are each up to twice as long as the packet. */
+  private static final int PACKET_EXPANSION = 2;
+
+  /** The response to the greeting is retained while the one to a switch of plugin arrives. */
+  static final int MAX_RESERVED_BYTES = 2 * PACKET_EXPANSION * MAX_PACKET_LENGTH;
+
+  private static final String TOO_MANY_HANDSHAKES =
+      "Too many connections are authenticating; retry, or raise router_heap";
+
   private static final int REQUIRED_CAPABILITIES =
       Capability.PROTOCOL_41 | Capability.SECURE_CONNECTION | Capability.PLUGIN_AUTH;
 
@@ -69,6 +81,8 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private final byte[] nonce = new byte[NONCE_LENGTH];
   private @Nullable Future<?> timeout;
   private @Nullable HandshakeResponse responseBeforeSwitch;
+  private int completedLength;
+  private long reservedBytes;
   private boolean encrypted;
   private boolean refused;
 
@@ -86,8 +100,11 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     boolean admitted = server.addConnection();
     context.channel().closeFuture().addListener(_ -> server.removeConnection());
     ServerLimits limits = server.getLimits();
-    if (!admitted) {
-      String message = "Too many connections: the limit is " + limits.maxConnections();
+    if (!admitted || !server.getHandshakePermits().tryAcquire()) {
+      String message =
+          admitted
+              ? TOO_MANY_HANDSHAKES
+              : "Too many connections: the limit is " + limits.maxConnections();
       StatusPackets.writeErrorBeforeGreeting(
           writer, new SqlException(SqlError.TOO_MANY_CONNECTIONS, message));
       flushAndClose(context);
@@ -106,6 +123,8 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   public void handlerRemoved(ChannelHandlerContext context) {
     if (timeout != null) {
       timeout.cancel(false);
+      server.getHandshakePermits().release();
+      server.getHandshakeBudget().release(reservedBytes);
     }
   }
 
@@ -114,6 +133,8 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     ByteBuf input = (ByteBuf) message;
     try {
       PacketReader packet = refused ? null : assembler.readPacket(input, MAX_PACKET_LENGTH);
+      completedLength += packet == null ? 0 : packet.remaining();
+      reserveMemory(completedLength + assembler.getBufferedLength());
       if (packet != null) {
         writer.setSequence(assembler.getNextSequence());
         boolean decrypted = encrypted;
@@ -138,6 +159,18 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.info("Handshake with {} failed: {}", context.channel().remoteAddress(), cause.toString());
     context.close();
+  }
+
+  /** Charges the {@code receivedLength} bytes of this handshake, or throws error 1040. */
+  private void reserveMemory(int receivedLength) {
+    if (refused || receivedLength <= MAX_UNCHARGED_LENGTH) {
+      return;
+    }
+    long requiredBytes = (long) PACKET_EXPANSION * receivedLength;
+    if (!server.getHandshakeBudget().tryReserve(requiredBytes - reservedBytes)) {
+      throw new SqlException(SqlError.TOO_MANY_CONNECTIONS, TOO_MANY_HANDSHAKES);
+    }
+    reservedBytes = requiredBytes;
   }
 
   private void writeGreeting() {

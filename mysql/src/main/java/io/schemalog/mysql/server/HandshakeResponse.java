@@ -29,6 +29,12 @@ record HandshakeResponse(
   static final int SSL_REQUEST_LENGTH = 32;
 
   private static final int RESERVED_LENGTH = 23;
+  private static final String CLIENT_NAME = "_client_name";
+
+  // A connection retains its attributes, mostly to describe its client.
+  private static final int MAX_ATTRIBUTE_COUNT = 32;
+  private static final int MAX_ATTRIBUTE_LENGTH = 80;
+
   private static final String CONNECTOR_J = "MySQL Connector/J";
   private static final Set<String> NAME_READING_CLIENTS =
       Set.of(CONNECTOR_J, "MariaDB Connector/J", "Node-MySQL-2");
@@ -46,7 +52,7 @@ record HandshakeResponse(
     String database = readOptionalString(packet, capabilities & Capability.CONNECT_WITH_DB);
     String pluginName = readOptionalString(packet, capabilities & Capability.PLUGIN_AUTH);
     Map<String, String> attributes = readAttributes(packet, capabilities);
-    String clientName = attributes.getOrDefault("_client_name", "");
+    String clientName = attributes.getOrDefault(CLIENT_NAME, "");
     return new HandshakeResponse(
         capabilities,
         collationId,
@@ -75,10 +81,21 @@ record HandshakeResponse(
       int length = packet.readLength();
       PacketReader pairs = new PacketReader(packet.readRaw(length), length);
       while (pairs.remaining() > 0) {
-        attributes.put(pairs.readLengthEncodedString(), pairs.readLengthEncodedString());
+        String name = readAttributeText(pairs);
+        String value = readAttributeText(pairs);
+        if (attributes.size() < MAX_ATTRIBUTE_COUNT
+            || name.equals(CLIENT_NAME)
+            || name.equals(ConnectionAttribute.READS_RESULT_METADATA)) {
+          attributes.put(name, value);
+        }
       }
     }
     return attributes;
+  }
+
+  private static String readAttributeText(PacketReader pairs) {
+    String text = pairs.readLengthEncodedString();
+    return text.substring(0, Math.min(text.length(), MAX_ATTRIBUTE_LENGTH));
   }
 
   private static String readOptionalString(PacketReader packet, int capability) {

@@ -4,6 +4,7 @@ import io.netty.channel.ChannelHandler;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,11 +15,16 @@ public final class MysqlServer {
   /** Drivers choose their behaviour by the number. */
   public static final String VERSION = "8.4.0-schemalog";
 
+  /** Estimates what a connection holds in its handshake, with a partial TLS record. */
+  private static final int HANDSHAKE_OVERHEAD_BYTES = 32 << 10;
+
   private final Function<String, @Nullable String> passwordByUser;
   private final @Nullable Supplier<ChannelHandler> tlsHandlers;
   private final ServerLimits limits;
   private final ConnectionBudget bufferBudget;
   private final ConnectionBudget preparedBudget;
+  private final ConnectionBudget handshakeBudget;
+  private final Semaphore handshakePermits;
   private final Executor encodingExecutor;
   private final Map<SessionHandler.Statement, SharedStatement> sharedStatements =
       new ConcurrentHashMap<>();
@@ -43,6 +49,13 @@ public final class MysqlServer {
     this.limits = limits;
     this.bufferBudget = new ConnectionBudget(limits.maxBufferedBytes());
     this.preparedBudget = new ConnectionBudget(limits.maxPreparedBytes());
+    this.handshakeBudget =
+        new ConnectionBudget(
+            Math.max(limits.maxBufferedBytes() / 16, HandshakeHandler.MAX_RESERVED_BYTES));
+    this.handshakePermits =
+        new Semaphore(
+            Math.clamp(
+                limits.maxBufferedBytes() / HANDSHAKE_OVERHEAD_BYTES, 1, limits.maxConnections()));
   }
 
   /**
@@ -82,6 +95,16 @@ public final class MysqlServer {
 
   ConnectionBudget getPreparedBudget() {
     return preparedBudget;
+  }
+
+  /** Returns the budget of long handshake packets, which take nothing from other clients. */
+  ConnectionBudget getHandshakeBudget() {
+    return handshakeBudget;
+  }
+
+  /** Returns the permits of which each connection holds one until it has authenticated. */
+  Semaphore getHandshakePermits() {
+    return handshakePermits;
   }
 
   @Nullable String findPassword(String user) {

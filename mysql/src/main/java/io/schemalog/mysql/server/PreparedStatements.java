@@ -30,9 +30,14 @@ final class PreparedStatements {
   /** Estimates the memory of a handle whose state no other connection shares, besides its types. */
   private static final int HANDLE_OVERHEAD_BYTES = 96;
 
+  /** Estimates the memory of one parameter's long data besides its bytes. */
+  private static final int LONG_DATA_OVERHEAD_BYTES = 256;
+
   /** What a client has sent for a statement's next execution. */
   private static final class LongData {
     final IntObjectMap<ByteWriter> values = new IntObjectHashMap<>();
+    int length;
+    long reservedBytes;
 
     /** Sending long data has no reply, so its failure is reported by the next execution. */
     @Nullable SqlException error;
@@ -100,6 +105,8 @@ final class PreparedStatements {
     int nullBitmapOffset = readHeader(id, packet);
     if (sent != null && sent.error != null) {
       throw sent.error;
+    } else if (sent != null) {
+      connection.reserveLongData(sent.length);
     }
     State state = getState(id);
     SharedStatement shared = state.getShared();
@@ -156,6 +163,12 @@ final class PreparedStatements {
     if (sent == null || sent.error != null) {
       return;
     }
+    ByteWriter earlier = sent.values.get(parameterIndex);
+    long addedBytes =
+        earlier == null
+            ? LONG_DATA_OVERHEAD_BYTES + estimateBufferBytes(length)
+            : estimateBufferBytes((long) earlier.size() + length)
+                - estimateBufferBytes(earlier.size());
     int maxLength = server.getLimits().maxPacketLength();
     if (parameterIndex >= getState(id).getShared().parameterCount) {
       sent.error =
@@ -166,13 +179,20 @@ final class PreparedStatements {
           new SqlException(
               SqlError.LIMIT_EXCEEDED,
               "Long data exceeds max_allowed_packet (" + maxLength + " bytes)");
-    } else if (!server.getBufferBudget().tryReserve(length)) {
+    } else if (!server.getBufferBudget().tryReserve(addedBytes)) {
       sent.error = server.getBufferBudget().createOverloadError("long data");
     } else {
       ByteWriter data = sent.values.computeIfAbsent(parameterIndex, _ -> new ByteWriter(0));
       data.writeRaw(packet.array(), packet.skip(length), length);
       totalLongDataLength += length;
+      sent.length += length;
+      sent.reservedBytes += addedBytes;
     }
+  }
+
+  /** A buffer grows by doubling. */
+  private static long estimateBufferBytes(long length) {
+    return ConnectionBudget.estimateArrayBytes(2 * length);
   }
 
   void failNextExecution(int id, SqlException error) {
@@ -245,10 +265,8 @@ final class PreparedStatements {
   private @Nullable LongData discardLongData(int id) {
     LongData sent = longData.isEmpty() ? null : longData.remove(id);
     if (sent != null) {
-      for (ByteWriter data : sent.values.values()) {
-        totalLongDataLength -= data.size();
-        server.getBufferBudget().release(data.size());
-      }
+      totalLongDataLength -= sent.length;
+      server.getBufferBudget().release(sent.reservedBytes);
     }
     return sent;
   }

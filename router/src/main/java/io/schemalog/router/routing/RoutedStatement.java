@@ -198,6 +198,12 @@ final class RoutedStatement implements Consumer<CallOutcome> {
         return;
       }
     }
+    try {
+      reservation.reserveCalls(parts.size());
+    } catch (SqlException e) {
+      finish(new Outcome.Failed(e));
+      return;
+    }
     if (query.getKind().isWrite()) {
       startWrites(parts, routedWith);
     } else {

@@ -199,9 +199,7 @@ final class Session implements SessionHandler {
     if (connection.isStatementTranscoded()) {
       requireNoBinaryColumn(query.getTableName());
     }
-    if (query.isLarge()) {
-      connection.reserveCommandMemory(query.estimateHeapBytes());
-    }
+    connection.reserveCommandMemory(query.estimateHeapBytes());
     Transaction transaction = state.joinTransaction();
     QueryOptions options =
         new QueryOptions(

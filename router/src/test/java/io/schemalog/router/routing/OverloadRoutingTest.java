@@ -34,6 +34,22 @@ final class OverloadRoutingTest {
   }
 
   @Test
+  void shortResultsThatWaitForAnotherShardAreCharged() {
+    var outcomes =
+        Stream.generate(() -> fixture.execute(Target.DEFAULT, "SELECT a FROM item"))
+            .limit(30)
+            .toList();
+    while (!primary.requests.isEmpty()) {
+      primary.respond(
+          new QueryResponse.Rows(primary.takeExecute().correlationId(), 1, 1, new byte[60_000]));
+    }
+    fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
+
+    assertThat(outcomes.getFirst()).isNotDone();
+    assertFailed(outcomes.getLast(), SqlError.OVERLOADED);
+  }
+
+  @Test
   void aLaggingLoopRefusesOnlyStatementsThatItHasNotStarted() {
     Transaction transaction = fixture.router.beginTransaction(false);
     fixture.execute(OTHER_SHARD, transaction, UPDATE);

@@ -1,0 +1,153 @@
+package io.schemalog.mysql.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.mysql.wire.Capability;
+import io.schemalog.mysql.wire.Command;
+import io.schemalog.mysql.wire.FieldType;
+import io.schemalog.mysql.wire.PacketReader;
+import io.schemalog.mysql.wire.PacketWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What many connections hold is bounded by the server's budgets, and not by their number. */
+class ConnectionMemoryTest {
+  private static final int BUDGET_BYTES = 2 << 20;
+
+  private final MysqlServer server =
+      ScriptedClient.createServer(
+          new ServerLimits(1000, 1 << 20, 10, BUDGET_BYTES, 1 << 20, Duration.ofHours(1)));
+
+  @Test
+  void refusesLongHandshakesBeyondTheirBudget() {
+    int length = 128 << 10;
+    List<ScriptedClient> clients = connectClients(40);
+    for (ScriptedClient client : clients) {
+      client.readNonce();
+      client.channel.writeInbound(Unpooled.buffer().writeIntLE(length).writeZero(length - 1));
+    }
+
+    assertThat(clients.stream().filter(client -> client.channel.isOpen()).count() * length)
+        .isBetween((long) length, BUDGET_BYTES / 4L);
+    clients.getLast().expectError(SqlError.TOO_MANY_CONNECTIONS);
+    ScriptedClient.logIn(server);
+
+    clients.forEach(client -> client.channel.close());
+    ScriptedClient later = new ScriptedClient(server);
+    later.channel.writeInbound(Unpooled.buffer().writeIntLE(length).writeZero(length - 1));
+    assertThat(later.channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void limitsOnlyTheConnectionsThatHaveNotAuthenticated() {
+    for (int count = 0; count < 100; count++) {
+      ScriptedClient.logIn(server);
+    }
+    List<ScriptedClient> clients = connectClients(100);
+    assertThat(clients.getFirst().channel.isOpen()).isTrue();
+    assertThat(clients.getLast().channel.isOpen()).isFalse();
+
+    clients.forEach(client -> client.channel.close());
+    ScriptedClient.logIn(server);
+  }
+
+  @Test
+  void retainsABoundedPartOfTheConnectionAttributes() {
+    PacketWriter attributes = new PacketWriter();
+    for (int index = 0; index < 100; index++) {
+      writeAttribute(attributes, "key" + index, "x".repeat(1000));
+    }
+    writeAttribute(attributes, "_client_name", "MySQL Connector/J");
+    byte[] packet =
+        new PacketWriter()
+            .writeInt4(Capability.CONNECT_ATTRS)
+            .writeZeros(30)
+            .writeLengthEncodedBytes(attributes.toByteArray())
+            .toByteArray();
+    HandshakeResponse response = HandshakeResponse.decode(new PacketReader(packet, packet.length));
+
+    assertThat(response.isConnectorJ()).isTrue();
+    assertThat(response.attributes().toString().length()).isLessThan(4096);
+  }
+
+  @Test
+  void shedsShortStatementsThatTogetherExceedTheBudget() {
+    List<ScriptedClient> clients =
+        Stream.generate(() -> ScriptedClient.logIn(server)).limit(50).toList();
+    clients.forEach(client -> client.sendQuery(ScriptedClient.SLOW_STATEMENT + "x".repeat(16_000)));
+
+    clients.getLast().expectError(SqlError.OVERLOADED);
+    clients.getLast().sendQuery("COMMIT");
+    clients.getLast().expectOk();
+    clients.stream()
+        .filter(client -> client.connection.isReplyPending())
+        .forEach(client -> client.connection.sendOk(0, 0));
+    assertThat(server.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void runsShortStatementsWhileLongOnesHoldTheBudget() {
+    assertThat(server.getBufferBudget().tryReserve(BUDGET_BYTES)).isTrue();
+    ScriptedClient client = ScriptedClient.logIn(server);
+    client.sendQuery("x".repeat(16_000));
+
+    client.expectOk();
+  }
+
+  @Test
+  void chargesLongDataForItsBuffers() {
+    ScriptedClient client = ScriptedClient.logIn(server);
+    int id = client.prepareStatement(1000);
+    for (int parameter = 0; parameter < 1000; parameter++) {
+      sendLongData(client, id, parameter, 0);
+    }
+    long emptyBytes = server.getBufferBudget().getReservedBytes();
+    assertThat(emptyBytes).isGreaterThan(32 * 1000);
+    sendLongData(client, id, 0, 100_000);
+    sendLongData(client, id, 0, 1);
+    assertThat(server.getBufferBudget().getReservedBytes() - emptyBytes).isGreaterThan(200_000);
+
+    client.channel.close();
+    assertThat(server.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void chargesAnExecutionForItsLongData() {
+    ScriptedClient client = ScriptedClient.logIn(server);
+    int id = client.prepareStatement(1);
+    for (int count = 0; count < 50; count++) {
+      sendLongData(client, id, 0, 10_000);
+    }
+    client.send(packet -> {
+      packet.writeInt1(Command.STMT_EXECUTE).writeInt4(id).writeZeros(6);
+      packet.writeInt1(1).writeInt2(FieldType.STRING);
+    });
+
+    client.expectError(SqlError.LIMIT_EXCEEDED);
+    assertThat(server.getBufferBudget().getReservedBytes()).isZero();
+  }
+
+  private List<ScriptedClient> connectClients(int count) {
+    return Stream.generate(() -> new ScriptedClient(server)).limit(count).toList();
+  }
+
+  private static void writeAttribute(PacketWriter writer, String name, String value) {
+    writer
+        .writeLengthEncodedBytes(name.getBytes(UTF_8))
+        .writeLengthEncodedBytes(value.getBytes(UTF_8));
+  }
+
+  private static void sendLongData(ScriptedClient client, int id, int parameter, int length) {
+    client.send(packet ->
+        packet
+            .writeInt1(Command.STMT_SEND_LONG_DATA)
+            .writeInt4(id)
+            .writeInt2(parameter)
+            .writeZeros(length));
+  }
+}
