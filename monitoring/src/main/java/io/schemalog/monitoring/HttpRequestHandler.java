@@ -7,7 +7,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -99,7 +98,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     return route.handleRequest(parameters);
   }
 
-  private static boolean hasPassword(FullHttpRequest request, String password) {
+  private static boolean hasPassword(HttpRequest request, String password) {
     String expected =
         "Basic " + Base64.getEncoder().encodeToString(("monitor:" + password).getBytes(UTF_8));
     return MessageDigest.isEqual(
