@@ -47,6 +47,15 @@ public final class Arithmetic {
     };
   }
 
+  /** Returns the integer or the DECIMAL that is all of {@code text}, or else {@code text}. */
+  public static Object toExactOperand(String text) {
+    BigDecimal number = Numbers.parse(text);
+    if (number == null) {
+      return text;
+    }
+    return number.scale() <= 0 ? Values.fromInteger(number.toBigInteger()) : number;
+  }
+
   /** Returns whether MySQL types this literal as BIGINT UNSIGNED. */
   public static boolean isUnsignedLiteral(BigDecimal value) {
     return value.scale() == 0 && value.signum() > 0 && value.unscaledValue().bitLength() == 64;

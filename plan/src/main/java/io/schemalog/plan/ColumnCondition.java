@@ -1,6 +1,7 @@
 package io.schemalog.plan;
 
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,11 @@ public record ColumnCondition(
     }
     List<Object> keyValues = new ArrayList<>(values.size());
     for (Expression value : values) {
+      if (type.kind() == TypeKind.DOUBLE
+          && type.length() > 0
+          && !FixedScaleEquality.isLiteral(value)) {
+        return null;
+      }
       Object keyValue = KeyValues.convert(evaluator.evaluate(value, FieldValues.NONE), type);
       if (keyValue == null) {
         return null;

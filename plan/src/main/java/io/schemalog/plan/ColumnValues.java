@@ -14,7 +14,12 @@ public final class ColumnValues {
 
   public static @Nullable Object coerce(@Nullable Object value, Column column) {
     return ValueCoercion.coerce(
-        value instanceof BinaryLiteral literal ? literal.resolve(column.type().family()) : value,
+        switch (value) {
+          case BinaryLiteral literal -> literal.resolve(column.type().family());
+          // MySQL evaluates a FLOAT as a DOUBLE, so a string gets all its digits.
+          case Float number -> Double.valueOf(number.doubleValue());
+          case null, default -> value;
+        },
         column);
   }
 

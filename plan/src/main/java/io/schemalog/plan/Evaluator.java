@@ -36,6 +36,8 @@ public final class Evaluator {
   /** The length of the strings that were computed for the current row and may still be in use. */
   private long computedLength;
 
+  private boolean isInCondition;
+
   /** Division by zero is an error in a write ({@code strict}), and NULL in a read. */
   public Evaluator(Parameters parameters, boolean strict, WorkMeter meter, StatementMemory memory) {
     this.parameters = parameters;
@@ -75,12 +77,13 @@ public final class Evaluator {
 
   /** Returns whether all {@code conditions} are true. */
   public boolean matchesAll(List<Expression> conditions, FieldValues row) {
-    for (int index = 0; index < conditions.size(); index++) {
-      if (!TRUE.equals(evaluateTruth(conditions.get(index), row))) {
-        return false;
-      }
+    isInCondition = true;
+    boolean matches = true;
+    for (int index = 0; matches && index < conditions.size(); index++) {
+      matches = TRUE.equals(evaluateTruth(conditions.get(index), row));
     }
-    return true;
+    isInCondition = false;
+    return matches;
   }
 
   /** Returns a value of {@link Values}, or a {@link BinaryLiteral}. */
@@ -101,6 +104,10 @@ public final class Evaluator {
     // Charged here for the operator that is about to process the value.
     meter.addWork((long) WORK_PER_NODE + WorkMeter.measureValue(value));
     return value;
+  }
+
+  NumericScale inferScale(Expression expression) {
+    return NumericScale.inferScale(expression, parameter -> evaluate(parameter, FieldValues.NONE));
   }
 
   /** Returns the collation by which the values of {@code expression} are sorted. */
@@ -230,6 +237,13 @@ public final class Evaluator {
             right,
             findType(operands.get(rightIndex)),
             resolveCollation(call.collation(), left, right));
+    // MySQL ignores the scale in BETWEEN, and in IN with several values.
+    if (order != 0
+        && operands.size() == 2
+        && (Numbers.isApproximate(left) || Numbers.isApproximate(right))
+        && new FixedScaleEquality(this, isInCondition).areEqual(operands, left, right)) {
+      order = 0;
+    }
     return toTruth(
         switch (operator) {
           case NOT_EQUAL -> order != 0;

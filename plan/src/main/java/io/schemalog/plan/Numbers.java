@@ -24,7 +24,7 @@ final class Numbers {
     }
   }
 
-  static boolean isApproximate(Number number) {
+  static boolean isApproximate(Object number) {
     return number instanceof Double || number instanceof Float;
   }
 

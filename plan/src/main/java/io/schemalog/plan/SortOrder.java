@@ -3,11 +3,16 @@ package io.schemalog.plan;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.value.ValueCoercion;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The order that ORDER BY defines: NULL first, and ENUM and SET by their numbers. */
+/**
+ * The order that ORDER BY defines: NULL first, ENUM and SET by their numbers, and a computed
+ * DECIMAL by its value at its declared scale.
+ */
 public record SortOrder(List<Plan.SortKey> keys, Evaluator evaluator)
     implements Comparator<@Nullable Object[]> {
   /** Returns the values by which {@link #compare} orders {@code row}. */
@@ -16,6 +21,10 @@ public record SortOrder(List<Plan.SortKey> keys, Evaluator evaluator)
     for (int index = 0; index < values.length; index++) {
       Expression expression = keys.get(index).expression();
       Object value = evaluator.evaluate(expression, row);
+      if (expression instanceof Expression.Call && value instanceof BigDecimal decimal) {
+        value =
+            decimal.setScale(evaluator.inferScale(expression).digitCount(), RoundingMode.HALF_UP);
+      }
       ColumnType type = Evaluator.findType(expression);
       values[index] =
           value instanceof String labels && type != null && !type.labels().isEmpty()

@@ -18,6 +18,7 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.PlanCache;
+import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;
 import io.schemalog.sql.query.QueryPlan;
@@ -130,13 +131,18 @@ final class InMemoryCluster implements Database {
     Query query =
         arguments == null
             ? parser.parse(text, 0, text.length)
-            : parser.prepare(text, 0, text.length).bind(arguments.toArray());
+            : prepareQuery(text).bind(arguments.toArray());
     TableDefinition definition = getTable(0, query.getTableName()).definition();
     return switch (target == null ? query.route(definition, shards.size()) : target) {
       case Route.OneShard(int shard) -> runWhole(query, shard);
       case Route.AnyShard _ -> runWhole(query, statementCount++ % shards.size());
       case Route.ManyShards(List<Route.Part> parts) -> runParts(query, parts);
     };
+  }
+
+  private PreparedQuery prepareQuery(byte[] text) {
+    PreparedQuery prepared = parser.prepare(text, 0, text.length);
+    return prepared.withDefinitions(() -> List.of(getTable(0, prepared.tableName()).definition()));
   }
 
   private StatementOutcome runWhole(Query query, int shard) {

@@ -21,6 +21,11 @@ record QueryStatement(
     Collation collation,
     Target defaultTarget)
     implements SessionHandler.Statement {
+  QueryStatement {
+    String table = query.tableName();
+    query = query.withDefinitions(() -> context.getRouter().listDefinitions(table, defaultTarget));
+  }
+
   @Override
   public long estimateParsedBytes() {
     return (long) PlanCache.BYTES_PER_TEXT_BYTE * textLength;

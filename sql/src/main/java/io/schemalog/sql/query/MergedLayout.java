@@ -73,7 +73,8 @@ final class MergedLayout {
   /** Returns the common type of each aggregate. */
   List<ColumnType> mergeAggregateTypes() {
     return IntStream.range(0, select.aggregates().size())
-        .mapToObj(index -> mergeComparedTypes("an aggregate", plan -> plan.rowTypes().get(index)))
+        .mapToObj(index ->
+            mergeComparedTypes("an aggregate", plan -> plan.getAggregateTypes().get(index)))
         .toList();
   }
 

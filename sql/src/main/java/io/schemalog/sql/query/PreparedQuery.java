@@ -1,28 +1,50 @@
 package io.schemalog.sql.query;
 
 import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
+import io.schemalog.plan.Arithmetic;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.InstantSource;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A prepared statement. It is immutable and holds no plan, so no schema change invalidates it. */
+/**
+ * A prepared statement. It holds no plan, so no schema change invalidates it. Immutable but for one
+ * cached value, which any thread may compute.
+ */
 public final class PreparedQuery {
   /** The MySQL protocol counts parameters in 16 bits. */
   private static final int MAX_PARAMETER_COUNT = 65_535;
 
   private static final int MAX_DECIMAL_DIGITS = 400;
 
+  private static final TableDefinition UNKNOWN_TABLE = TableDefinition.of(List.of(), List.of());
+
+  /** The result of {@link ExactParameters} for the definitions that have {@code fingerprints}. */
+  private record ExactValues(List<Fingerprint> fingerprints, BitSet indexes) {}
+
   private final Shape shape;
   private final ScannedStatement scanned;
   private final InstantSource clock;
+  private final Supplier<List<TableDefinition>> definitions;
+  private @Nullable ExactValues exactValues;
 
   PreparedQuery(Shape shape, ScannedStatement scanned, InstantSource clock) {
+    this(shape, scanned, clock, List::of);
+  }
+
+  private PreparedQuery(
+      Shape shape,
+      ScannedStatement scanned,
+      InstantSource clock,
+      Supplier<List<TableDefinition>> definitions) {
     if (scanned.placeholderCount() > MAX_PARAMETER_COUNT) {
       throw new SqlException(
           SqlError.TOO_MANY_PLACEHOLDERS,
@@ -31,6 +53,14 @@ public final class PreparedQuery {
     this.shape = shape;
     this.scanned = scanned;
     this.clock = clock;
+    this.definitions = definitions;
+  }
+
+  /**
+   * Returns this statement with the source of its table's definitions, which type its arguments.
+   */
+  public PreparedQuery withDefinitions(Supplier<List<TableDefinition>> currentDefinitions) {
+    return new PreparedQuery(shape, scanned, clock, currentDefinitions);
   }
 
   public int parameterCount() {
@@ -64,12 +94,34 @@ public final class PreparedQuery {
     }
     @Nullable Object[] values = scanned.values().clone();
     int argumentIndex = 0;
+    BitSet exactIndexes = null;
     for (int index = 0; index < values.length; index++) {
       if (ScannedStatement.PLACEHOLDER.equals(values[index])) {
-        values[index] = normalizeArgument(arguments[argumentIndex++]);
+        Object argument = arguments[argumentIndex++];
+        if (argument instanceof String text) {
+          exactIndexes = exactIndexes == null ? findExactIndexes() : exactIndexes;
+          argument = exactIndexes.get(index) ? Arithmetic.toExactOperand(text) : text;
+        }
+        values[index] = normalizeArgument(argument);
       }
     }
     return Query.create(shape, scanned, values, clock.instant(), connectionCollation);
+  }
+
+  /** While the shards differ, an argument is exact if it is so on any of them. */
+  private BitSet findExactIndexes() {
+    List<TableDefinition> known = definitions.get();
+    List<Fingerprint> fingerprints = known.stream().map(TableDefinition::fingerprint).toList();
+    ExactValues cached = exactValues;
+    if (cached == null || !cached.fingerprints().equals(fingerprints)) {
+      BitSet indexes = new BitSet();
+      for (TableDefinition definition : known.isEmpty() ? List.of(UNKNOWN_TABLE) : known) {
+        indexes.or(ExactParameters.findValueIndexes(shape, scanned, definition));
+      }
+      cached = new ExactValues(fingerprints, indexes);
+      exactValues = cached;
+    }
+    return cached.indexes();
   }
 
   private static @Nullable Object normalizeArgument(@Nullable Object argument) {

@@ -22,6 +22,7 @@ public final class QueryPlan {
   private final byte[] encoded;
   private final List<ResultColumn> columns;
   private final List<ColumnType> rowTypes;
+  private final List<ColumnType> aggregateTypes;
   private final List<Column> readColumns;
   private final boolean isLocking;
   private final boolean isPointLookup;
@@ -40,6 +41,10 @@ public final class QueryPlan {
     this.rowTypes =
         plan instanceof Plan.Select select
             ? select.outputs().stream().map(Plan.Output::type).toList()
+            : List.of();
+    this.aggregateTypes =
+        plan instanceof Plan.Select select
+            ? select.aggregates().stream().map(ResultTypes::inferType).toList()
             : List.of();
     this.readColumns = List.copyOf(readColumns);
     this.isLocking = plan instanceof Plan.Select select && select.locking();
@@ -122,5 +127,10 @@ public final class QueryPlan {
    */
   List<ColumnType> rowTypes() {
     return rowTypes;
+  }
+
+  /** Returns the aggregates' declared types. A partial plan's rows have them unrounded. */
+  List<ColumnType> getAggregateTypes() {
+    return aggregateTypes;
   }
 }

@@ -6,6 +6,7 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.Refusals;
@@ -75,7 +76,7 @@ final class QueryPlanner {
                   selection.conditions(), List.of(), selection.offset(), selection.limit());
     }
     if (partial) {
-      addMergeOutputs(aggregateTypes, selection);
+      addMergeOutputs(aggregates, selection);
     }
     boolean distinct = select.distinct() && aggregates.isEmpty();
     return new Plan.Select(selection, aggregates, outputs, distinct, partial, select.locking());
@@ -107,23 +108,39 @@ final class QueryPlanner {
       // Drivers report the source's name, which must not depend on how far the rename is.
       source = source.withName(alias.name());
     }
-    outputs.add(new Plan.Output(expression, type));
+    outputs.add(createOutput(expression, ResultTypes.removeFixedScale(type)));
     columns.add(new ResultColumn(name, type, source == null || source.nullable(), source));
   }
 
   /** Makes the shard return what {@link QueryPlan#rowTypes} describes. */
-  private void addMergeOutputs(List<ColumnType> aggregateTypes, Plan.Selection selection) {
-    if (!aggregateTypes.isEmpty()) {
+  private void addMergeOutputs(List<Plan.Aggregate> aggregates, Plan.Selection selection) {
+    if (!aggregates.isEmpty()) {
       outputs.clear();
     }
-    for (ColumnType type : aggregateTypes) {
+    for (Plan.Aggregate aggregate : aggregates) {
+      ColumnType type = ResultTypes.removeFixedScale(ResultTypes.inferType(aggregate));
+      // A quotient has more digits than its type, and can have more than any DECIMAL.
+      if (type.kind() == TypeKind.DECIMAL && aggregate.argument() instanceof Expression.Call) {
+        type = ColumnType.of(TypeKind.TEXT);
+      }
       outputs.add(
           new Plan.Output(
               new Expression.Field(Expression.Source.AGGREGATES, 0, outputs.size(), type), type));
     }
     for (Plan.SortKey key : selection.order()) {
-      outputs.add(new Plan.Output(key.expression(), ResultTypes.inferType(key.expression())));
+      ColumnType type = ResultTypes.inferType(key.expression());
+      outputs.add(createOutput(key.expression(), ResultTypes.removeFixedScale(type)));
     }
+  }
+
+  /** A server encodes a field in the field's own type. */
+  private static Plan.Output createOutput(Expression expression, ColumnType type) {
+    if (!(expression instanceof Expression.Field field)) {
+      return new Plan.Output(expression, type);
+    }
+    return field.source() == Expression.Source.AGGREGATES
+        ? new Plan.Output(new Expression.Field(field.source(), 0, field.ordinal(), type), type)
+        : new Plan.Output(field, field.type());
   }
 
   private void checkDistinct(Plan.Selection selection) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TypeConversion;
@@ -14,6 +15,7 @@ import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.ResultRows;
 import io.schemalog.plan.SortOrder;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +74,7 @@ public final class ResultMerger {
   private final Statement.Select select;
   private final List<ShardResult> shards;
   private final MergedLayout layout;
+  private final List<ColumnType> encodedTypes;
   private final Evaluator evaluator;
   private final ResultRows result;
   private final long neededRowCount;
@@ -90,6 +93,10 @@ public final class ResultMerger {
     this.shards = shards;
     this.layout =
         new MergedLayout(select, shards.stream().map(ShardResult::partialPlan).distinct().toList());
+    this.encodedTypes =
+        layout.getColumns().stream()
+            .map(column -> ResultTypes.removeFixedScale(column.type()))
+            .toList();
     this.evaluator = new Evaluator(query.getParameters(), false);
     long offset = evaluator.evaluateRowCount(select.selection().offset(), 0);
     long limit = evaluator.evaluateRowCount(select.selection().limit(), Integer.MAX_VALUE);
@@ -162,7 +169,7 @@ public final class ResultMerger {
     output.clear();
     for (int index = 0; index < cursor.ordinals.length; index++) {
       int ordinal = cursor.ordinals[index];
-      ColumnType type = layout.getColumns().get(index).type();
+      ColumnType type = encodedTypes.get(index);
       if (TypeConversion.preservesEncoding(shardTypes.get(ordinal), type)) {
         cursor.row.seek(ordinal).copyField(output);
       } else {
@@ -183,16 +190,18 @@ public final class ResultMerger {
           AggregateFunction function = select.aggregates().get(index).function();
           Expression aggregate =
               new Expression.Field(Expression.Source.AGGREGATES, 0, index, types.get(index));
-          values[index] =
-              function.combine(
-                  values[index], cursor.readValue(index), evaluator.getCollation(aggregate));
+          Object value = cursor.readValue(index);
+          if (types.get(index).kind() == TypeKind.DECIMAL && value instanceof String digits) {
+            value = new BigDecimal(digits);
+          }
+          values[index] = function.combine(values[index], value, evaluator.getCollation(aggregate));
         }
       }
     }
     for (int index = 0; index < select.items().size(); index++) {
       Expression item = binder.bind(requireNonNull(select.items().get(index).expression()), "");
       Object value = evaluator.evaluate(item, aggregate -> values[aggregate.ordinal()]);
-      ResultRows.writeField(value, layout.getColumns().get(index).type(), output);
+      ResultRows.writeField(value, encodedTypes.get(index), output);
     }
     result.addRow(output.array(), 0, output.size());
   }

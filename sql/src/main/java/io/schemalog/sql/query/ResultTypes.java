@@ -5,6 +5,7 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.plan.Arithmetic;
 import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.Expression;
+import io.schemalog.plan.NumericScale;
 import io.schemalog.plan.Operator;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.Refusals;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ResultTypes {
   private static final ColumnType TEXT = ColumnType.of(TypeKind.MEDIUMTEXT);
 
+  /** The digits before the point of {@link Double#MAX_VALUE}. */
+  private static final int MAX_DOUBLE_DIGITS = 309;
+
   private ResultTypes() {}
 
   static ColumnType inferType(Plan.Aggregate aggregate) {
@@ -24,7 +28,9 @@ final class ResultTypes {
       case MIN, MAX -> inferType(aggregate.argument());
       case SUM -> {
         ColumnType argument = inferNumericType(aggregate.argument());
-        yield argument.kind() == TypeKind.DOUBLE ? argument : createDecimal(argument.scale());
+        yield argument.kind() == TypeKind.DOUBLE
+            ? applyFixedScale(argument, aggregate.argument())
+            : createDecimal(argument.scale());
       }
     };
   }
@@ -34,10 +40,30 @@ final class ResultTypes {
       case Expression.Field field -> field.type();
       case Expression.Constant constant ->
           applyCollation(inferConstantType(constant.value()), constant);
-      case Expression.Call call -> applyCollation(inferCallType(call), call);
+      case Expression.Call call -> applyFixedScale(applyCollation(inferCallType(call), call), call);
       case Expression.Parameter _, Expression.Name _ ->
           throw new IllegalArgumentException("no static type: " + expression);
     };
+  }
+
+  /**
+   * Returns the type in which a computed value of {@code type} is encoded. As in MySQL, only the
+   * text protocol rounds an approximate number to its scale.
+   */
+  static ColumnType removeFixedScale(ColumnType type) {
+    return type.kind() == TypeKind.FLOAT || type.kind() == TypeKind.DOUBLE
+        ? ColumnType.of(type.kind())
+        : type;
+  }
+
+  private static ColumnType applyFixedScale(ColumnType type, Expression expression) {
+    if (type.kind() != TypeKind.DOUBLE) {
+      return type;
+    }
+    NumericScale scale = NumericScale.inferScale(expression, _ -> null);
+    return scale.isFixed()
+        ? ColumnType.of(TypeKind.DOUBLE, MAX_DOUBLE_DIGITS + scale.digitCount(), scale.digitCount())
+        : ColumnType.DOUBLE;
   }
 
   private static ColumnType applyCollation(ColumnType type, Expression expression) {
@@ -97,12 +123,7 @@ final class ResultTypes {
     if (left.kind() == TypeKind.DOUBLE || right.kind() == TypeKind.DOUBLE) {
       return ColumnType.DOUBLE;
     }
-    return createDecimal(
-        switch (operator) {
-          case MULTIPLY -> left.scale() + right.scale();
-          case DIVIDE -> left.scale() + Arithmetic.DIVISION_SCALE_INCREMENT;
-          default -> Math.max(left.scale(), right.scale());
-        });
+    return createDecimal(NumericScale.inferScale(call, _ -> null).digitCount());
   }
 
   /** Returns BIGINT, BIGINT UNSIGNED, DECIMAL or DOUBLE. */

@@ -6,8 +6,6 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
 import java.util.BitSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the placeholders that are stored in, compared with or computed with a BIGINT UNSIGNED
@@ -26,8 +24,13 @@ final class UnsignedParameters {
   /** Returns the indexes of those placeholders. */
   static BitSet find(Shape shape, ScannedStatement scanned, TableDefinition definition) {
     UnsignedParameters finder = new UnsignedParameters(definition);
-    finder.visitStatement(shape.getStatement());
-    int[] slots = listSlots(shape, scanned);
+    new ParameterWalker(
+            definition,
+            (expression, column) ->
+                finder.visitExpression(
+                    expression, column != null && finder.isUnsignedColumn(column)))
+        .visitStatement(shape.getStatement());
+    int[] slots = ParameterWalker.listSlots(shape, scanned);
     BitSet placeholders = new BitSet();
     int placeholderIndex = 0;
     for (int index = 0; index < slots.length; index++) {
@@ -38,61 +41,7 @@ final class UnsignedParameters {
     return placeholders;
   }
 
-  /** Returns the shape's parameter index for each of the statement's values. */
-  private static int[] listSlots(Shape shape, ScannedStatement scanned) {
-    int[] slots = new int[scanned.values().length];
-    int index = 0;
-    if (shape.getStatement() instanceof Statement.Insert insert) {
-      for (int templateIndex : scanned.rowTemplates()) {
-        Statement.RowTemplate template = insert.rows().get(templateIndex);
-        for (int offset = 0; offset < template.parameterCount(); offset++) {
-          slots[index++] = template.firstParameter() + offset;
-        }
-      }
-    }
-    for (; index < slots.length; index++) {
-      slots[index] = shape.getParameterCount() - slots.length + index;
-    }
-    return slots;
-  }
-
-  private void visitStatement(Statement statement) {
-    switch (statement) {
-      case Statement.Select select -> visitConditions(select.selection());
-      case Statement.Delete delete -> visitConditions(delete.selection());
-      case Statement.Update update -> {
-        visitAssignments(update.assignments());
-        visitConditions(update.selection());
-      }
-      case Statement.Insert insert -> {
-        visitRows(insert);
-        visitAssignments(insert.onDuplicateKey());
-      }
-    }
-  }
-
-  private void visitRows(Statement.Insert insert) {
-    List<String> columns =
-        insert.columns() != null
-            ? insert.columns()
-            : definition.columns().stream().map(Column::name).toList();
-    for (Statement.RowTemplate row : insert.rows()) {
-      for (int index = 0; index < Math.min(columns.size(), row.values().size()); index++) {
-        visitExpression(row.values().get(index), isUnsignedColumn(columns.get(index)));
-      }
-    }
-  }
-
-  private void visitAssignments(List<Statement.Assignment> assignments) {
-    assignments.forEach(
-        assignment -> visitExpression(assignment.value(), isUnsignedColumn(assignment.column())));
-  }
-
-  private void visitConditions(Statement.Selection selection) {
-    selection.conditions().forEach(condition -> visitExpression(condition, false));
-  }
-
-  private void visitExpression(@Nullable Expression expression, boolean expectsUnsigned) {
+  private void visitExpression(Expression expression, boolean expectsUnsigned) {
     if (expression instanceof Expression.Parameter(int index)) {
       unsignedSlots.set(index, expectsUnsigned);
     } else if (expression instanceof Expression.Call call) {

@@ -1,0 +1,215 @@
+package io.schemalog.acceptance.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.ReferenceMySql;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.catalog.ColumnType;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Numbers are rounded exactly where MySQL 8.4 rounds them. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+class NumericDifferentialTest {
+  private static ReferenceMySql mysql;
+  private static Connection connection;
+  private static Database reference;
+
+  @BeforeAll
+  static void connectToMySql(@TempDir Path directory) throws Exception {
+    mysql = ReferenceMySql.start(directory);
+    mysql.connectToEmptyDatabase().close();
+    connection = mysql.connect("orders", JdbcDatabase.OPTIONS);
+    reference = new JdbcDatabase(connection);
+  }
+
+  @AfterAll
+  static void closeMySql() throws SQLException {
+    try (var _ = mysql;
+        var _ = connection) {}
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'FLOAT(10,2)'", "'DOUBLE(10,2)'", "'FLOAT(10,0)'", "FLOAT"})
+  void comparisonsUseTheFixedScale(String type) {
+    InMemoryCluster engine = createOffers(1, type);
+    List<String> operands =
+        List.of("19.99", "1.10", "-0.07", "19.991", "1234567.89", "20", "'19.99'", "1.1e0");
+    List<String> comparisons =
+        Stream.concat(
+                operands.stream()
+                    .flatMap(value -> Stream.of("price # " + value, value + " # price")),
+                """
+                price # cost
+                price # exact
+                price # 59.97 / 3
+                price # 1 + 0.14
+                price * 3 # 59.97
+                price * exact # 399.6
+                price * 3 # '59.97'
+                price / 3 # 6.663333
+                price % 1 # 0.99
+                -price # -19.99
+                price - 19.99 # 0
+                price + 0e0 # 19.99
+                COALESCE(price, 0) # 19.99
+                """
+                    .lines())
+            .toList();
+
+    engine.assertSameOutcomes(
+        String.join(
+            "\n",
+            Stream.of("=", "<>", "<", "<=", ">", ">=", "<=>")
+                .flatMap(operator -> comparisons.stream().map(text -> text.replace("#", operator)))
+                .map(condition -> "SELECT id FROM offer WHERE " + condition)
+                .toList()),
+        reference);
+    engine.assertSameOutcomes(
+        """
+        SELECT id FROM offer WHERE price IN (19.99)
+        SELECT id FROM offer WHERE price NOT IN (19.99, 1.10, 5)
+        SELECT id FROM offer WHERE price BETWEEN 19.99 AND 30
+        SELECT id, price = 19.99, price = 1.14, price = '19.99' FROM offer
+        UPDATE offer SET cost = (price = 1.14) + (price = '19.99') + (price = 19.99)
+        SELECT id, cost FROM offer
+        DELETE FROM offer WHERE price <> 19.99
+        """,
+        reference);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void resultsHaveTheFixedScaleAndUnroundedValues(int shardCount) throws SQLException {
+    InMemoryCluster engine = createOffers(shardCount, "FLOAT(10,2)");
+    for (String items :
+        List.of(
+            "price + 1.12345, price * cost, price / 3, 3 / price, -price, price % 2, price + 1e0",
+            "COALESCE(price, cost), COALESCE(price, 1.2345), price + exact / 3, price + NULL",
+            "SUM(price), SUM(price * 0.125), MAX(price * 3), MIN(price) + 1, SUM(price) = 27.16",
+            "DISTINCT price / 100000000")) {
+      String sql = "SELECT " + items + " FROM offer WHERE id < 7";
+      StatementOutcome actual = engine.execute(sql, List.of()).sortRows();
+      try (PreparedStatement statement = connection.prepareStatement(sql)) {
+        assertThat(actual).as(sql).isEqualTo(reference.execute(sql, List.of()).sortRows());
+        for (int index = 0; index < actual.labels().size(); index++) {
+          ColumnType type = engine.getLastColumns().get(index).type();
+          assertThat(type.scale())
+              .as("scale of %s", actual.labels().get(index))
+              .isEqualTo(statement.getMetaData().getScale(index + 1));
+        }
+      }
+    }
+  }
+
+  @Test
+  void fixedScaleIndexAndMaximumAgreeWithMySql() {
+    new InMemoryCluster(3)
+        .assertSameOutcomes(
+            """
+            CREATE TABLE rate (id INT PRIMARY KEY, amount DOUBLE(10,2), KEY (amount), top FLOAT(8,2))
+            INSERT INTO rate VALUES (1, 1.5, 999999.99), (2, 0.25, 1)
+            SELECT id FROM rate WHERE amount = 1 + 0.5 OR amount = 1 / 4
+            SELECT MAX(top) + 0, MAX(top) = 1000000 FROM rate
+            """,
+            reference);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void quotientsAreAggregatedExactlyAndSortedRounded(int shardCount) {
+    new InMemoryCluster(shardCount)
+        .assertSameOutcomes(
+            """
+            DROP TABLE IF EXISTS fee
+            CREATE TABLE fee (id INT PRIMARY KEY, cents INT, rate DECIMAL(30,14))
+            INSERT INTO fee VALUES (1, 14, 1), (2, 13, 3), (3, 12, 7), (4, 11, 9), (5, 10, 11), (6, 6, 13), (7, NULL, NULL)
+            SELECT SUM(cents / 7), SUM(cents / 7) * 7, SUM(cents / 30000) * 30000 FROM fee
+            SELECT MAX(cents / 3) * 3, MIN(cents / 7) * 7, MAX(cents / 3) * 1000000 FROM fee
+            SELECT SUM(cents / 7 / 3) * 1000000, SUM(cents / 7) / 3 * 100000000000000000000 FROM fee
+            SELECT SUM(COALESCE(cents / 7, 1)) * 7, COALESCE(SUM(cents / 7), 0) * 7 FROM fee
+            SELECT SUM(rate / (rate + 3)) * 1000000000000000 FROM fee
+            SELECT SUM(cents / 7), MAX(cents / 7) FROM fee WHERE cents > 99
+            SELECT id FROM fee WHERE cents > 0 ORDER BY cents / 1000000, id LIMIT 1
+            SELECT id FROM fee ORDER BY cents / 1000000, id LIMIT 2, 2
+            SELECT id FROM fee ORDER BY cents / 1000000 DESC, id DESC LIMIT 2
+            SELECT DISTINCT cents / 40000 FROM fee ORDER BY 1 DESC LIMIT 3
+            """,
+            reference);
+  }
+
+  @Test
+  void preparedArgumentsKeepTheirDigits() {
+    InMemoryCluster engine = new InMemoryCluster(1);
+    engine.assertSameOutcomes(
+        "CREATE TABLE account (id INT PRIMARY KEY, balance DECIMAL(34,8), serial BIGINT, ratio DOUBLE, note VARCHAR(90))",
+        reference);
+    String statements =
+        """
+        UPDATE account SET balance = balance + ?, serial = serial + ?
+        UPDATE account SET balance = ? - balance, serial = serial + -?
+        UPDATE account SET balance = balance * ?, serial = serial % ?
+        UPDATE account SET balance = balance / ?
+        UPDATE account SET balance = COALESCE(balance, 0) + ? * 2, serial = serial + COALESCE(?, 0)
+        UPDATE account SET balance = ? + ?, serial = -?
+        UPDATE account SET ratio = ratio + ? / (? + ? + ?)
+        UPDATE account SET ratio = ? / (? + ? + ?), note = ? + ?
+        UPDATE account SET balance = balance + '0.5' + ?
+        UPDATE account SET note = ?
+        UPDATE account SET note = 'found' WHERE serial + ? = 9007199254740995
+        INSERT INTO account (id, balance, serial) VALUES (2, ? + 1, -?), (3, '2' + 1, -?)
+        INSERT INTO account (id) VALUES (1) ON DUPLICATE KEY UPDATE serial = serial + ?
+        """;
+    List<Object> values =
+        List.of("2", " 007", "0.00000001", "9007199254740993", "-1e1", 2.0, 123456.78f);
+
+    assertSoftly(softly -> {
+      for (String sql : statements.lines().toList()) {
+        for (Object value : values) {
+          softly
+              .assertThat(executeOnAccount(engine, sql, value))
+              .as("%s with %s", sql, value)
+              .isEqualTo(executeOnAccount(reference, sql, value));
+        }
+      }
+    });
+  }
+
+  private static List<StatementOutcome> executeOnAccount(
+      Database database, String sql, Object value) {
+    database.execute("DELETE FROM account");
+    database.execute(
+        "INSERT INTO account VALUES (1, 1234567890.12345678, 9007199254740993, 0, '')");
+    return List.of(
+        database.execute(sql, Collections.nCopies(sql.split("\\?", -1).length - 1, value)),
+        database.execute("SELECT * FROM account"));
+  }
+
+  private static InMemoryCluster createOffers(int shardCount, String priceType) {
+    InMemoryCluster engine = new InMemoryCluster(shardCount);
+    engine.assertSameOutcomes(
+        """
+        DROP TABLE IF EXISTS offer
+        CREATE TABLE offer (id INT PRIMARY KEY, price %s, cost DOUBLE(12,3), exact DECIMAL(10,2))
+        INSERT INTO offer (id, exact) VALUES (1, 19.99), (2, 1.10), (3, 5), (4, 1.14), (5, -0.07), (6, NULL), (7, 1234567.89)
+        UPDATE offer SET price = exact, cost = exact
+        """
+            .formatted(priceType),
+        reference);
+    return engine;
+  }
+}
