@@ -33,7 +33,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** One server on a stepped loop and log, with the calls of a schema change's driver. */
-final class ServerFixture {
+class ServerFixture {
   static final int MAX_TABLES = 100;
   static final long MAX_STORED_BYTES = 16 << 20;
 
@@ -59,7 +59,7 @@ final class ServerFixture {
       ServerContext.create(
           agent,
           this::runOnWorker,
-          new ServerOptions(1, MAX_TABLES, Duration.ofSeconds(10), 1),
+          new ServerOptions(getShardCount(), MAX_TABLES, Duration.ofSeconds(10), 1),
           () -> 0);
   final StandInBackend backend = new StandInBackend(context, NodeName.server(0, 0), loop);
   final ShardState state = context.state();
@@ -80,6 +80,11 @@ final class ServerFixture {
   ServerFixture() {
     log.attach(machine, loop::runIteration);
     BudgetCheck.register(this);
+  }
+
+  /** Returns the size of the cluster whose shard 0 this server has. Called during construction. */
+  int getShardCount() {
+    return 1;
   }
 
   /** Runs the tasks of {@link #heldWorkerTasks}, and holds no more. */

@@ -57,7 +57,7 @@ final class ChangeSet {
 
   void insertRow(byte[] row) {
     StoredRow stored = addKey(row);
-    admitRow(stored);
+    admitRow(null, stored);
     addChange(stored.key(), null, row);
   }
 
@@ -69,7 +69,7 @@ final class ChangeSet {
   void updateRow(StoredRow before, byte[] after) {
     StoredRow stored = addKey(after);
     uniqueKeys.removeRow(before.key());
-    admitRow(stored);
+    admitRow(before.row(), stored);
     // Consumers identify a row by its exact key, so 'ann' to 'Ann' is a delete and an insert too.
     if (Arrays.equals(before.key(), stored.key())
         && keys.primaryKey().codec().hasSameSpelling(before.row(), after)) {
@@ -104,19 +104,33 @@ final class ChangeSet {
     return new StoredRow(keys.primaryKey().codec().encode(row), row);
   }
 
-  private void admitRow(StoredRow stored) {
+  private void admitRow(byte @Nullable [] before, StoredRow stored) {
     meter.addWork(WORK_PER_INDEX * (1L + keys.uniqueKeys().size()));
     uniqueKeys.addRow(stored);
     if (misplacement == null) {
       misplacement = placement.findMisplacement(stored.row(), keys.definition());
     }
-    if (keys.autoIncrementOrdinal() >= 0) {
-      RowCursor field = new RowCursor().reset(stored.row()).seek(keys.autoIncrementOrdinal());
-      boolean negative = field.fitsLong() && field.getLong() < 0;
-      if (!negative && Long.compareUnsigned(field.getLong(), highestAutoIncrement) > 0) {
-        highestAutoIncrement = field.getLong();
-      }
+    int ordinal = keys.autoIncrementOrdinal();
+    if (ordinal < 0) {
+      return;
     }
+    long value = readAutoIncrement(stored.row());
+    if (Long.compareUnsigned(value, highestAutoIncrement) > 0) {
+      highestAutoIncrement = value;
+    }
+    if (misplacement == null
+        && ordinal != keys.definition().primaryKeyOrdinals().getFirst()
+        && Long.compareUnsigned(value, table.reservedAutoIncrement()) > 0
+        && (before == null || readAutoIncrement(before) != value)) {
+      misplacement =
+          placement.findForeignAutoIncrement(value, keys.definition().columns().get(ordinal));
+    }
+  }
+
+  /** Returns the unsigned value of the AUTO_INCREMENT column, or 0 for a negative one. */
+  private long readAutoIncrement(byte[] row) {
+    RowCursor field = new RowCursor().reset(row).seek(keys.autoIncrementOrdinal());
+    return field.fitsLong() && field.getLong() < 0 ? 0 : field.getLong();
   }
 
   private void addChange(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {

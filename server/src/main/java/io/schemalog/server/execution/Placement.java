@@ -34,6 +34,22 @@ record Placement(int shard, int shardCount) {
         "No AUTO_INCREMENT value is left for column '" + column.name() + "' on shard " + shard);
   }
 
+  /**
+   * Returns the error for the unsigned {@code value} of an AUTO_INCREMENT column that is not the
+   * sharding column, if another shard generates that value. The row would not raise its counter.
+   */
+  @Nullable SqlException findForeignAutoIncrement(long value, Column column) {
+    int homeShard =
+        ShardHash.computeShard(Values.fromUnsignedBits(value), column.type(), shardCount);
+    if (homeShard == shard) {
+      return null;
+    }
+    return new SqlException(
+        SqlError.NOT_SUPPORTED,
+        "Shard %d could generate the explicit value %s again, because AUTO_INCREMENT column '%s' is not the first of the primary key; first run ALTER TABLE ... AUTO_INCREMENT = n on all shards, with n above every explicit value"
+            .formatted(homeShard, Long.toUnsignedString(value), column.name()));
+  }
+
   /** Returns the error for a row that belongs on another shard, or null if it belongs here. */
   @Nullable SqlException findMisplacement(byte[] row, TableDefinition definition) {
     int ordinal = definition.primaryKeyOrdinals().getFirst();

@@ -25,4 +25,9 @@ public interface TableReader {
 
   /** Returns the unsigned value above which AUTO_INCREMENT values are generated. */
   long highestAutoIncrement();
+
+  /** Returns the unsigned value through which the option AUTO_INCREMENT lets no shard generate. */
+  default long reservedAutoIncrement() {
+    return 0;
+  }
 }

@@ -202,6 +202,11 @@ public final class AppliedRows {
   private static void writeTable(
       String name, TableView table, ByteWriter block, CheckpointWriter writer) throws IOException {
     Iterator<byte[]> rows = table.scanAllRows();
+    if (table.reservedAutoIncrement() != 0) {
+      block.writeString(name);
+      block.writeVarLong(table.reservedAutoIncrement());
+      writer.writeBlock(block);
+    }
     do {
       block.writeString(name);
       block.writeVarLong(table.highestAutoIncrement());
@@ -221,6 +226,9 @@ public final class AppliedRows {
         throw new MalformedDataException("the checkpoint has no valid definition of table " + name);
       }
       table = rows.createTable(name, version);
+    } else if (table.getRowCount() == 0) {
+      // The previous block had no rows and was not the table's last.
+      table.reserveAutoIncrement(table.getHighestAutoIncrement());
     }
     table.raiseAutoIncrement(block.readVarLong());
     while (block.remaining() > 0) {

@@ -95,7 +95,7 @@ final class ReadSnapshot {
     TableView view = table.getView(ownWrites.overlay(base));
     return new RecordingReader(
         base instanceof ConvertedSnapshot converted
-            ? new TableView(converted.getLayout(), view.view(), view.highestAutoIncrement())
+            ? new TableView(converted.getLayout(), view.view())
             : view);
   }
 
@@ -143,12 +143,12 @@ final class ReadSnapshot {
         || layout.isSameRow(view.get(storageKey), latest.get(storageKey))) {
       return false;
     }
-    byte[] latestRow = new TableView(layout, latest, 0).getRow(primaryKey);
+    byte[] latestRow = new TableView(layout, latest).getRow(primaryKey);
     return returnedIds.isEmpty()
         || latestRow == null
         || hasStaleColumn(
             layout.getVersion(),
-            new TableView(layout, view, 0).getRow(primaryKey),
+            new TableView(layout, view).getRow(primaryKey),
             latestRow,
             returnedIds);
   }

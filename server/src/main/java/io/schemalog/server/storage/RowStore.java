@@ -241,7 +241,7 @@ public final class RowStore {
 
   private static void setAutoIncrementStart(StoredTable table, long start) {
     if (start != 0) {
-      table.raiseAutoIncrement(start - 1);
+      table.reserveAutoIncrement(start - 1);
     }
   }
 

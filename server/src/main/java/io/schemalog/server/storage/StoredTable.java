@@ -14,6 +14,7 @@ public final class StoredTable {
   private final StorageBudget budget;
   private TableLayout layout;
   private long highestAutoIncrement;
+  private long reservedAutoIncrement;
   private @Nullable TableBuild build;
   private @Nullable Validation validation;
   private @Nullable LargeWrite largeWrite;
@@ -51,7 +52,7 @@ public final class StoredTable {
 
   /** Returns the table as it is in {@code view}, which must not be older than its layout. */
   public TableView getView(SortedView view) {
-    return new TableView(layout, view, highestAutoIncrement);
+    return new TableView(layout, view, highestAutoIncrement, reservedAutoIncrement);
   }
 
   /**
@@ -75,6 +76,14 @@ public final class StoredTable {
   public void raiseAutoIncrement(long value) {
     if (Long.compareUnsigned(value, highestAutoIncrement) > 0) {
       highestAutoIncrement = value;
+    }
+  }
+
+  /** Records that the option AUTO_INCREMENT lets no shard generate a value up to {@code value}. */
+  public void reserveAutoIncrement(long value) {
+    raiseAutoIncrement(value);
+    if (Long.compareUnsigned(value, reservedAutoIncrement) > 0) {
+      reservedAutoIncrement = value;
     }
   }
 

@@ -15,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param highestAutoIncrement unsigned; the highest value that the column is known to have had
  */
-public record TableView(TableLayout layout, SortedView view, long highestAutoIncrement)
+public record TableView(
+    TableLayout layout, SortedView view, long highestAutoIncrement, long reservedAutoIncrement)
     implements TableReader {
+  /** Creates a view for reads, which use no AUTO_INCREMENT counter. */
+  public TableView(TableLayout layout, SortedView view) {
+    this(layout, view, 0, 0);
+  }
+
   @Override
   public TableDefinition definition() {
     return layout.getVersion().definition();
