@@ -1,6 +1,5 @@
 package io.schemalog.agent.control;
 
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.ShardState;
@@ -84,10 +83,12 @@ final class RetentionPolicy {
         && index <= state.getAppliedIndex()
         && entryTerm != ReplicatedLog.NO_TERM
         && !(index == lastFloorEntryIndex && index == state.getPruneFloor().index() + 1)) {
-      term.propose(
-          new LogRecord.PruneFloor(new LogPosition(state.getShard(), entryTerm, index)),
-          _ -> scheduleCheck());
-      lastFloorEntryIndex = context.log().lastIndex();
+      term.raisePruneFloor(
+          new LogPosition(state.getShard(), entryTerm, index),
+          _ -> {
+            lastFloorEntryIndex = state.getAppliedIndex();
+            scheduleCheck();
+          });
     } else {
       scheduleCheck();
     }

@@ -2,6 +2,8 @@ package io.schemalog.agent.primary;
 
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.RolloutFences;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.replication.ReplicatedLog.Completion;
 import io.schemalog.replication.Role;
 import java.time.Duration;
@@ -13,6 +15,9 @@ import java.util.ArrayDeque;
  */
 public final class PrimaryTerm {
   private static final Duration RETRY_DELAY = Duration.ofMillis(2);
+
+  /** Pruning the changes of this many tables takes the event loop about ten milliseconds. */
+  private static final int PRUNED_TABLES_PER_ENTRY = 256;
 
   private record Waiter(long index, Completion completion) {}
 
@@ -78,6 +83,35 @@ public final class PrimaryTerm {
   public void fenceRollout(String rolloutId, long epoch, Completion completion) {
     loggedFences.raise(rolloutId, epoch);
     propose(new LogRecord.RolloutFence(rolloutId, epoch), completion);
+  }
+
+  /**
+   * Logs {@code floor}, in several entries if it prunes many schema changes, because applying one
+   * takes time for each of them.
+   */
+  public void raisePruneFloor(LogPosition floor, Completion completion) {
+    if (!isActive()) {
+      completion.complete(false);
+    } else if (!waitUnlessProposable(() -> raisePruneFloor(floor, completion))) {
+      LogPosition nextFloor = findNextFloor(floor);
+      propose(
+          new LogRecord.PruneFloor(nextFloor),
+          nextFloor.equals(floor) ? completion : _ -> raisePruneFloor(floor, completion));
+    }
+  }
+
+  private LogPosition findNextFloor(LogPosition floor) {
+    int tableCount = 0;
+    for (SavedChange change :
+        context.state().getHistory().getChangesAfter(context.state().getPruneFloor().index())) {
+      tableCount += change.tables().size();
+      if (change.index() >= floor.index()) {
+        break;
+      } else if (tableCount >= PRUNED_TABLES_PER_ENTRY) {
+        return change.position();
+      }
+    }
+    return floor;
   }
 
   public long getFenceEpoch(String rolloutId) {

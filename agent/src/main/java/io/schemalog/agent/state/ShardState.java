@@ -20,6 +20,9 @@ public final class ShardState {
   /** Pruned schema changes may take this fraction of the storage. */
   private static final int TIMELINE_DIVISOR = 8;
 
+  /** Appending this many changes to a pruned history takes a few milliseconds. */
+  private static final int MAX_CHANGES_APPENDED_ON_LOOP = 64;
+
   private final int shard;
   private final EventLoop loop;
   private final Executor background;
@@ -30,6 +33,8 @@ public final class ShardState {
   private long appliedIndex;
   private long lastEventIndex;
   private long pruneCount;
+  private long pruneCountAtRestore;
+  private boolean isPruning;
   private LogPosition pruneFloor;
   private SchemaHistory history;
   private long historyBytes;
@@ -180,15 +185,18 @@ public final class ShardState {
       rolloutArchive = metadata.rolloutArchive();
       timeline = metadata.timeline();
       lastEventIndex = index;
-      // Voids the measurement of a pruning in progress.
-      pruneCount++;
+      // Voids the prunings in progress.
+      pruneCountAtRestore = ++pruneCount;
     };
   }
 
   private void applySchemaChange(SchemaChange change, LogPosition position, long timeMillis) {
     addHistoryBytes(HistorySize.estimateGrowth(history, change));
-    // Pruning forgets change ids, so it must be complete for all servers to decide alike.
-    history = history.pruneThrough(pruneFloor.index()).apply(change, position);
+    if (history.findChangePosition(change.changeId()) != null) {
+      // The primary has finished a pruning that forgets this id, and this server must decide alike.
+      history = history.pruneThrough(pruneFloor.index());
+    }
+    history = history.apply(change, position);
     if (history.findChange(position.index()) == null) {
       throw new IllegalStateException(
           "schema change %s at %s does not apply: %s"
@@ -221,14 +229,20 @@ public final class ShardState {
     pruneAndMeasureHistory();
   }
 
-  /** Pruning a history rebuilds it, which takes too long for the event loop. */
-  @SuppressWarnings("ReferenceEquality")
+  /**
+   * Pruning a history rebuilds it, which takes too long for the event loop. Calls during one
+   * pruning share the next.
+   */
   private void pruneAndMeasureHistory() {
     long floorIndex = pruneFloor.index();
     RolloutArchive archive = rolloutArchive;
     SchemaHistory unpruned = history;
     long unprunedBytes = historyBytes - systemRecords.getSizeBytes() - timeline.getSizeBytes();
     long sequence = ++pruneCount;
+    if (isPruning) {
+      return;
+    }
+    isPruning = true;
     background.execute(() -> {
       SchemaHistory pruned = unpruned.pruneThrough(floorIndex);
       long prunedBytes = HistorySize.estimateBytes(pruned, archive);
@@ -236,10 +250,27 @@ public final class ShardState {
         if (sequence == pruneCount) {
           addHistoryBytes(prunedBytes - unprunedBytes);
         }
-        if (history == unpruned) {
-          history = pruned;
-        }
+        installPrunedHistory(pruned, sequence);
       });
     });
+  }
+
+  /** Adds the changes that were applied during the pruning, in the background if they are many. */
+  private void installPrunedHistory(SchemaHistory pruned, long sequence) {
+    SchemaHistory current = history;
+    if (sequence > pruneCountAtRestore && pruned.oldestIndex() > current.oldestIndex()) {
+      if (current.getChangesAfter(pruned.knownIndex()).size() > MAX_CHANGES_APPENDED_ON_LOOP) {
+        background.execute(() -> {
+          SchemaHistory extended = pruned.appendChangesOf(current);
+          loop.execute(() -> installPrunedHistory(extended, sequence));
+        });
+        return;
+      }
+      history = pruned.appendChangesOf(current);
+    }
+    isPruning = false;
+    if (sequence != pruneCount) {
+      pruneAndMeasureHistory();
+    }
   }
 }

@@ -71,11 +71,19 @@ public final class RolloutArchive {
   /** Removes the changes of {@code rolloutIds}, which can no longer be resumed or reverted. */
   public RolloutArchive release(Collection<String> rolloutIds) {
     Set<String> released = new HashSet<>(rolloutIds);
-    return new RolloutArchive(floorIndex)
-        .addAll(
-            changes.values().stream()
-                .filter(change -> !released.contains(change.rolloutId()))
-                .toList());
+    PSortedMap<Long, SavedChange> nextChanges = changes;
+    PSortedMap<VersionKey, SavedChange> nextByVersion = changesByVersion;
+    PMap<String, LogPosition> nextPositions = changePositions;
+    for (SavedChange change : changes.values()) {
+      if (released.contains(change.rolloutId())) {
+        nextChanges = nextChanges.minus(change.index());
+        nextByVersion = nextByVersion.minusAll(listVersionKeys(change));
+        if (change.position().equals(nextPositions.get(change.requestedId()))) {
+          nextPositions = nextPositions.minus(change.requestedId());
+        }
+      }
+    }
+    return new RolloutArchive(nextChanges, nextByVersion, nextPositions, floorIndex);
   }
 
   public Collection<SavedChange> getChanges() {
@@ -140,14 +148,18 @@ public final class RolloutArchive {
     for (SavedChange change : added) {
       nextChanges = nextChanges.plus(change.index(), change);
       nextPositions = nextPositions.plus(change.requestedId(), change.position());
-      for (TableTransition table : change.tables()) {
-        if (table.after() != null) {
-          nextByVersion =
-              nextByVersion.plus(new VersionKey(table.after().tableId(), change.index()), change);
-        }
+      for (VersionKey key : listVersionKeys(change)) {
+        nextByVersion = nextByVersion.plus(key, change);
       }
     }
     return new RolloutArchive(nextChanges, nextByVersion, nextPositions, floorIndex);
+  }
+
+  private static List<VersionKey> listVersionKeys(SavedChange change) {
+    return change.tables().stream()
+        .flatMap(table -> Stream.ofNullable(table.after()))
+        .map(version -> new VersionKey(version.tableId(), change.index()))
+        .toList();
   }
 
   private static SavedChange abbreviateDdl(SavedChange change) {

@@ -225,11 +225,19 @@ public final class SchemaHistory {
     if (state.changes().headMap(index, true).isEmpty()) {
       return new SchemaHistory(state, index, baselinePosition, Math.max(knownIndex, index));
     }
-    SchemaHistory pruned = restore(advanceTo(index).computeBaseline(index));
-    for (SavedChange change : getChangesAfter(index)) {
-      pruned = pruned.append(change);
+    return restore(advanceTo(index).computeBaseline(index)).appendChangesOf(this);
+  }
+
+  /**
+   * Returns this history followed by the later changes of {@code newer}, which must retain them. It
+   * takes time for those changes only.
+   */
+  public SchemaHistory appendChangesOf(SchemaHistory newer) {
+    SchemaHistory extended = this;
+    for (SavedChange change : newer.getChangesAfter(knownIndex)) {
+      extended = extended.append(change);
     }
-    return pruned.advanceTo(knownIndex);
+    return extended.advanceTo(newer.knownIndex);
   }
 
   /** Writes the whole history, with each distinct definition once. */
