@@ -2,7 +2,9 @@ package io.schemalog.kafka;
 
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 
-import io.schemalog.kafka.record.RecordFactory;
+import io.schemalog.kafka.record.RecordOptions;
+import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -13,8 +15,10 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -31,11 +35,17 @@ final class ConnectorSettings extends AbstractConfig {
   static final String NEW_NAMES = "new.names";
   static final String ACCEPT_UNLOGGED = "accept.unlogged";
   static final String ACCEPT_KEY_CHANGES = "accept.key.changes";
+  static final String ACCEPT_DDL_CHANGES = "accept.ddl.changes";
+  static final String ACCEPT_INVALID_DATES = "accept.invalid.dates";
+  static final String KEY_INCLUDES_SHARD = "key.includes.shard";
   static final String TOMBSTONES = "tombstones.on.delete";
   static final String HEARTBEAT_INTERVAL = "heartbeat.interval.ms";
 
   /** Set by the connector for each task: its shards, separated by commas. */
   static final String TASK_SHARDS = "task.shards";
+
+  private static final ConfigDef.Validator GLOB_VALIDATOR =
+      createValidator(value -> createMatcher(toStrings(value)));
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
@@ -85,9 +95,29 @@ final class ConnectorSettings extends AbstractConfig {
               ACCEPT_KEY_CHANGES,
               ConfigDef.Type.LIST,
               "",
-              createValidator(value -> createMatcher(toStrings(value))),
+              GLOB_VALIDATOR,
               Importance.LOW,
               "Globs of tables whose record keys may change, because their topics have one partition and are not compacted.")
+          .define(
+              ACCEPT_DDL_CHANGES,
+              ConfigDef.Type.LIST,
+              "",
+              GLOB_VALIDATOR,
+              Importance.LOW,
+              "Globs of tables whose sinks themselves apply what DDL does to existing rows.")
+          .define(
+              ACCEPT_INVALID_DATES,
+              ConfigDef.Type.LIST,
+              "",
+              GLOB_VALIDATOR,
+              Importance.LOW,
+              "Globs of tables whose invalid dates become null, or 1970-01-01 in a NOT NULL column.")
+          .define(
+              KEY_INCLUDES_SHARD,
+              ConfigDef.Type.BOOLEAN,
+              null,
+              Importance.LOW,
+              "Whether record keys have the field __shard. By default as in the stored offsets, and without any, true for several MySQL shards.")
           .define(
               TOMBSTONES,
               ConfigDef.Type.BOOLEAN,
@@ -110,12 +140,33 @@ final class ConnectorSettings extends AbstractConfig {
     return openDirectory(getString(CLUSTER_DIRECTORY));
   }
 
-  RecordFactory createRecordFactory(String database) {
-    return new RecordFactory(
+  /**
+   * {@code offsets} are those of all shards, so that all tasks keep the keys that the topics have.
+   */
+  RecordOptions createRecordOptions(ClusterConfig cluster, Collection<ShardOffset> offsets) {
+    boolean isMysql = cluster.findMysql() != null;
+    List<Boolean> stored = offsets.stream().map(offset -> offset.topics().hasShardInKey()).toList();
+    boolean hasShardInKey =
+        Objects.requireNonNullElse(
+            getBoolean(KEY_INCLUDES_SHARD),
+            stored.isEmpty() ? isMysql && cluster.shardCount() > 1 : stored.contains(true));
+    if (stored.contains(!hasShardInKey)) {
+      throw new ConfigException(
+          KEY_INCLUDES_SHARD,
+          hasShardInKey,
+          "the topics have the other keys; use a new connector name and topic.prefix");
+    }
+    Predicate<String> acceptsInvalidDates = createMatcher(getList(ACCEPT_INVALID_DATES));
+    return new RecordOptions(
         getString(TOPIC_PREFIX),
-        database,
+        cluster.getDatabase(),
         getBoolean(TOMBSTONES),
-        createMatcher(getList(ACCEPT_KEY_CHANGES)));
+        hasShardInKey,
+        createMatcher(getList(TABLES)),
+        createMatcher(getList(ACCEPT_KEY_CHANGES)),
+        createMatcher(getList(ACCEPT_DDL_CHANGES)),
+        // Stand-in servers store no invalid date, so their date fields can keep a default.
+        table -> !isMysql || acceptsInvalidDates.test(table));
   }
 
   /** Returns the options of the reader of one of a task's {@code shardCount} shards. */

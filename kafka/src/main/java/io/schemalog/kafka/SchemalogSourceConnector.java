@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
 
 /** Divides a cluster's shards among tasks. Offsets are by shard, so the division can change. */
@@ -41,6 +42,12 @@ public final class SchemalogSourceConnector extends SourceConnector {
       tasks.add(task);
     }
     return tasks;
+  }
+
+  /** Transactions fence a replaced task. A restart still repeats a partly written transaction. */
+  @Override
+  public ExactlyOnceSupport exactlyOnceSupport(Map<String, String> connectorProperties) {
+    return ExactlyOnceSupport.SUPPORTED;
   }
 
   @Override

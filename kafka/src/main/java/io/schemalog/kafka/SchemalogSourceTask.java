@@ -3,8 +3,10 @@ package io.schemalog.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.kafka.record.RecordFactory;
+import io.schemalog.kafka.record.RecordOptions;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
+import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.rpc.Deadline;
@@ -18,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
@@ -40,22 +43,35 @@ public final class SchemalogSourceTask extends SourceTask {
   private @Nullable NettyEventLoop loop;
   private @Nullable RecordFactory recordFactory;
   private Deadline nextCommitCheck = Deadline.after(Duration.ZERO);
+  private final PauseDetector pauses = new PauseDetector();
   private volatile @Nullable Throwable loopFailure;
+
+  /** Thrown once the records that precede it have been returned. */
+  private @Nullable RuntimeException failure;
 
   @Override
   public void start(Map<String, String> properties) {
     ConnectorSettings settings = new ConnectorSettings(properties);
     ClusterDirectory directory = settings.openDirectory();
-    recordFactory = settings.createRecordFactory(directory.config().getDatabase());
+
     List<Integer> shards =
         Arrays.stream(requireNonNull(properties.get(ConnectorSettings.TASK_SHARDS)).split(","))
             .map(Integer::valueOf)
             .toList();
-    Map<Integer, ShardOffset> offsets = readOffsets(shards);
+    Map<Integer, ShardOffset> offsets =
+        readOffsets(IntStream.range(0, directory.config().shardCount()).boxed().toList());
+    RecordOptions options = settings.createRecordOptions(directory.config(), offsets.values());
+    recordFactory = new RecordFactory(options);
     loop = NettyEventLoop.start(directory, Credential.STREAM, "schemalog-source");
     loop.setFailureHandler(cause -> loopFailure = cause);
+    pauses.start(loop);
     try {
       for (int shard : shards) {
+        ShardOffset stored = offsets.get(shard);
+        TopicState topics =
+            stored != null
+                ? stored.topics()
+                : new TopicState(options.hasShardInKey(), List.of(), List.of(), List.of());
         pollers.put(
             shard,
             new ShardPoller(
@@ -63,7 +79,8 @@ public final class SchemalogSourceTask extends SourceTask {
                 directory.config(),
                 shard,
                 () -> settings.createReaderOptions(shards.size()),
-                offsets.get(shard),
+                stored,
+                topics.withGlobs(settings.getList(ConnectorSettings.TABLES)),
                 Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL))));
       }
     } catch (StreamRefusedException e) {
@@ -76,8 +93,22 @@ public final class SchemalogSourceTask extends SourceTask {
     if (loopFailure != null) {
       throw new ConnectException("the stream reader's event loop has failed", loopFailure);
     }
-    checkCommits();
     RecordFactory records = requireNonNull(recordFactory);
+    if (failure == null && !pauses.mayBeReplaced()) {
+      checkCommits();
+      collectRecords(records);
+    }
+    if (records.getRecordCount() == 0 && failure != null) {
+      throw failure;
+    }
+    if (records.getRecordCount() == 0 || pauses.mayBeReplaced()) {
+      Thread.sleep(IDLE_DELAY);
+      return List.of();
+    }
+    return records.drainRecords();
+  }
+
+  private void collectRecords(RecordFactory records) throws InterruptedException {
     try {
       for (int remaining = pollers.size();
           remaining > 0 && records.getRecordCount() < MAX_POLL_RECORDS;
@@ -87,12 +118,10 @@ public final class SchemalogSourceTask extends SourceTask {
         next.getValue().poll(records);
       }
     } catch (StreamRefusedException e) {
-      throw explainRefusal(e);
+      failure = explainRefusal(e);
+    } catch (RuntimeException e) {
+      failure = e;
     }
-    if (records.getRecordCount() == 0) {
-      Thread.sleep(IDLE_DELAY);
-    }
-    return records.drainRecords();
   }
 
   @Override

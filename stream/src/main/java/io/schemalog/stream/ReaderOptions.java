@@ -2,6 +2,7 @@ package io.schemalog.stream;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.TableFilter;
 import java.util.Collection;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReaderOptions {
   public static final int DEFAULT_BUFFER_BYTES = 64 << 20;
 
-  private final String name;
+  private String name;
   private @Nullable StartPoint start;
   private @Nullable SortedMap<Integer, StartPoint> positions;
   private @Nullable Checkpoint checkpoint;
@@ -39,6 +40,12 @@ public final class ReaderOptions {
   public ReaderOptions(String name) {
     Subscribe.checkReaderName(name);
     this.name = name;
+  }
+
+  /** Removes the name, so that the shards do not remember the reader after it exits. */
+  public ReaderOptions unnamed() {
+    this.name = ReaderRecord.DEFAULT_NAME;
+    return this;
   }
 
   /** Starts every shard at {@code start}. The default is {@link StartPoint#now}. */

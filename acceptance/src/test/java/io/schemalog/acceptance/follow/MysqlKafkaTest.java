@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.kafka.ConnectCluster;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,6 +63,50 @@ final class MysqlKafkaTest {
           "INSERT invoice (id, k) WITH RECURSIVE s (n) AS (SELECT 101 UNION ALL SELECT n + 1 FROM s"
               + " WHERE n < 200) SELECT n, REPEAT('x', 20000) FROM s");
       assertThat(connect.waitUntilMirrored(source, QUERY, target, QUERY)).hasSize(103);
+    }
+  }
+
+  @Test
+  void rowsOfTwoShardsWithOneKeyAreBothMirroredAndAZeroDateIsNull(@TempDir Path directory)
+      throws Exception {
+    try (var connect = new ConnectCluster(directory.resolve("kafka"));
+        var first = new FollowedShard(Files.createDirectory(directory.resolve("first")));
+        var second = new FollowedShard(Files.createDirectory(directory.resolve("second")));
+        Connection target = connectToDatabase(first, "mirror")) {
+      for (FollowedShard shard : List.of(first, second)) {
+        shard.execute(
+            "SET sql_mode = ''",
+            "CREATE TABLE invoice (id INT PRIMARY KEY, due DATE NOT NULL)",
+            "INSERT invoice VALUES (1, '%s')"
+                .formatted(shard.equals(first) ? "0000-00-00" : "2027-01-08"));
+        shard.mysql.waitForReplicas();
+      }
+      Files.writeString(directory.resolve("mysql.secret"), ReplicaSet.PASSWORD);
+      Path file =
+          Files.writeString(
+              directory.resolve("mysql.yaml"),
+              "{database: shop, user: schemalog, password_file: mysql.secret, shards: [%s, %s]}"
+                  .formatted(first.mysql.getAddresses(), second.mysql.getAddresses()));
+      first
+          .run(
+              "cluster",
+              "up",
+              "--mysql=" + file,
+              "--routers=1",
+              "--base-port=" + FreePorts.reservePorts(15))
+          .requireSuccess();
+      connect.createConnector(createSourceRequest(first.cluster), Map.of());
+      connect.createConnector(
+          createSinkRequest(target),
+          Map.of("topics", "market.shop.invoice", "collection.name.format", "merged"));
+
+      assertThat(
+              connect.waitUntilMirrored(
+                  target,
+                  "VALUES ROW(1, NULL), ROW(1, '2027-01-08')",
+                  target,
+                  "SELECT id, due FROM merged ORDER BY due"))
+          .hasSize(2);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.launcher.FreePorts;
 import java.io.IOException;
@@ -29,7 +30,7 @@ public final class ConnectCluster implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Path directory;
-  private final int restPort;
+  private int restPort;
   private final HttpClient http = HttpClient.newHttpClient();
   private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final Thread shutdownHook = new Thread(() -> processes.forEach(Process::destroyForcibly));
@@ -37,8 +38,13 @@ public final class ConnectCluster implements AutoCloseable {
 
   /** Starts the processes with their files in the new {@code directory}, and does not wait. */
   public ConnectCluster(Path directory) throws IOException, InterruptedException {
+    this(directory, false);
+  }
+
+  ConnectCluster(Path directory, boolean usesTransactions)
+      throws IOException, InterruptedException {
     this.directory = Files.createDirectory(directory);
-    int brokerPort = FreePorts.reservePorts(3);
+    int brokerPort = FreePorts.reservePorts(4);
     restPort = brokerPort + 2;
     Files.writeString(
         directory.resolve("broker.properties"),
@@ -53,6 +59,9 @@ public final class ConnectCluster implements AutoCloseable {
         broker.session.timeout.ms=60000
         offsets.topic.replication.factor=1
         offsets.topic.num.partitions=1
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
         group.initial.rebalance.delay.ms=0
         """
             .formatted(brokerPort, brokerPort + 1, directory.resolve("data")));
@@ -75,6 +84,7 @@ public final class ConnectCluster implements AutoCloseable {
         status.storage.partitions=1
         """
                 .formatted(brokerPort, restPort)
+            + (usesTransactions ? readDocumentedBlock("exactly.once.source.support") : "")
             + readDocumentedBlock("plugin.path=")
                 .replace("/opt/schemalog", HOME.resolve("kafka/target").toString()));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -87,6 +97,32 @@ public final class ConnectCluster implements AutoCloseable {
   public void startWorker() throws IOException {
     worker =
         startJava("worker", "org.apache.kafka.connect.cli.ConnectDistributed worker.properties");
+  }
+
+  /** Pauses the worker, starts another that gets all later requests, and returns the paused one. */
+  Process pauseAndReplaceWorker() throws IOException {
+    Process paused = worker;
+    sendSignal(paused, "STOP");
+    Path properties = directory.resolve("worker.properties");
+    Files.writeString(
+        properties,
+        Files.readString(properties) + "listeners=http://127.0.0.1:" + ++restPort + "\n");
+    startWorker();
+    return paused;
+  }
+
+  static void sendSignal(Process process, String signal) {
+    CommandResult.run(List.of("sh", "-c", "kill -" + signal + " " + process.pid()))
+        .requireSuccess();
+  }
+
+  /** Waits until a task of {@code connector} has failed, and returns its stack trace. */
+  public String waitUntilFailed(String connector) throws Exception {
+    String path = "/connectors/" + connector + "/status";
+    TestCluster.waitUntil(
+        "a task of " + connector + " fails",
+        () -> sendRequest("GET", path, "").body().contains("FAILED"));
+    return callApi("GET", path).findPath("trace").asText();
   }
 
   public void killWorker() {

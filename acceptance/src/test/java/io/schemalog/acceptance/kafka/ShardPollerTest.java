@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
+import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.ChangeEvent;
@@ -115,6 +116,7 @@ final class ShardPollerTest {
               0,
               () -> new ReaderOptions("test").from(StartPoint.SNAPSHOT).tables(List.of(table)),
               stored == null ? null : ShardOffset.parse(0, stored.toMap()),
+              TopicState.EMPTY,
               Duration.ofMillis(1));
     }
 

@@ -16,10 +16,12 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 
 /** The Connect schema of one column, and the conversion of its {@link Values}. Immutable. */
@@ -27,7 +29,10 @@ final class ColumnSchema {
   private static final int UNSIGNED_BIGINT_DIGITS = 20;
   private static final int MILLISECOND_DIGITS = 3;
 
+  private static final Pattern ZERO_DATE = Pattern.compile("[-0 T:.Z]+");
+
   private final Column column;
+  private final boolean replacesInvalidDates;
   private final Schema schema;
   private final UnaryOperator<Object> converter;
 
@@ -37,16 +42,18 @@ final class ColumnSchema {
    * Every column outside the key is optional: during a rollout, a sink that has added it still
    * receives rows without it from other shards.
    */
-  ColumnSchema(Column column, boolean isInKey) {
+  ColumnSchema(Column column, boolean isInKey, boolean replacesInvalidDates) {
+    this.replacesInvalidDates = replacesInvalidDates;
     this.column = column;
     ColumnType type = column.type();
     Mapping mapping = mapType(type, !isInKey);
     converter = mapping.converter();
     SchemaBuilder builder = isInKey ? mapping.builder() : mapping.builder().optional();
-    // Connect substitutes a field's default for null, so a nullable column must not have one.
+    // Connect substitutes a field's default for null, so a field that can be null must have none.
     // Converters and sinks do not agree on how a binary default is encoded.
     if (!isInKey
         && !column.nullable()
+        && (replacesInvalidDates || !isDate())
         && column.defaultValue() instanceof ColumnDefault.Literal literal
         && type.family() != TypeKind.Family.BYTES
         && type.family() != TypeKind.Family.BIT) {
@@ -65,16 +72,34 @@ final class ColumnSchema {
     return schema;
   }
 
-  /** A date that no calendar has becomes null, or the epoch if the column is NOT NULL. */
   @Nullable Object convertValue(@Nullable Object value) {
-    TypeKind.Family family = column.type().family();
-    if (value instanceof String && family == TypeKind.Family.DATE) {
-      return column.nullable() ? null : converter.apply(LocalDate.EPOCH);
-    }
-    if (value instanceof String && family == TypeKind.Family.DATETIME) {
-      return column.nullable() ? null : converter.apply(LocalDate.EPOCH.atStartOfDay());
+    if (value instanceof String text && isDate()) {
+      return convertInvalidDate(text);
     }
     return value == null ? null : converter.apply(value);
+  }
+
+  private boolean isDate() {
+    return column.type().family() == TypeKind.Family.DATE
+        || column.type().family() == TypeKind.Family.DATETIME;
+  }
+
+  /** MySQL's zero date means none, so it becomes null. No other invalid date has an equivalent. */
+  private @Nullable Object convertInvalidDate(String text) {
+    if (replacesInvalidDates) {
+      return column.nullable()
+          ? null
+          : converter.apply(
+              column.type().family() == TypeKind.Family.DATE
+                  ? LocalDate.EPOCH
+                  : LocalDate.EPOCH.atStartOfDay());
+    }
+    if (schema.isOptional() && ZERO_DATE.matcher(text).matches()) {
+      return null;
+    }
+    throw new DataException(
+        "column %s has the value %s, which no Connect type holds. With its table in accept.invalid.dates, it becomes null, or 1970-01-01 if the column is NOT NULL."
+            .formatted(column.name(), text));
   }
 
   private static Mapping mapType(ColumnType type, boolean isOptional) {

@@ -9,6 +9,7 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
+import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.TableOperation;
 import java.util.ArrayList;
@@ -16,12 +17,10 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +64,9 @@ public final class RecordFactory implements ShardPoller.Listener {
 
   private record SchemaKey(String table, TableDefinition definition) {}
 
+  private final RecordOptions options;
   private final String topicPrefix;
   private final String database;
-  private final boolean emitsTombstones;
-  private final Predicate<String> acceptsKeyChange;
   private final Map<SchemaKey, TableSchema> schemas = new HashMap<>();
   private List<SourceRecord> records = new ArrayList<>();
 
@@ -76,16 +74,13 @@ public final class RecordFactory implements ShardPoller.Listener {
   private @Nullable ShardOffset lastOffset;
   private Map<String, Object> lastOffsetMap = Map.of();
 
-  /** {@link #onEvent} throws at a change of a table's key, unless {@code acceptsKeyChange} it. */
-  public RecordFactory(
-      String topicPrefix,
-      String database,
-      boolean emitsTombstones,
-      Predicate<String> acceptsKeyChange) {
-    this.acceptsKeyChange = acceptsKeyChange;
-    this.topicPrefix = topicPrefix;
-    this.database = database;
-    this.emitsTombstones = emitsTombstones;
+  private TopicState lastTopics = TopicState.EMPTY;
+  private Map<String, Object> lastTopicsMap = lastTopics.toMap();
+
+  public RecordFactory(RecordOptions options) {
+    this.options = options;
+    topicPrefix = options.topicPrefix();
+    database = options.database();
   }
 
   /** Returns the source partition under which Connect stores the offset of {@code shard}. */
@@ -114,6 +109,11 @@ public final class RecordFactory implements ShardPoller.Listener {
   }
 
   @Override
+  public TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
+    return new DdlEffects(options, this::getSchema).applyChange(change, state);
+  }
+
+  @Override
   public void onHeartbeat(ShardOffset offset) {
     addRecord(
         offset,
@@ -123,11 +123,16 @@ public final class RecordFactory implements ShardPoller.Listener {
   }
 
   private void addRow(ChangeEvent.RowChanged row, ShardOffset previous, ShardOffset next) {
+    if (row.operation() == ChangeEvent.Operation.SNAPSHOT
+        && !options.isSelected().test(row.table())) {
+      return; // A stale table's name can be a glob of others, or have left the selection.
+    }
     TableSchema table = getSchema(row.table(), row.definition());
     Struct before = row.before() == null ? null : table.convertRow(row.before());
     Struct after = row.after() == null ? null : table.convertRow(row.after());
-    Struct key = table.extractKey(after == null ? requireNonNull(before) : after);
-    boolean hasTombstone = emitsTombstones && after == null && key != null;
+    Struct key =
+        table.extractKey(after == null ? requireNonNull(before) : after, row.position().shard());
+    boolean hasTombstone = options.emitsTombstones() && after == null && key != null;
     addRecord(
         hasTombstone ? previous : next,
         table.topic,
@@ -167,7 +172,7 @@ public final class RecordFactory implements ShardPoller.Listener {
   }
 
   private void addSchemaChange(ChangeEvent.SchemaChanged change, ShardOffset offset) {
-    change.tables().forEach(table -> checkKey(table, change));
+
     String tables = change.operations().stream().map(TableOperation::name).collect(joining(","));
     Struct source = createSource(change, change.timestampMillis(), tables, change.gtid());
     addRecord(
@@ -175,22 +180,6 @@ public final class RecordFactory implements ShardPoller.Listener {
         topicPrefix,
         new Struct(SCHEMA_CHANGE_KEY).put("databaseName", database),
         SchemaChangeValue.create(change, database, source));
-  }
-
-  /** Kafka orders and compacts by the serialized key, so neither would span a change of it. */
-  private void checkKey(ChangeEvent.ChangedTable table, ChangeEvent.SchemaChanged change) {
-    String name = table.name();
-    TableDefinition before = table.before();
-    TableDefinition after = table.after();
-    if (before != null
-        && after != null
-        && !acceptsKeyChange.test(name)
-        && !getSchema(name, before).hasSameKeys(getSchema(name, after))) {
-      throw new ConnectException(
-          ("The statement at position %s changes the record keys of table %s, so a sink could apply a row's changes out of order: %s."
-                  + " Mirror the table again from a snapshot under a new topic.prefix; or, if topic %s has one partition and is not compacted, add the table to accept.key.changes.")
-              .formatted(change.position(), name, change.ddl(), createTopicName(name)));
-    }
   }
 
   private Struct createSource(
@@ -211,7 +200,11 @@ public final class RecordFactory implements ShardPoller.Listener {
       ShardOffset offset, String topic, @Nullable Struct key, @Nullable Struct value) {
     if (!offset.equals(lastOffset)) {
       lastOffset = offset;
-      lastOffsetMap = offset.toMap();
+      if (!offset.topics().equals(lastTopics)) {
+        lastTopics = offset.topics();
+        lastTopicsMap = lastTopics.toMap();
+      }
+      lastOffsetMap = offset.toMap(lastTopicsMap);
     }
     records.add(
         new SourceRecord(
@@ -229,7 +222,13 @@ public final class RecordFactory implements ShardPoller.Listener {
       schemas.clear();
     }
     return schemas.computeIfAbsent(
-        new SchemaKey(table, definition), _ -> new TableSchema(createTopicName(table), definition));
+        new SchemaKey(table, definition),
+        _ ->
+            new TableSchema(
+                createTopicName(table),
+                definition,
+                options.hasShardInKey(),
+                options.replacesInvalidDates().test(table)));
   }
 
   /** A name that is too long ends with its digest, after a dot, which no escaped name has. */

@@ -3,10 +3,12 @@ package io.schemalog.kafka.record;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.stream.Row;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -14,6 +16,7 @@ import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 
 /** The topic and the Connect schemas of one version of a table. Immutable. */
@@ -26,6 +29,8 @@ final class TableSchema {
           .field("last", Schema.BOOLEAN_SCHEMA)
           .build();
 
+  private static final String SHARD_FIELD = "__shard";
+
   final String topic;
   final String fingerprint;
   final Schema envelopeSchema;
@@ -37,7 +42,11 @@ final class TableSchema {
   private final List<ColumnSchema> columns = new ArrayList<>();
   private final Schema rowSchema;
 
-  TableSchema(String topic, TableDefinition definition) {
+  TableSchema(
+      String topic,
+      TableDefinition definition,
+      boolean hasShardInKey,
+      boolean replacesInvalidDates) {
     this.topic = topic;
     this.definition = definition;
     fingerprint = definition.fingerprint().toString();
@@ -45,13 +54,16 @@ final class TableSchema {
     SchemaBuilder row = SchemaBuilder.struct().name(namespace + ".Value").optional();
     for (Column column : definition.columns()) {
       boolean isInKey = definition.primaryKeyOrdinals().contains(columns.size());
-      columns.add(new ColumnSchema(column, isInKey));
+      columns.add(new ColumnSchema(column, isInKey, replacesInvalidDates));
       row.field(column.name(), columns.getLast().getSchema());
     }
     rowSchema = row.build();
     SchemaBuilder key = SchemaBuilder.struct().name(namespace + ".Key");
     for (int ordinal : definition.primaryKeyOrdinals()) {
       key.field(definition.columns().get(ordinal).name(), columns.get(ordinal).getSchema());
+    }
+    if (hasShardInKey && !key.fields().isEmpty()) {
+      key.field(SHARD_FIELD, Schema.INT32_SCHEMA);
     }
     keySchema = key.fields().isEmpty() ? null : key.build();
     envelopeSchema =
@@ -74,6 +86,21 @@ final class TableSchema {
                 TypeConversion.preservesEncoding(getKeyType(index), next.getKeyType(index)));
   }
 
+  /** Returns a text that differs between tables whose keys are serialized differently. */
+  String describeKey() {
+    return definition.primaryKeyOrdinals().stream()
+        .map(ordinal -> {
+          Column column = definition.columns().get(ordinal);
+          Schema schema = columns.get(ordinal).getSchema();
+          int paddedLength = column.type().kind() == TypeKind.BINARY ? column.type().length() : 0;
+          return Arrays.asList(
+                  column.name(), schema.type(), schema.name(), schema.parameters(), paddedLength)
+              .toString();
+        })
+        .toList()
+        .toString();
+  }
+
   private ColumnType getKeyType(int index) {
     return definition.columnTypes().get(definition.primaryKeyOrdinals().get(index));
   }
@@ -83,18 +110,29 @@ final class TableSchema {
     RowCursor cursor = row.open(new RowCursor());
     for (Field field : rowSchema.fields()) {
       Object value = cursor.next().getValue(definition.columnTypes().get(field.index()));
-      struct.put(field, columns.get(field.index()).convertValue(value));
+      try {
+        struct.put(field, columns.get(field.index()).convertValue(value));
+      } catch (DataException e) {
+        throw new DataException("Topic " + topic + ": " + e.getMessage(), e);
+      }
     }
     return struct;
   }
 
   /** Returns the key of {@code row}, a result of {@link #convertRow}, if the table has one. */
-  @Nullable Struct extractKey(Struct row) {
+  @Nullable Struct extractKey(Struct row, int shard) {
     if (keySchema == null) {
       return null;
     }
     Struct key = new Struct(keySchema);
-    keySchema.fields().forEach(field -> key.put(field, row.get(field.name())));
+    keySchema
+        .fields()
+        .forEach(field ->
+            key.put(
+                field,
+                field.index() < definition.primaryKeyOrdinals().size()
+                    ? row.get(field.name())
+                    : shard));
     return key;
   }
 }

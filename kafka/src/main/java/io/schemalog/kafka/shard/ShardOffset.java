@@ -1,6 +1,7 @@
 package io.schemalog.kafka.shard;
 
 import io.schemalog.stream.Checkpoint;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -9,10 +10,26 @@ import java.util.Map;
  * @param checkpoint of that shard alone
  * @param needsSnapshot whether a snapshot is incomplete. Then {@code checkpoint} is its position.
  */
-public record ShardOffset(Checkpoint checkpoint, boolean needsSnapshot) {
+public record ShardOffset(Checkpoint checkpoint, boolean needsSnapshot, TopicState topics) {
+  public ShardOffset(Checkpoint checkpoint, boolean needsSnapshot) {
+    this(checkpoint, needsSnapshot, TopicState.EMPTY);
+  }
+
+  public ShardOffset withTopics(TopicState state) {
+    return new ShardOffset(checkpoint, needsSnapshot, state);
+  }
+
   /** Returns the offset in the form that Connect stores. */
   public Map<String, Object> toMap() {
-    return Map.of("checkpoint", checkpoint.toJson(), "snapshot", needsSnapshot);
+    return toMap(topics.toMap());
+  }
+
+  /** Like {@link #toMap()}, for a caller that has kept {@code topicsMap} from an earlier offset. */
+  public Map<String, Object> toMap(Map<String, Object> topicsMap) {
+    Map<String, Object> stored = new HashMap<>(topicsMap);
+    stored.put("checkpoint", checkpoint.toJson());
+    stored.put("snapshot", needsSnapshot);
+    return stored;
   }
 
   /** Parses the result of {@link #toMap}, or throws {@link IllegalArgumentException}. */
@@ -29,6 +46,6 @@ public record ShardOffset(Checkpoint checkpoint, boolean needsSnapshot) {
           "the offset of shard %d has a checkpoint of shards %s"
               .formatted(shard, checkpoint.shards().keySet()));
     }
-    return new ShardOffset(checkpoint, needsSnapshot);
+    return new ShardOffset(checkpoint, needsSnapshot, TopicState.parse(stored));
   }
 }

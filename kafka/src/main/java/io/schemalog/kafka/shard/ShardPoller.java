@@ -41,7 +41,14 @@ public final class ShardPoller implements AutoCloseable {
 
     /** The offset has advanced without an event. */
     void onHeartbeat(ShardOffset offset);
+
+    /** Returns the topics' state after {@code change}, or throws if a sink cannot follow it. */
+    default TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
+      return state;
+    }
   }
+
+  private static final int MAX_REFRESH_LAG_ENTRIES = 10_000;
 
   private final EventLoop loop;
   private final ClusterConfig cluster;
@@ -58,13 +65,17 @@ public final class ShardPoller implements AutoCloseable {
   private long heartbeatDueNanos = System.nanoTime();
   private boolean awaitingCommit;
   private @Nullable Replay replay;
+  private @Nullable TableRefresh refresh;
+
+  /** No delivered event is later than this log index. */
+  private long deliveredIndex;
 
   /** The changes between an incomplete snapshot and the next one, which is at {@code end}. */
   private record Replay(ChangeStreamReader reader, LogPosition end) {}
 
   /**
    * Starts to read {@code shard} at {@code stored}, or without it at the start of {@code options},
-   * which returns a new object for each call.
+   * which returns a new object for each call. {@code topics} replaces the state in {@code stored}.
    */
   public ShardPoller(
       EventLoop loop,
@@ -72,6 +83,7 @@ public final class ShardPoller implements AutoCloseable {
       int shard,
       Supplier<ReaderOptions> options,
       @Nullable ShardOffset stored,
+      TopicState topics,
       Duration heartbeatInterval)
       throws StreamRefusedException {
     this.loop = loop;
@@ -89,12 +101,64 @@ public final class ShardPoller implements AutoCloseable {
     }
     reader = ChangeStreamReader.open(loop, cluster, start);
     tracker = new AcknowledgementTracker(reader);
-    offset = stored != null ? stored : new ShardOffset(reader.getCheckpoint(), false);
-    deliveredOffset = offset;
+    deliveredOffset =
+        stored != null ? stored : new ShardOffset(reader.getCheckpoint(), false, topics);
+    offset = deliveredOffset.withTopics(topics);
+    deliveredIndex = getPolledIndex();
   }
 
   /** Passes the events that have arrived to {@code listener}, without blocking. */
   public void poll(Listener listener) throws StreamRefusedException, InterruptedException {
+    if (refresh != null) {
+      pollRefresh(refresh, listener);
+      return;
+    }
+    pollThrough(Long.MAX_VALUE, listener);
+    List<String> staleGlobs = offset.topics().staleGlobs();
+    // A snapshot is at the end of the log, and would be held open until the reader got there.
+    if (!staleGlobs.isEmpty() && !offset.needsSnapshot() && getPolledIndex() > 0 && isNearEnd()) {
+      refresh = new TableRefresh(loop, cluster, shard, options, staleGlobs);
+    }
+  }
+
+  private boolean isNearEnd() {
+    return reader.getProgress().remainingEntryCount() <= MAX_REFRESH_LAG_ENTRIES;
+  }
+
+  private long getPolledIndex() {
+    LogPosition position = reader.getCheckpoint().findPosition(shard);
+    return position == null ? 0 : position.index();
+  }
+
+  /** Delivers the changes through the position of the snapshot, and then its rows. */
+  private void pollRefresh(TableRefresh running, Listener listener)
+      throws StreamRefusedException, InterruptedException {
+    long snapshotIndex = running.pollSnapshotIndex(deliveredIndex);
+    if (snapshotIndex == TableRefresh.NOT_STARTED) {
+      return;
+    }
+    pollThrough(snapshotIndex, listener);
+    long passedIndex =
+        pendingEvents.isEmpty() ? getPolledIndex() : pendingEvents.element().position().index() - 1;
+    if (passedIndex >= snapshotIndex) {
+      deliveredIndex = snapshotIndex;
+      if (running.pollRows(row -> listener.onEvent(row, offset, offset))) {
+        running.close();
+        refresh = null;
+        offset = offset.withTopics(offset.topics().withoutStaleGlobs(running.getGlobs()));
+        sendHeartbeat(listener);
+      }
+    }
+  }
+
+  private void sendHeartbeat(Listener listener) {
+    listener.onHeartbeat(offset);
+    deliveredOffset = offset;
+    heartbeatDueNanos = heartbeatIntervalNanos + System.nanoTime();
+  }
+
+  private void pollThrough(long lastIndex, Listener listener)
+      throws StreamRefusedException, InterruptedException {
     if (replay != null) {
       pollReplay(replay, listener);
     } else if (pendingEvents.isEmpty() && !awaitingCommit) {
@@ -104,7 +168,10 @@ public final class ShardPoller implements AutoCloseable {
       pendingEvents.addAll(events);
       advanceOffset();
     }
-    while (!pendingEvents.isEmpty() && replay == null && !awaitingCommit) {
+    while (!pendingEvents.isEmpty()
+        && replay == null
+        && !awaitingCommit
+        && pendingEvents.element().position().index() <= lastIndex) {
       ChangeEvent event = pendingEvents.remove();
       ShardOffset previous = offset;
       tracker.acknowledge(++eventCount);
@@ -113,16 +180,16 @@ public final class ShardPoller implements AutoCloseable {
         case ChangeEvent.SnapshotStarted started -> startSnapshot(started.position());
         case ChangeEvent.SnapshotCompleted _, ChangeEvent.ChangePassed _ -> {}
         case ChangeEvent.RowChanged _, ChangeEvent.SchemaChanged _ -> {
+          updateTopics(event, listener);
           listener.onEvent(event, previous, offset);
+          deliveredIndex = event.position().index();
           deliveredOffset = offset;
         }
       }
     }
     if (offset.needsSnapshot() != deliveredOffset.needsSnapshot()
         || (System.nanoTime() - heartbeatDueNanos >= 0 && !offset.equals(deliveredOffset))) {
-      listener.onHeartbeat(offset);
-      deliveredOffset = offset;
-      heartbeatDueNanos = System.nanoTime() + heartbeatIntervalNanos;
+      sendHeartbeat(listener);
     }
   }
 
@@ -139,15 +206,24 @@ public final class ShardPoller implements AutoCloseable {
   @Override
   public void close() {
     reader.close();
+    if (refresh != null) {
+      refresh.close();
+    }
     if (replay != null) {
       replay.reader().close();
+    }
+  }
+
+  private void updateTopics(ChangeEvent event, Listener listener) {
+    if (event instanceof ChangeEvent.SchemaChanged change) {
+      offset = offset.withTopics(listener.applyChange(change, offset.topics()));
     }
   }
 
   private void advanceOffset() {
     Checkpoint checkpoint = tracker.getCheckpoint();
     if (checkpoint.findPosition(shard) != null) {
-      offset = new ShardOffset(checkpoint, false);
+      offset = new ShardOffset(checkpoint, false, offset.topics());
     }
   }
 
@@ -166,6 +242,7 @@ public final class ShardPoller implements AutoCloseable {
     for (ChangeEvent event : running.reader().poll(Duration.ZERO)) {
       if (event.position().index() <= running.end().index()
           && !(event instanceof ChangeEvent.ChangePassed)) {
+        updateTopics(event, listener);
         listener.onEvent(event, offset, offset);
       }
     }
@@ -178,7 +255,9 @@ public final class ShardPoller implements AutoCloseable {
 
   private ShardOffset createSnapshotOffset(LogPosition position) {
     return new ShardOffset(
-        createCheckpoint(cluster.clusterId(), new StartPoint.After(position)), true);
+        createCheckpoint(cluster.clusterId(), new StartPoint.After(position)),
+        true,
+        offset.topics());
   }
 
   private Checkpoint createCheckpoint(String clusterId, StartPoint start) {

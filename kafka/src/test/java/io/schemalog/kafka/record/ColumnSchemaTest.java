@@ -1,6 +1,7 @@
 package io.schemalog.kafka.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.schemalog.catalog.Column;
@@ -79,7 +80,7 @@ final class ColumnSchemaTest {
   @ParameterizedTest
   @MethodSource("listConversions")
   void valueIsConvertedAsInDebezium(ColumnType type, Object value, String name, Object expected) {
-    ColumnSchema column = new ColumnSchema(Column.of(1, "c", type, false), false);
+    ColumnSchema column = new ColumnSchema(Column.of(1, "c", type, false), false, true);
 
     assertThat(column.getSchema().name()).isEqualTo(name);
     assertThat(column.convertValue(value)).isEqualTo(expected);
@@ -91,7 +92,7 @@ final class ColumnSchemaTest {
   @ValueSource(booleans = {false, true})
   void geometryIsSplitIntoSridAndWellKnownBinary(boolean isInKey) {
     ColumnType point = new ColumnType(TypeKind.SPATIAL, 0, 0, false, false, null, List.of("point"));
-    ColumnSchema column = new ColumnSchema(Column.of(1, "c", point, false), isInKey);
+    ColumnSchema column = new ColumnSchema(Column.of(1, "c", point, false), isInKey, true);
 
     Struct geometry = (Struct) column.convertValue(new byte[] {(byte) 0xE6, 0x10, 0, 0, 1, 2});
 
@@ -105,8 +106,8 @@ final class ColumnSchemaTest {
     Column column =
         Column.of(1, "c", ColumnType.INT, false).withDefault(new ColumnDefault.Literal(7L));
 
-    assertThat(new ColumnSchema(column, false).getSchema().defaultValue()).isEqualTo(7);
-    assertThat(new ColumnSchema(column.withNullable(true), false).getSchema().defaultValue())
+    assertThat(new ColumnSchema(column, false, true).getSchema().defaultValue()).isEqualTo(7);
+    assertThat(new ColumnSchema(column.withNullable(true), false, true).getSchema().defaultValue())
         .isNull();
   }
 
@@ -114,6 +115,20 @@ final class ColumnSchemaTest {
   void zeroDateInANullableColumnIsNull() {
     Column column = Column.of(1, "c", ColumnType.of(TypeKind.DATE), true);
 
-    assertThat(new ColumnSchema(column, false).convertValue("2020-00-15")).isNull();
+    assertThat(new ColumnSchema(column, false, true).convertValue("2020-00-15")).isNull();
+  }
+
+  @Test
+  void invalidDateIsNullOrRefusedUnlessItsReplacementIsAccepted() {
+    Column column =
+        Column.of(1, "c", ColumnType.of(TypeKind.DATE), false)
+            .withDefault(new ColumnDefault.Literal(LocalDate.of(2020, 1, 1)));
+    ColumnSchema value = new ColumnSchema(column, false, false);
+
+    assertThat(value.convertValue("0000-00-00")).isNull();
+    assertThat(value.getSchema().defaultValue()).isNull();
+    assertThatThrownBy(() -> value.convertValue("2020-00-15")).hasMessageContaining("2020-00-15");
+    assertThatThrownBy(() -> new ColumnSchema(column, true, false).convertValue("0000-00-00"))
+        .hasMessageContaining("accept.invalid.dates");
   }
 }

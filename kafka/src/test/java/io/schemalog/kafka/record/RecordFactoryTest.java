@@ -11,6 +11,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.Row;
@@ -33,7 +34,16 @@ final class RecordFactoryTest {
   private static final ShardOffset NEXT = createOffset(POSITION);
 
   private final RecordFactory factory =
-      new RecordFactory("market", "orders", true, "accepted"::equals);
+      new RecordFactory(
+          new RecordOptions(
+              "market",
+              "orders",
+              true,
+              false,
+              _ -> true,
+              "accepted"::equals,
+              _ -> false,
+              _ -> false));
 
   @Test
   void onlyTheTombstoneOfADeleteAdvancesTheOffset() {
@@ -128,10 +138,10 @@ final class RecordFactoryTest {
 
   private void alterTable(String name, TableDefinition before, TableDefinition after) {
     var table = new ChangeEvent.ChangedTable(name, before, after, name);
+    var change =
+        new ChangeEvent.SchemaChanged(POSITION, 5, "c1", "ALTER ...", null, List.of(table));
     factory.onEvent(
-        new ChangeEvent.SchemaChanged(POSITION, 5, "c1", "ALTER ...", null, List.of(table)),
-        PREVIOUS,
-        NEXT);
+        change, PREVIOUS, NEXT.withTopics(factory.applyChange(change, TopicState.EMPTY)));
   }
 
   private List<SourceRecord> convertDelete(String table, TableDefinition definition) {

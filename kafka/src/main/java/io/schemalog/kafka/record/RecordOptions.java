@@ -1,0 +1,21 @@
+package io.schemalog.kafka.record;
+
+import java.util.function.Predicate;
+
+/**
+ * How events become records. Each predicate tests a table's name.
+ *
+ * @param isSelected whether the table has a topic
+ * @param acceptsKeyChange whether its record keys may change
+ * @param acceptsDdlChange whether its sinks themselves apply what DDL does to existing rows
+ * @param replacesInvalidDates whether any date that no calendar has may become null or 1970-01-01
+ */
+public record RecordOptions(
+    String topicPrefix,
+    String database,
+    boolean emitsTombstones,
+    boolean hasShardInKey,
+    Predicate<String> isSelected,
+    Predicate<String> acceptsKeyChange,
+    Predicate<String> acceptsDdlChange,
+    Predicate<String> replacesInvalidDates) {}

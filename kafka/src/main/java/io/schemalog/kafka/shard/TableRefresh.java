@@ -1,0 +1,91 @@
+package io.schemalog.kafka.shard;
+
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import io.schemalog.stream.StreamRefusedException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A snapshot of the tables of one shard whose rows have changed without events. Not thread-safe.
+ */
+final class TableRefresh implements AutoCloseable {
+  static final long NOT_STARTED = -1;
+
+  private final EventLoop loop;
+  private final ClusterConfig cluster;
+  private final ReaderOptions options;
+  private final List<String> globs;
+  private final Queue<ChangeEvent> events = new ArrayDeque<>();
+  private ChangeStreamReader reader;
+  private long snapshotIndex = NOT_STARTED;
+
+  TableRefresh(
+      EventLoop loop,
+      ClusterConfig cluster,
+      int shard,
+      Supplier<ReaderOptions> options,
+      List<String> globs)
+      throws StreamRefusedException {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.globs = globs;
+    // Under the connector's name, it would replace the recorded position and tables of that reader.
+    this.options =
+        options.get().unnamed().from(StartPoint.SNAPSHOT).shards(List.of(shard)).tables(globs);
+    reader = ChangeStreamReader.open(loop, cluster, this.options);
+  }
+
+  List<String> getGlobs() {
+    return globs;
+  }
+
+  /**
+   * Returns the log index of a snapshot at or after {@code minimumIndex}, or {@link #NOT_STARTED}.
+   */
+  long pollSnapshotIndex(long minimumIndex) throws StreamRefusedException, InterruptedException {
+    if (events.isEmpty()) {
+      events.addAll(reader.poll(Duration.ZERO));
+    }
+    if (events.peek() instanceof ChangeEvent.SnapshotStarted) {
+      snapshotIndex = events.remove().position().index();
+      if (snapshotIndex < minimumIndex) {
+        // The server lags behind the one that supplied the changes.
+        snapshotIndex = NOT_STARTED;
+        events.clear();
+        reader.close();
+        reader = ChangeStreamReader.open(loop, cluster, options);
+      }
+    }
+    return snapshotIndex;
+  }
+
+  /**
+   * Passes on the rows that have arrived before any restart, and returns whether they are the last.
+   */
+  boolean pollRows(Consumer<ChangeEvent.RowChanged> listener) {
+    while (!events.isEmpty() && !(events.peek() instanceof ChangeEvent.SnapshotStarted)) {
+      ChangeEvent event = events.remove();
+      if (event instanceof ChangeEvent.SnapshotCompleted) {
+        return true;
+      }
+      if (event instanceof ChangeEvent.RowChanged row) {
+        listener.accept(row);
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+}
