@@ -210,9 +210,10 @@ class SchemaChangeTest {
     var response = server.send(ControlRequest.ApplySchemaChanges.of(0, changes));
     server.runWithoutCommitting();
     assertThat(server.log.lastIndex() - server.log.commitIndex()).isBetween(1L, 64L);
-    assertRejected(
-        ((ControlResponse.ChangeOutcomes) server.await(response)).outcomes().getLast(),
-        SqlError.LIMIT_EXCEEDED);
+    List<ChangeOutcome> outcomes =
+        ((ControlResponse.ChangeOutcomes) server.await(response)).outcomes();
+    assertRejected(outcomes.get(outcomes.size() - 2), SqlError.LIMIT_EXCEEDED);
+    assertThat(outcomes.getLast()).isEqualTo(new Absent());
     assertThat(server.context.rows().getTableCount()).isEqualTo(ServerFixture.MAX_TABLES);
     assertThat(server.applyDdl("RENAME TABLE other TO renamed")).isInstanceOf(Saved.class);
   }

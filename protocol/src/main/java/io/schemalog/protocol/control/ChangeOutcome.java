@@ -39,6 +39,11 @@ public sealed interface ChangeOutcome {
               reader -> new Waiting(reader.readString()))
           .build();
 
+  /** Returns whether the statement is complete, so that the next one of its script may run. */
+  static boolean isSuccess(ChangeOutcome outcome) {
+    return outcome instanceof Saved || outcome instanceof NoEffect;
+  }
+
   /** The change is committed, by this request or by an earlier one with its change id. */
   record Saved(LogPosition position) implements ChangeOutcome {}
 
@@ -51,7 +56,10 @@ public sealed interface ChangeOutcome {
   /** Status only: the change is queued, being validated, or logged but not committed. */
   record Pending() implements ChangeOutcome {}
 
-  /** Status only: the change is neither in the retained history nor in progress. */
+  /**
+   * As a status, the change is neither in the retained history nor in progress. In a batch, it was
+   * not started, because an earlier one was refused.
+   */
   record Absent() implements ChangeOutcome {}
 
   /** {@code table} changed after the change was resolved, so it must be resolved again. */

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The changes of one request. They are decoded in slices and only a few are in progress at a time,
  * so that a write to another table never queues behind thousands of them in the log.
+ *
+ * <p>Unless the request only validates, a change starts once its predecessor is logged, saved or
+ * without effect. The log cannot keep an entry and lose an earlier one, so no change outlives the
+ * failure of an earlier one.
  */
 final class ChangeBatch implements SliceScheduler.Task {
   /** Covers the round trip and the sync of a commit at the paced rate. */
@@ -47,6 +51,10 @@ final class ChangeBatch implements SliceScheduler.Task {
   private @Nullable Map<String, Integer> ordinalsByChangeId;
   private int startedCount;
   private int finishedCount;
+
+  /** The number of leading changes that can no longer be refused. */
+  private int acceptedCount;
+
   private long lastGroupNanos;
   private boolean scheduled;
 
@@ -120,7 +128,8 @@ final class ChangeBatch implements SliceScheduler.Task {
         startedCount == 0 ? 0 : (nowNanos - lastGroupNanos) / Math.max(1, interval.toNanos());
     lastGroupNanos = nowNanos;
     int groupSize = Math.clamp(dueCount, GROUP_SIZE, MAX_GROUP_SIZE);
-    for (int count = 0; count < groupSize && canStartChange(); count++) {
+    int count = 0;
+    for (; count < groupSize && canStartChange(); count++) {
       startChange(startedCount++);
     }
     if (startedCount == outcomes.size()) {
@@ -133,24 +142,40 @@ final class ChangeBatch implements SliceScheduler.Task {
       changer
           .getContext()
           .loop()
-          .schedule(interval.multipliedBy(GROUP_SIZE), () -> slices.add(this));
+          .schedule(interval.multipliedBy(Math.min(count, GROUP_SIZE)), () -> slices.add(this));
     }
     return true;
   }
 
   private boolean canStartChange() {
     return startedCount < outcomes.size()
-        && startedCount - finishedCount
-            < (request.validateOnly() ? MAX_DRY_RUNS_IN_PROGRESS : MAX_CHANGES_IN_PROGRESS);
+        && (request.validateOnly()
+            ? startedCount - finishedCount < MAX_DRY_RUNS_IN_PROGRESS
+            : startedCount == acceptedCount
+                && startedCount - finishedCount < MAX_CHANGES_IN_PROGRESS);
+  }
+
+  private void acceptChange(int ordinal) {
+    acceptedCount = Math.max(acceptedCount, ordinal + 1);
+    resume();
+  }
+
+  private void finishChange(int ordinal, ChangeOutcome outcome) {
+    outcomes.set(ordinal, outcome);
+    finishedCount++;
+    if (ChangeOutcome.isSuccess(outcome)) {
+      acceptChange(ordinal);
+      return;
+    }
+    while (!request.validateOnly() && startedCount < outcomes.size()) {
+      outcomes.set(startedCount++, new ChangeOutcome.Absent());
+      finishedCount++;
+    }
+    resume();
   }
 
   private void startChange(int ordinal) {
-    Consumer<ChangeOutcome> listener =
-        outcome -> {
-          outcomes.set(ordinal, outcome);
-          finishedCount++;
-          resume();
-        };
+    Consumer<ChangeOutcome> listener = outcome -> finishChange(ordinal, outcome);
     int maxBytes = changer.getContext().memory().getLimits().statementBytes();
     if (request.encodedChanges().get(ordinal).length > maxBytes) {
       listener.accept(
@@ -169,7 +194,7 @@ final class ChangeBatch implements SliceScheduler.Task {
                   SqlError.MALFORMED_PACKET, "Invalid schema change: " + e.getMessage())));
       return;
     }
-    changer.submitChange(change, request, listener);
+    changer.submitChange(change, request, () -> acceptChange(ordinal), listener);
   }
 
   private Map<String, Integer> getOrdinalsByChangeId() {

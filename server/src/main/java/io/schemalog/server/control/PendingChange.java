@@ -43,6 +43,7 @@ final class PendingChange {
   private final SchemaChange change;
   private final boolean validateOnly;
   private final boolean requiresExactValues;
+  private final Runnable onLogged;
   private final List<String> tableNames;
 
   /** The tables whose rows the change discards, and which it may not discard any of. */
@@ -57,13 +58,15 @@ final class PendingChange {
       SchemaChanger changer,
       SchemaChange change,
       boolean validateOnly,
-      boolean requiresExactValues) {
+      boolean requiresExactValues,
+      Runnable onLogged) {
     this.changer = changer;
     this.state = changer.getContext().state();
     this.term = changer.getTerm();
     this.change = change;
     this.validateOnly = validateOnly;
     this.requiresExactValues = requiresExactValues;
+    this.onLogged = onLogged;
     this.requiredEmptyTables =
         requiresExactValues ? DataLoss.listDiscardedTables(change.tables()) : List.of();
     this.tableNames = change.tables().stream().map(TableChange::name).toList();
@@ -215,6 +218,7 @@ final class PendingChange {
                   ? new ChangeOutcome.Saved(state.getAppliedPosition())
                   : new ChangeOutcome.Pending());
         });
+    onLogged.run();
   }
 
   private boolean finishIfRefused() {

@@ -65,10 +65,14 @@ public final class SchemaChanger {
     batches.remove(batch);
   }
 
-  /** Starts {@code change}, or joins the one in progress with its id. */
+  /**
+   * Starts {@code change}, and runs {@code onLogged} if it enters the log; or joins the one in
+   * progress with its id, which reports only its outcome.
+   */
   void submitChange(
       SchemaChange change,
       ControlRequest.ApplySchemaChanges request,
+      Runnable onLogged,
       Consumer<ChangeOutcome> listener) {
     long epoch = request.epoch();
     boolean validateOnly = request.validateOnly();
@@ -78,7 +82,7 @@ public final class SchemaChanger {
       return;
     }
     PendingChange pending =
-        new PendingChange(this, change, validateOnly, request.requiresExactValues());
+        new PendingChange(this, change, validateOnly, request.requiresExactValues(), onLogged);
     if (!validateOnly) {
       pendingById.put(change.changeId(), pending);
       pending.join(epoch, _ -> pendingById.remove(change.changeId()));
