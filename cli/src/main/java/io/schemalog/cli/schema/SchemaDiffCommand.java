@@ -60,7 +60,8 @@ final class SchemaDiffCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-breaking",
-      description = "Lets the repair drop tables and columns, and narrow columns.")
+      description =
+          "Lets the repair drop tables and columns, narrow columns and replace their values.")
   private boolean allowsBreaking;
 
   @Override

@@ -10,21 +10,35 @@ import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the breaking changes of properties that only MySQL's tables have. */
-final class MysqlEffects {
+public final class MysqlEffects {
   private MysqlEffects() {}
+
+  /** Describes each column whose values MySQL computes anew, which needs no narrower type. */
+  public static List<String> describeReplacedValues(
+      String table, TableDefinition old, TableDefinition current) {
+    List<String> found = new ArrayList<>();
+    for (Column source : old.columns()) {
+      Column column = current.findColumnById(source.id());
+      String replacement =
+          column == null ? null : describeReplacement(table + "." + source.name(), source, column);
+      if (replacement != null) {
+        found.add(replacement);
+      }
+    }
+    addChangedResults(table, old, current, found);
+    return found;
+  }
 
   /** Returns null if the column keeps its values, and its meaning for existing statements. */
   static @Nullable String describeColumnChange(String name, Column old, Column current) {
-    if (!Objects.equals(old.generation(), current.generation())) {
-      return current.generation() == null
-          ? "stops computing column " + name
-          : "replaces the values of column " + name + " with those of an expression";
-    } else if (current.autoIncrement() && !old.autoIncrement()) {
-      return "replaces 0 and NULL in column " + name + " with AUTO_INCREMENT values";
+    String replacement = describeReplacement(name, old, current);
+    if (replacement != null) {
+      return replacement;
+    } else if (old.generation() != null && current.generation() == null) {
+      return "stops computing column " + name;
     }
     return current.invisible() && !old.invisible()
         ? "hides column " + name + " from SELECT * and from an INSERT that names no columns"
@@ -34,11 +48,7 @@ final class MysqlEffects {
   static List<String> describeTableChanges(
       String table, TableDefinition old, TableDefinition current) {
     List<String> found = new ArrayList<>();
-    for (Column column : GeneratedValues.listChangedResults(old, current)) {
-      found.add(
-          "computes column %s.%s from other types or columns, which can change its values"
-              .formatted(table, column.name()));
-    }
+    addChangedResults(table, old, current, found);
     for (Constraint constraint : current.constraints()) {
       if (!hasConstraint(old, constraint) && affectsExistingWrites(constraint, old, current)) {
         found.add(
@@ -68,6 +78,24 @@ final class MysqlEffects {
       }
     }
     return found;
+  }
+
+  private static @Nullable String describeReplacement(String name, Column old, Column current) {
+    if (current.generation() != null && !current.generation().equals(old.generation())) {
+      return "replaces the values of column " + name + " with those of an expression";
+    }
+    return current.autoIncrement() && !old.autoIncrement()
+        ? "replaces 0 and NULL in column " + name + " with AUTO_INCREMENT values"
+        : null;
+  }
+
+  private static void addChangedResults(
+      String table, TableDefinition old, TableDefinition current, List<String> found) {
+    for (Column column : GeneratedValues.listChangedResults(old, current)) {
+      found.add(
+          "computes column %s.%s from other types or columns, which can change its values"
+              .formatted(table, column.name()));
+    }
   }
 
   /** The text of a foreign key follows a renamed column, and its name a renamed table. */

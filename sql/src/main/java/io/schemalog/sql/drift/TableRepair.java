@@ -12,12 +12,14 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.identity.RenameAlignment;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.sql.breaking.MysqlEffects;
 import io.schemalog.sql.breaking.SessionEffects;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
@@ -234,7 +236,8 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
 
   private static List<String> listLosses(
       String table, TableDefinition actual, TableDefinition target) {
-    List<String> losses = new ArrayList<>();
+    List<String> losses =
+        new ArrayList<>(MysqlEffects.describeReplacedValues(table, actual, target));
     for (Column column : actual.columns()) {
       String name = "column " + quoteIdentifier(table) + "." + quoteIdentifier(column.name());
       Column successor = target.findColumnById(column.id());
@@ -244,6 +247,11 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
         losses.add(
             "narrows %s from %s to %s, which can round or convert its values"
                 .formatted(name, column.describeType(successor), successor.describeType(column)));
+      } else if (column.nullable()
+          && !successor.nullable()
+          && successor.type().kind() == TypeKind.TIMESTAMP) {
+        // For any other type, strict mode fails the statement instead.
+        losses.add("can replace NULL in " + name + " with the current time");
       }
     }
     return losses;
