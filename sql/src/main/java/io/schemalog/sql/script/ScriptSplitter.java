@@ -6,6 +6,7 @@ import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ final class ScriptSplitter {
   private final SqlLexer lexer;
   private final List<ScriptStatement> statements = new ArrayList<>();
   private final ScriptSession session = new ScriptSession();
+
+  /** The offsets inside quoted tokens, from after the opening quote through the closing one. */
+  private final BitSet quotedRanges = new BitSet();
+
   private boolean needsRespelling;
   private String delimiter = ";";
   private int line = 1;
@@ -46,6 +51,7 @@ final class ScriptSplitter {
         first = splitter.lexer.readToken()) {
       splitter.readStatementOrCommand(first);
     }
+    directives.verifyQuotes(splitter.quotedRanges);
     return directives.addSkippedSections(splitter.statements);
   }
 
@@ -103,6 +109,9 @@ final class ScriptSplitter {
       if (spelling != null) {
         respelled.append(text, copiedOffset, token.start()).append(spelling);
         copiedOffset = token.end();
+      }
+      if (isQuoted(token)) {
+        quotedRanges.set(token.start() + 1, token.end());
       }
       previous = token;
       statementTokenCount++;
@@ -175,8 +184,7 @@ final class ScriptSplitter {
 
   /** A delimiter such as {@code $$} can start inside a word, as in {@code END$$}. */
   private int findDelimiter(Token token) {
-    boolean isQuoted = token.kind() == Kind.STRING || token.kind() == Kind.QUOTED_IDENTIFIER;
-    if (!isQuoted && !lexer.isInVersionedComment()) {
+    if (!isQuoted(token) && !lexer.isInVersionedComment()) {
       for (int offset = token.start(); offset < token.end(); offset++) {
         if (text.startsWith(delimiter, offset)) {
           return offset;
@@ -184,6 +192,10 @@ final class ScriptSplitter {
       }
     }
     return -1;
+  }
+
+  private static boolean isQuoted(Token token) {
+    return token.kind() == Kind.STRING || token.kind() == Kind.QUOTED_IDENTIFIER;
   }
 
   private Token truncateToken(Token token, int end) {

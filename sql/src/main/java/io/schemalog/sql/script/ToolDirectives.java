@@ -3,14 +3,15 @@ package io.schemalog.sql.script;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
- * Interprets the comments by which migration tools divide a file, line by line as those tools do.
- * What remains is the forward migration, on its original lines. Confined to one thread.
+ * Interprets the comments by which migration tools divide a file, line by line as those tools do. A
+ * line inside quotes is text, whatever it looks like. What remains is the forward migration, on its
+ * original lines. Confined to one thread.
  */
 final class ToolDirectives {
   /** Captures a comment without its decoration. A longer one is no directive. */
@@ -38,8 +39,9 @@ final class ToolDirectives {
   /** What makes Liquibase skip statements, or split them in another way. */
   private static final Pattern LIQUIBASE_CONDITION =
       compile(
-          "(?:precondition-|ignoreLines:|include(?:All)?\\s+(?:file|path):).*|changeset\\s.*\\b(?:ignore:true|endDelimiter:(?!\"?;\"?(?:\\s|$))"
-              + "|(?:context|contextFilter|labels):\\S*@|dbms:(?!(?:[\\w\"]+,)*\"?(?:mysql|all)\\b)).*");
+          "(?:precondition-|ignoreLines:|include(?:All)?\\s+(?:file|path):).*|changeset\\s+\\S.*\\s"
+              + "(?:ignore:\\s*+\"?true|endDelimiter:(?!\"?;\"?(?:\\s|$))|(?:contexts?|contextFilter|labels):"
+              + "|dbms:(?:\\S*!mysql\\b|(?!(?:[\\w\"]+,)*\"?(?:mysql|all)\\b))).*");
 
   private static final String DRIZZLE_BREAKPOINT = "--> statement-breakpoint";
 
@@ -48,6 +50,13 @@ final class ToolDirectives {
   /** The lines of the {@link #DOWN_HEADING}s that follow no {@link #UP_HEADING}. */
   private final List<Integer> ambiguousLines = new ArrayList<>();
 
+  /** The offsets in the forward text of the lines whose meaning depends on being inside quotes. */
+  private final BitSet commentOffsets = new BitSet();
+
+  /** Those of {@link #commentOffsets} that were taken to be inside quotes. */
+  private final BitSet quotedOffsets = new BitSet();
+
+  private final QuoteScanner scanner = new QuoteScanner();
   private final String forwardText;
   private int line;
   private boolean isInDownSection;
@@ -63,11 +72,24 @@ final class ToolDirectives {
    * @throws SqlException naming a line whose effect depends on the tool
    */
   ToolDirectives(String text) {
-    forwardText = text.lines().map(this::translateLine).collect(Collectors.joining("\n"));
+    StringBuilder output = new StringBuilder();
+    text.lines().forEachOrdered(lineText -> appendLine(lineText, output));
+    forwardText = output.toString();
   }
 
   String getForwardText() {
     return forwardText;
+  }
+
+  /** Throws unless comments were told from text as in the lexer's {@code quotedRanges}. */
+  void verifyQuotes(BitSet quotedRanges) {
+    for (int offset : commentOffsets.stream().toArray()) {
+      if (quotedOffsets.get(offset) != quotedRanges.get(offset)) {
+        throw createRefusal(
+            (int) forwardText.chars().limit(offset).filter(unit -> unit == '\n').count() + 1,
+            "an earlier quote leaves it unclear whether this line is a comment; write sql_mode as one literal on the line of its SET");
+      }
+    }
   }
 
   /**
@@ -92,21 +114,40 @@ final class ToolDirectives {
     return all;
   }
 
-  private String translateLine(String text) {
-    line++;
+  private void appendLine(String text, StringBuilder output) {
+    output.append(line++ == 0 ? "" : "\n");
     String stripped = text.strip();
-    if (stripped.startsWith("--") || stripped.startsWith("#")) {
+    boolean resemblesComment = stripped.startsWith("--") || stripped.startsWith("#");
+    if (resemblesComment) {
+      recordComment(output.length());
+    }
+    if (resemblesComment && !scanner.isInQuotes()) {
       Matcher comment = COMMENT.matcher(stripped);
-      return comment.matches() ? translateComment(text, comment.group(1)) : text;
-    } else if (isInDownSection || stripped.isEmpty()) {
-      return isInDownSection ? "" : text;
-    } else if (substitutesVariables && text.contains("${")) {
+      String translated = comment.matches() ? translateComment(text, comment.group(1)) : text;
+      scanner.scanLine(translated);
+      output.append(translated);
+    } else if (!isInDownSection) {
+      appendSql(text, output);
+    }
+  }
+
+  private void appendSql(String text, StringBuilder output) {
+    if (substitutesVariables && text.contains("${")) {
       throw createRefusal(line, "${...} is not substituted here; write the value");
     }
+    scanner.scanLine(text);
+    int end = text.length();
+    if (text.stripTrailing().endsWith(DRIZZLE_BREAKPOINT)) {
+      int start = text.lastIndexOf(DRIZZLE_BREAKPOINT);
+      recordComment(output.length() + start);
+      end = scanner.isInQuotes() ? end : start;
+    }
+    output.append(text, 0, end);
+  }
 
-    return stripped.endsWith(DRIZZLE_BREAKPOINT)
-        ? text.substring(0, text.lastIndexOf(DRIZZLE_BREAKPOINT))
-        : text;
+  private void recordComment(int offset) {
+    commentOffsets.set(offset);
+    quotedOffsets.set(offset, scanner.isInQuotes());
   }
 
   /** A directive that ends a statement becomes the delimiter, since tools need none before it. */
@@ -143,8 +184,8 @@ final class ToolDirectives {
   }
 
   /** Liquibase needs no space after the dashes, as in {@code --rollback}; MySQL does. */
-  private static String blankComment(String text) {
-    return text.contains("*/") ? text : "";
+  private String blankComment(String text) {
+    return scanner.isInComment() ? text : "";
   }
 
   private static boolean matches(Pattern pattern, String content) {

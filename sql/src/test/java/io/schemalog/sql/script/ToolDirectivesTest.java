@@ -27,7 +27,7 @@ class ToolDirectivesTest {
         "-- Up Migration\nUP;\n-- Down Migration\nDOWN;",
         "-- ==== Up ====\nUP;\n-- ==== Rollback ====\nDOWN;",
         "-- atlas:txtar\n-- migration.sql --\nUP;\n-- down.sql --\nDOWN;",
-        "--liquibase formatted sql\n--changeset ann:1 dbms:h2,mysql labels:a\n--comment: it's new\nUP;\n--rollback DOWN;\n"
+        "--liquibase formatted sql\n--changeset labels:1 dbms:h2,mysql\n--comment: it's new\nUP;\n--rollback DOWN;\n"
             + "/* liquibase rollback\nDOWN;\n*/",
         "UP;--> statement-breakpoint\n--> statement-breakpoint",
         "-- Rollback\nUP;",
@@ -65,11 +65,45 @@ class ToolDirectivesTest {
         "--liquibase formatted sql\n--changeset ann:1 dbms:!mysql\nUP;",
         "--liquibase formatted sql\n--changeset ann:1 ignore:true\nUP;",
         "--liquibase formatted sql\n--precondition-sql-check expectedResult:0 SELECT 1\nUP;",
+        "--liquibase formatted sql\n--changeset ann:1 context:test\nUP;",
+        "--liquibase formatted sql\n--changeset ann:1 contextFilter:\"!prod\"\nUP;",
+        "--liquibase formatted sql\n--changeset ann:1 runOnChange:true labels:a\nUP;",
+        "--liquibase formatted sql\n--changeset ann:1 ignore:\"true\"\nUP;",
+        "--liquibase formatted sql\n--changeset ann:1 dbms:all,!mysql\nUP;",
         "--liquibase formatted sql\n--ignoreLines:1\nUP;",
         "-- +goose ENVSUB ON\nALTER TABLE t COMMENT '${OWNER}';"
       })
   void refusesByLineWhatOnlyTheToolCanDecide(String file) {
     assertThatThrownBy(() -> parse(file)).hasMessageStartingWith("line 2: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Returns",
+        "--rollback none",
+        "--changeset ann:2",
+        "-- +goose Down",
+        "-- // note",
+        "-- @DELIMITER $",
+        "text--> statement-breakpoint"
+      })
+  void keepsLinesInsideALiteral(String line) {
+    String sql = "ALTER TABLE t /* it's */ COMMENT 'it\\'s \"\n" + line + "\nend'";
+    for (String header : List.of("", "--liquibase formatted sql\n--comment: it's new\n")) {
+      assertThat(
+              MigrationScript.parse(header + sql + ";\n-- +goose Down\nDROP TABLE t;")
+                  .requireOnlyTableDdl())
+          .extracting(ScriptStatement::sql)
+          .containsExactly(sql);
+    }
+  }
+
+  @Test
+  void backslashBeforeAClosingQuoteHidesNoDownSection() {
+    String rest = "'NO_BACKSLASH_ESCAPES';\nALTER TABLE t COMMENT 'C:\\';\n-- +goose Down\nDOWN;";
+    assertThat(parse("SET sql_mode = " + rest).requireOnlyTableDdl()).hasSize(1);
+    assertThatThrownBy(() -> parse("SET sql_mode =\n" + rest)).hasMessageStartingWith("line 4: ");
   }
 
   private static MigrationScript parse(String file) {
