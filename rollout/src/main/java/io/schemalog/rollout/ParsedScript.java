@@ -89,6 +89,21 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
             aliasStepCount);
   }
 
+  /** Returns this script with its tables resolved under their names in lower case. */
+  ParsedScript withFoldedNames(DdlRules rules) {
+    return groupSteps(
+        steps.stream()
+            .map(step ->
+                step.resolver() instanceof DdlResolver ddl
+                    ? new Step(
+                        step.index(),
+                        step.statement(),
+                        new DdlResolver(NameFolding.foldStatement(ddl.getStatement()), rules))
+                    : step)
+            .toList(),
+        aliasStepCount);
+  }
+
   /** Returns the script that consists of this one's alias steps. */
   ParsedScript getAliasScript() {
     return groupSteps(steps.subList(0, aliasStepCount), aliasStepCount);

@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
@@ -122,23 +123,41 @@ record RolloutCheck(
         analysis.listAffected());
   }
 
+  /**
+   * Throws a {@link SqlException} unless the MySQL shard can take a rollout with {@code changes}.
+   */
+  static void validateOnMysql(
+      RolloutContext context, int shard, boolean requiresExactValues, List<SchemaChange> changes) {
+    ControlRequest.ApplySchemaChanges request =
+        new ControlRequest.ApplySchemaChanges(
+            0,
+            /* validateOnly= */ true,
+            requiresExactValues,
+            changes.stream().map(ControlRequest.ApplySchemaChanges::encodeChange).toList());
+    for (ChangeOutcome outcome : ShardMigration.awaitValidation(context, shard, request)) {
+      if (outcome instanceof ChangeOutcome.Rejected(SqlException error)) {
+        throw error;
+      }
+    }
+  }
+
   private static Map<String, TableVersion> inspectShard(
       RolloutContext context, RolloutPlan plan, int shard) {
     try {
       Map<String, TableVersion> tables =
           context.describeTables(shard, plan.spec().tables()).tables();
       if (context.followsMysql()) {
-        for (ChangeOutcome outcome :
-            ShardMigration.awaitValidation(
-                context, shard, new ControlRequest.ApplySchemaChanges(0, true, List.of()))) {
-          if (outcome instanceof ChangeOutcome.Rejected(SqlException error)) {
-            throw error;
-          }
-        }
+        boolean locksDefinitions =
+            !plan.spec().allowBreaking()
+                && plan.getScript(shard).steps().stream()
+                    .anyMatch(MysqlPreconditions::needsDefinitionLock);
+        validateOnMysql(context, shard, locksDefinitions, List.of());
       } else if (plan.spec().origin() == RolloutSpec.Origin.SESSION
           && plan.scriptsByShard().size() > 1) {
         // A client expects a failed statement to change nothing, on any shard.
-        new ShardMigration(context, shard, plan.getScript(shard), null, 0).validate(tables);
+        new ShardMigration(
+                context, shard, plan.getScript(shard), null, 0, /* allowBreaking= */ true)
+            .validate(tables);
       }
       return tables;
     } catch (SqlException e) {

@@ -67,6 +67,7 @@ final class RolloutCommands {
     script.describeSkippedStatements().ifPresent(skipped -> notes.add("not run: " + skipped));
     if (request.dryRun()) {
       RolloutCheck check = RolloutCheck.runDry(context, plan);
+      controller.checkQueue(plan, request.mayQueue());
       notes.addAll(check.notes());
       notes.add(
           ddl.size()
@@ -82,7 +83,8 @@ final class RolloutCommands {
         controller.submit(
             plan,
             (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql(),
-            request.requestId());
+            request.requestId(),
+            request.mayQueue());
     notes.addAll(submitted.notes());
     return new RouterResponse.Rollouts(submitted.rollouts(), notes);
   }
@@ -196,7 +198,7 @@ final class RolloutCommands {
   }
 
   /** Removes the old names that rollout {@code id} has kept, in a new rollout. */
-  RouterResponse.Rollouts complete(String id, boolean dryRun) {
+  RouterResponse.Rollouts complete(String id, boolean dryRun, boolean mayQueue) {
     RolloutAliases.Remaining remaining = RolloutAliases.findRemaining(context, id);
     RolloutAliases removal = remaining.removal();
     // Aliases can outlast the record of their rollout.
@@ -210,9 +212,10 @@ final class RolloutCommands {
     }
     RolloutPlan completion = RolloutPlan.createCompletion(removal, context);
     if (!dryRun) {
-      return controller.submit(completion, "completion of " + id, null);
+      return controller.submit(completion, "completion of " + id, null, mayQueue);
     }
     RolloutCheck check = RolloutCheck.runDry(context, completion);
+    controller.checkQueue(completion, mayQueue);
     List<String> notes = new ArrayList<>(check.notes());
     notes.add("nothing was changed");
     return new RouterResponse.Rollouts(List.of(), notes, check.affected());
@@ -241,7 +244,8 @@ final class RolloutCommands {
                   plan.createRevert(
                       stopped, check.listChangedShards(), duration, allowBreaking, context),
                   "revert of " + id + ": " + stopped.summary(),
-                  null)
+                  null,
+                  /* mayQueue= */ true)
               .rollouts();
     } else {
       store.cancelForRevert(id, stopped.epoch());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterResponse;
@@ -64,10 +65,12 @@ final class RolloutController {
    * Queues a rollout, and returns once it has passed its check or has to wait for its turn.
    *
    * @param requestId if it has already created a rollout, that one is returned
+   * @param mayQueue if false, it is refused instead of waiting for its turn
    * @throws SqlException if it is rejected, which leaves nothing behind
    */
-  RouterResponse.Rollouts submit(RolloutPlan plan, String description, @Nullable Long requestId) {
-    RolloutStore.Creation creation = createRollout(plan, description, requestId);
+  RouterResponse.Rollouts submit(
+      RolloutPlan plan, String description, @Nullable Long requestId, boolean mayQueue) {
+    RolloutStore.Creation creation = createRollout(plan, description, requestId, mayQueue);
     if (!creation.isRepeated()) {
       return admit(startDriver(creation.stored(), plan));
     }
@@ -87,7 +90,8 @@ final class RolloutController {
    * wait and its client disconnects, it never starts.
    */
   Rollout run(RolloutPlan plan, String description, BooleanSupplier isDisconnected) {
-    RolloutStore.Stored created = createRollout(plan, description, null).stored();
+    RolloutStore.Stored created =
+        createRollout(plan, description, null, /* mayQueue= */ true).stored();
     String id = created.rollout().id();
     disconnections.put(id, isDisconnected);
     try {
@@ -109,8 +113,15 @@ final class RolloutController {
     }
   }
 
+  /** Throws a {@link RolloutException} if {@code plan} would have to wait, and may not. */
+  void checkQueue(RolloutPlan plan, boolean mayQueue) {
+    if (!mayQueue) {
+      new RolloutQueue(store, plan.spec().tables()).requireNoBlocker();
+    }
+  }
+
   private RolloutStore.Creation createRollout(
-      RolloutPlan plan, String description, @Nullable Long requestId) {
+      RolloutPlan plan, String description, @Nullable Long requestId, boolean mayQueue) {
     List<ShardProgress> shards =
         plan.scriptsByShard().keySet().stream()
             .map(shard -> new ShardProgress(shard, ShardProgress.State.QUEUED, 0, null, null))
@@ -128,7 +139,8 @@ final class RolloutController {
                     shards,
                     null),
             plan.spec(),
-            requestId);
+            requestId,
+            () -> checkQueue(plan, mayQueue));
     if (createdCount.getAndIncrement() % CLEANUP_PERIOD == 0) {
       scheduler.startThread("rollout-cleanup", new RolloutCleanup(context, store));
     }

@@ -234,16 +234,12 @@ final class RolloutDriver {
     if (failure.get() != null) {
       lease.setStatus(RolloutStatus.FAILED, failure.get());
     } else {
-      finish(RolloutStatus.PAUSED, isPaced || epoch > FIRST_EPOCH);
+      finish(RolloutStatus.PAUSED);
     }
   }
 
-  /**
-   * Stores DONE if every shard has the change, and otherwise {@code stoppedStatus} or FAILED.
-   *
-   * @param audits whether other DDL has had time to undo the change on a shard
-   */
-  private void finish(RolloutStatus stoppedStatus, boolean audits) {
+  /** Stores DONE if every shard has the change, and otherwise {@code stoppedStatus} or FAILED. */
+  private void finish(RolloutStatus stoppedStatus) {
     List<ShardProgress> shards = lease.getRollout().shards();
     if (!listUnsaved(shards).isEmpty()) {
       lease.setStatus(stoppedStatus, null);
@@ -251,11 +247,11 @@ final class RolloutDriver {
     }
     AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
     scheduler.forEachConcurrently(
-        audits ? shards : List.<ShardProgress>of(),
+        shards,
         plan.getInspectionConcurrency(),
         saved ->
             retryWhileUnreachable(() ->
-                ShardAudit.findUndone(context, id, plan.spec().tables(), saved)
+                ShardAudit.findUndone(context, id, plan, saved)
                     .ifPresent(error -> failure.set(recordFailure(saved, error)))));
     if (failure.get() == null) {
       lease.setStatus(RolloutStatus.DONE, null);
@@ -290,7 +286,8 @@ final class RolloutDriver {
                   shard,
                   plan.getScript(shard).getAliasScript().withRolloutId(id),
                   id,
-                  epoch);
+                  epoch,
+                  plan.spec().allowBreaking());
           runTask(task, known).ifPresent(error -> failure.compareAndSet(null, error));
         });
     if (failure.get() != null) {
@@ -353,7 +350,7 @@ final class RolloutDriver {
             lease.setProgress(task.getProgress());
           }
         });
-    finish(status, /* audits= */ true);
+    finish(status);
   }
 
   private ShardTask createTask(ShardProgress known) {
@@ -366,7 +363,13 @@ final class RolloutDriver {
     String revertedId = plan.spec().revertedId();
     return revertedId != null
         ? new ShardRevert(waiting, shard, revertedId, id, epoch, plan.spec().allowBreaking())
-        : new ShardMigration(waiting, shard, plan.getScript(shard).withRolloutId(id), id, epoch);
+        : new ShardMigration(
+            waiting,
+            shard,
+            plan.getScript(shard).withRolloutId(id),
+            id,
+            epoch,
+            plan.spec().allowBreaking());
   }
 
   private void retryWhileUnreachable(Runnable action) {

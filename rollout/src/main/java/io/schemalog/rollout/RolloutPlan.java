@@ -10,6 +10,7 @@ import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -37,16 +38,17 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
       RolloutContext context) {
     DdlRules rules = context.createRules(context.fetchDefaultCollation());
     ParsedScript ddl = ParsedScript.parse(statements, rules);
-    if (context.mysqlDatabase() != null) {
-      ddl.requireMysqlRollout(context.mysqlDatabase());
-    }
-    RolloutAliases aliases =
-        keepOldNames ? new RolloutAliases(ddl.listAliasedRenames(), false) : RolloutAliases.NONE;
-    ParsedScript parsed = ddl.withAliases(aliases);
     List<Integer> shards =
         selectedShards.isEmpty()
             ? IntStream.range(0, context.shardCount()).boxed().toList()
             : List.copyOf(new TreeSet<>(selectedShards));
+    if (context.mysqlDatabase() != null) {
+      ddl.requireMysqlRollout(context.mysqlDatabase());
+      ddl = NameFolding.adaptScript(ddl, rules, shards, context);
+    }
+    RolloutAliases aliases =
+        keepOldNames ? new RolloutAliases(ddl.listAliasedRenames(), false) : RolloutAliases.NONE;
+    ParsedScript parsed = ddl.withAliases(aliases);
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     shards.forEach(shard -> scriptsByShard.put(shard, parsed));
     return new RolloutPlan(
@@ -68,8 +70,14 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
     DdlRules rules = context.createRules(spec.defaultCollation());
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     for (RolloutSpec.Script script : spec.scripts()) {
+      ParsedScript written = ParsedScript.parse(script.statements(), rules);
+      // The spec has the names as the shards have them, so MySQL need not be asked again.
+      boolean foldsNames =
+          context.followsMysql()
+              && !Set.copyOf(spec.tables())
+                  .containsAll(ParsedScript.listTableNames(written.steps()));
       ParsedScript parsed =
-          ParsedScript.parse(script.statements(), rules).withAliases(spec.aliases());
+          (foldsNames ? written.withFoldedNames(rules) : written).withAliases(spec.aliases());
       script.shards().forEach(shard -> scriptsByShard.put(shard, parsed));
     }
     return new RolloutPlan(spec, scriptsByShard);

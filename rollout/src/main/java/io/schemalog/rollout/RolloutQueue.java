@@ -1,6 +1,7 @@
 package io.schemalog.rollout;
 
 import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,16 @@ final class RolloutQueue {
    */
   Optional<Rollout> findStarted(String id) {
     return findFirst(store.listQueue(), id, (other, _) -> other.started());
+  }
+
+  /** Throws a {@link RolloutException} if a new rollout on these tables would have to wait. */
+  void requireNoBlocker() {
+    findFirst(store.listQueue(), "", (_, _) -> true)
+        .ifPresent(other -> {
+          throw new RolloutException(
+              "rollout %s is %s on the same table, and the check of uses and readers would be outdated when it ends; nothing was changed, so repeat the command then"
+                  .formatted(other.id(), other.status().getLabel()));
+        });
   }
 
   private Optional<Rollout> findFirst(

@@ -127,7 +127,8 @@ public final class RolloutService implements SchemaChangeService {
           ParsedScript.parse(
               List.of(new RolloutSpec.Statement(0, sql)),
               DdlRules.forCluster(context.shardCount()));
-      ShardMigration migration = new ShardMigration(context, shard, script, null, 0);
+      ShardMigration migration =
+          new ShardMigration(context, shard, script, null, 0, /* allowBreaking= */ true);
       try {
         migration.applyAlone(view::listDefinitions);
       } catch (UncheckedIOException e) {
@@ -175,7 +176,7 @@ public final class RolloutService implements SchemaChangeService {
         case RouterRequest.RevertRollout revert ->
             commands.revert(revert.id(), revert.duration(), revert.allowBreaking());
         case RouterRequest.CompleteRollout complete ->
-            commands.complete(complete.id(), complete.dryRun());
+            commands.complete(complete.id(), complete.dryRun(), complete.mayQueue());
         case RouterRequest.PreviewRevert preview ->
             commands.previewRevert(preview.id(), preview.allowBreaking());
         case RouterRequest.GetUsage get -> usageSource.apply(get.subjects());

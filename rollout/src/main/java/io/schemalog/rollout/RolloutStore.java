@@ -91,9 +91,13 @@ final class RolloutStore {
   /**
    * Stores and queues a new rollout, under an id that no rollout has had. Creations are serialized
    * by the counter, so at most one revert of a rollout is created, and at most one rollout for a
-   * {@code requestId}.
+   * {@code requestId}; and none is created between {@code precondition}, which may throw, and this.
    */
-  Creation create(Function<String, Rollout> factory, RolloutSpec spec, @Nullable Long requestId) {
+  Creation create(
+      Function<String, Rollout> factory,
+      RolloutSpec spec,
+      @Nullable Long requestId,
+      Runnable precondition) {
     // The random suffix tells this creation from another router's with the same statements.
     byte[] specValue =
         encode(writer -> {
@@ -135,6 +139,7 @@ final class RolloutStore {
                   REQUESTS_KEY,
                   encode(writer -> writer.writeList(retained, CompletedRequest::encode))));
         }
+        precondition.run();
         byte[] counter = encode(writer -> writer.writeVarLong(number));
         ControlResponse response = write(COUNTER_KEY, knownCounter.version(), counter, updates);
         if (response instanceof ControlResponse.RecordWritten written) {

@@ -68,6 +68,21 @@ public final class ScriptAnalysis {
     return analysis;
   }
 
+  /**
+   * Describes what is breaking in {@code changes}, which {@code step} makes to {@code tables}.
+   *
+   * @param initialTables those tables before the first statement of the script
+   */
+  static List<String> listBreakingChanges(
+      ParsedScript.Step step,
+      Map<String, TableVersion> initialTables,
+      Map<String, TableVersion> tables,
+      List<TableChange> changes) {
+    ScriptAnalysis analysis = new ScriptAnalysis();
+    analysis.addStep(step, initialTables, tables, changes);
+    return List.copyOf(analysis.breakingChanges);
+  }
+
   public boolean isBreaking() {
     return !breakingChanges.isEmpty() || undoesItself();
   }
@@ -104,14 +119,7 @@ public final class ScriptAnalysis {
     for (ParsedScript.Step step : script.steps()) {
       try {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
-        boolean isBreakingStep = addChanges(initialTables, schema.getTables(), changes);
-        if (step.resolver() instanceof DdlResolver ddl && ddl.isForMysql()) {
-          if (ddl.getStatement() instanceof DdlStatement.AlterTable alter) {
-            addMysqlEffects(alter, schema.getTables(), changes);
-          }
-        } else if (!isBreakingStep) {
-          addRollbacks(schema.getTables(), changes);
-        }
+        addStep(step, initialTables, schema.getTables(), changes);
         if (script.aliasStepCount() > 0) {
           step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
         }
@@ -132,6 +140,21 @@ public final class ScriptAnalysis {
       }
     }
     hasNetEffect |= !changedTables.isEmpty();
+  }
+
+  private void addStep(
+      ParsedScript.Step step,
+      Map<String, TableVersion> initialTables,
+      Map<String, TableVersion> tables,
+      List<TableChange> changes) {
+    boolean isBreakingStep = addChanges(initialTables, tables, changes);
+    if (step.resolver() instanceof DdlResolver ddl && ddl.isForMysql()) {
+      if (ddl.getStatement() instanceof DdlStatement.AlterTable alter) {
+        addMysqlEffects(alter, tables, changes);
+      }
+    } else if (!isBreakingStep) {
+      addRollbacks(tables, changes);
+    }
   }
 
   /** Of a shard's tables, only {@code scriptTables} are known to the check. */

@@ -2,26 +2,27 @@ package io.schemalog.rollout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.Column;
-import io.schemalog.catalog.ColumnLineage;
-import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.TableTransition;
+import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlResponse;
-import java.util.Collection;
-import java.util.HashMap;
+import io.schemalog.sql.ddl.DdlResolver;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what other DDL has undone of the changes that a rollout saved on a shard. Changes to other
@@ -32,31 +33,39 @@ final class ShardAudit {
 
   /** Returns an error if the {@code saved} shard no longer has a part of the rollout's effect. */
   static Optional<SqlException> findUndone(
-      RolloutContext context, String rolloutId, List<String> tables, ShardProgress saved) {
-    long savedIndex = requireNonNull(saved.position()).index();
-    Collection<TableVersion> versions =
-        context.describeTables(saved.shard(), tables).tables().values();
-    if (versions.size() == tables.size()
-        && versions.stream().allMatch(version -> version.index() <= savedIndex)) {
+      RolloutContext context, String rolloutId, RolloutPlan plan, ShardProgress saved) {
+    int shard = saved.shard();
+    ParsedScript script = plan.getScript(shard);
+    Map<String, TableVersion> tables = context.describeTables(shard, plan.spec().tables()).tables();
+    List<ChangeOutcome> outcomes =
+        ShardMigration.getSettledOutcomes(context, shard, script.listChangeIds(rolloutId));
+    if (hasOnlyOwnVersions(script, Set.copyOf(outcomes), tables)) {
       return Optional.empty();
     }
-    ControlResponse.RolloutChanges history =
-        ShardRevert.fetchChanges(context, saved.shard(), rolloutId);
-    Map<String, TableTransition> firstByName = new HashMap<>();
-    Map<String, TableTransition> lastByName = new LinkedHashMap<>();
+    ControlResponse.RolloutChanges history = ShardRevert.fetchChanges(context, shard, rolloutId);
+    Map<String, TableEffect> effects = new LinkedHashMap<>();
+    Set<String> neutralIds = new HashSet<>();
     for (SavedChange change : history.changes()) {
       if (rolloutId.equals(change.rolloutId())) {
-        change.tables().forEach(table -> firstByName.putIfAbsent(table.name(), table));
-        change.tables().forEach(table -> lastByName.put(table.name(), table));
+        TableEffect.addChange(change, effects);
+        if (change.tables().stream().allMatch(ShardAudit::keepsDefinition)) {
+          neutralIds.add(change.requestedId());
+        }
       }
     }
-    return lastByName.values().stream()
-        .flatMap(last ->
-            listUndone(
-                last.name(),
-                requireNonNull(firstByName.get(last.name())).before(),
-                last.after(),
-                history.current().tables().get(last.name())))
+    return Stream.concat(
+            effects.entrySet().stream()
+                .flatMap(effect ->
+                    effect
+                        .getValue()
+                        .listUndone(
+                            effect.getKey(), history.current().tables().get(effect.getKey()))),
+            listFinalSteps(script).stream()
+                .filter(step ->
+                    !(outcomes.get(step.index()) instanceof ChangeOutcome.Saved)
+                        || neutralIds.contains(step.getChangeId(rolloutId)))
+                .filter(step -> !isSatisfied(step, tables))
+                .map(step -> "table " + step.resolver().listTableNames().getFirst()))
         .findFirst()
         .map(part ->
             new SqlException(
@@ -65,57 +74,55 @@ final class ShardAudit {
                     .formatted(part)));
   }
 
-  private static Stream<String> listUndone(
-      String table,
-      @Nullable TableVersion before,
-      @Nullable TableVersion after,
-      @Nullable TableVersion current) {
-    if (after == null || current == null) {
-      return (after == null) == (current == null) ? Stream.empty() : Stream.of("table " + table);
-    }
-    if (before != null
-        && before.tableId() != after.tableId()
-        && before.tableId() == current.tableId()) {
-      return Stream.of("table " + table);
-    }
-    Map<String, Part> oldParts = before == null ? Map.of() : mapParts(before.definition());
-    Map<String, Part> newParts = mapParts(after.definition());
-    Map<String, Part> currentParts = mapParts(current.definition());
-    return Stream.concat(newParts.keySet().stream(), oldParts.keySet().stream())
-        .filter(name -> isUndone(oldParts.get(name), newParts.get(name), currentParts.get(name)))
-        .map(name -> name + " of table " + table);
+  /** Returns whether one statement names each table, and has made its current version. */
+  private static boolean hasOnlyOwnVersions(
+      ParsedScript script, Set<ChangeOutcome> outcomes, Map<String, TableVersion> tables) {
+    int nameCount =
+        script.steps().stream().mapToInt(step -> step.resolver().listTableNames().size()).sum();
+    return nameCount > 0
+        && nameCount == tables.size()
+        && tables.values().stream()
+            .allMatch(version -> outcomes.contains(new ChangeOutcome.Saved(version.position())));
   }
 
-  /** {@code id} tells apart two columns with equal {@code content} that have swapped names. */
-  private record Part(int id, Object content) {}
+  private static boolean keepsDefinition(TableTransition table) {
+    return !table.isReplacement()
+        && requireNonNull(table.before())
+            .definition()
+            .equals(requireNonNull(table.after()).definition());
+  }
 
-  private static boolean isUndone(
-      @Nullable Part before, @Nullable Part after, @Nullable Part current) {
-    if (Objects.equals(before, after)) {
+  /** Returns the DDL statements none of whose tables a later statement names. */
+  private static List<ParsedScript.Step> listFinalSteps(ParsedScript script) {
+    Set<String> laterNames = new HashSet<>();
+    List<ParsedScript.Step> steps = new ArrayList<>();
+    for (ParsedScript.Step step : script.steps().reversed()) {
+      List<String> names = step.resolver().listTableNames();
+      if (step.resolver() instanceof DdlResolver && Collections.disjoint(laterNames, names)) {
+        steps.add(step);
+      }
+      laterNames.addAll(names);
+    }
+    return steps;
+  }
+
+  /**
+   * Returns whether {@code step}, which changed no definition when it ran, would change none now.
+   */
+  private static boolean isSatisfied(ParsedScript.Step step, Map<String, TableVersion> tables) {
+    try {
+      return step.resolve(tables, Instant.EPOCH).stream()
+          .allMatch(change ->
+              switch (change) {
+                case TableChange.Alter alter ->
+                    TableEquivalence.areEquivalent(
+                        requireNonNull(tables.get(alter.sourceName())).definition(),
+                        alter.definition());
+                case TableChange.Create create -> tables.containsKey(create.name());
+                case TableChange.Drop _ -> false;
+              });
+    } catch (SqlException _) {
       return false;
-    } else if (after == null || current == null) {
-      return (after == null) != (current == null);
     }
-    return current.equals(before) || !current.content().equals(after.content());
-  }
-
-  private static Map<String, Part> mapParts(TableDefinition table) {
-    Map<String, Part> parts = new LinkedHashMap<>();
-    for (Column column : table.columns()) {
-      parts.put(
-          "column " + column.name(),
-          new Part(column.id(), column.withId(1).withLineage(ColumnLineage.NEW)));
-    }
-    for (IndexDefinition index : table.indexes()) {
-      List<Optional<String>> columns =
-          index.parts().stream()
-              .map(part -> Optional.ofNullable(table.findColumnById(part.columnId())))
-              .map(column -> column.map(Column::name))
-              .toList();
-      parts.put("index " + index.name(), new Part(0, List.of(index.kind(), columns)));
-    }
-    parts.put("the collation", new Part(0, table.collation()));
-    parts.put("the comment", new Part(0, table.comment()));
-    return parts;
   }
 }

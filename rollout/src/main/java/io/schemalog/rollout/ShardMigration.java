@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.catalog.identity.RenameAlignment;
 import io.schemalog.catalog.row.RowConverter;
@@ -20,18 +22,22 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a script to one shard, each statement exactly once. */
+/**
+ * Applies a script to one shard, in order and each statement exactly once. A statement is checked
+ * against the table versions that it expects, so the shard refuses it if the check is outdated.
+ */
 final class ShardMigration implements ShardTask {
   private static final Duration PENDING_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** A step in the form in which it is sent, which is much smaller than its resolved change. */
-  private record ResolvedStep(Step step, byte[] encodedChange, boolean needsValidation) {}
+  private record ResolvedStep(Step step, byte[] encodedChange) {}
 
   private final RolloutContext context;
   private final PrimaryCaller control;
@@ -40,6 +46,7 @@ final class ShardMigration implements ShardTask {
   private final String changeIdPrefix;
   private final @Nullable String rolloutId;
   private final long epoch;
+  private final boolean allowBreaking;
   private final BitSet completed = new BitSet();
   private @Nullable LogPosition lastPosition;
   private boolean hasSentChange;
@@ -50,7 +57,8 @@ final class ShardMigration implements ShardTask {
       int shard,
       ParsedScript script,
       @Nullable String rolloutId,
-      long epoch) {
+      long epoch,
+      boolean allowBreaking) {
     this.context = context;
     this.control = context.control();
     this.shard = shard;
@@ -58,6 +66,7 @@ final class ShardMigration implements ShardTask {
     this.changeIdPrefix = rolloutId != null ? rolloutId : UUID.randomUUID().toString();
     this.rolloutId = rolloutId;
     this.epoch = epoch;
+    this.allowBreaking = allowBreaking;
   }
 
   @Override
@@ -106,9 +115,11 @@ final class ShardMigration implements ShardTask {
   /** Checks the shard's rows against the script's only statement, and changes nothing. */
   void validate(Map<String, TableVersion> tables) {
     Step step = script.steps().getFirst();
-    List<ResolvedStep> resolved = List.of(resolve(step, tables));
-    if (needsValidation(resolved)
-        && awaitValidation(context, shard, createRequest(resolved, true)).getFirst()
+    List<TableChange> changes = step.resolve(tables, context.scheduler().now());
+    if (changes.stream().anyMatch(change -> canRowsViolate(change, tables))
+        && awaitValidation(
+                    context, shard, createRequest(List.of(encodeStep(step, tables, changes)), true))
+                .getFirst()
             instanceof ChangeOutcome.Rejected rejected) {
       throw rejected.error();
     }
@@ -191,17 +202,16 @@ final class ShardMigration implements ShardTask {
     ControlResponse.Tables tables =
         context.describeTables(shard, ParsedScript.listTableNames(batch));
     LogPosition describedPosition = tables.position();
+    Map<String, TableVersion> aligned =
+        ResolutionLock.callExclusively(
+            () -> alignment.apply(tables.tables()).alignTables(tables.tables()));
     List<ResolvedStep> resolved =
-        ResolutionLock.callExclusively(() ->
-            resolvePrefix(batch, alignment.apply(tables.tables()).alignTables(tables.tables())));
-    if (resolved.size() > 1 && needsValidation(resolved)) {
-      long passingCount =
-          send(resolved, true).stream()
-              .takeWhile(outcome -> !(outcome instanceof ChangeOutcome.Rejected))
-              .count();
-      resolved = resolved.subList(0, Math.max(1, (int) passingCount));
+        ResolutionLock.callExclusively(() -> resolvePrefix(batch, aligned));
+    if (resolved.isEmpty()) {
+      resolved = List.of(resolveUnlessBreaking(batch.getFirst(), aligned));
     }
-    List<ChangeOutcome> outcomes = send(resolved, false);
+    hasSentChange = true;
+    List<ChangeOutcome> outcomes = context.applyChanges(shard, createRequest(resolved, false));
     for (int index = 0; index < resolved.size(); index++) {
       Step step = resolved.get(index).step();
       switch (outcomes.get(index)) {
@@ -219,11 +229,18 @@ final class ShardMigration implements ShardTask {
     }
   }
 
+  /** Also ends before a step that is breaking when taken alone, or that needs another request. */
   private List<ResolvedStep> resolvePrefix(List<Step> batch, Map<String, TableVersion> tables) {
     List<ResolvedStep> resolved = new ArrayList<>();
     try {
       for (Step step : batch) {
-        resolved.add(resolve(step, tables));
+        List<TableChange> changes = step.resolve(tables, context.scheduler().now());
+        if (locksDefinitions(step) != locksDefinitions(batch.getFirst())
+            || !(allowBreaking
+                || ScriptAnalysis.listBreakingChanges(step, tables, tables, changes).isEmpty())) {
+          break;
+        }
+        resolved.add(encodeStep(step, tables, changes));
       }
     } catch (SqlException e) {
       if (resolved.isEmpty()) {
@@ -233,15 +250,47 @@ final class ShardMigration implements ShardTask {
     return resolved;
   }
 
-  private ResolvedStep resolve(Step step, Map<String, TableVersion> tables) {
+  /** Throws unless what {@code step} breaks has been added by the script's earlier statements. */
+  private ResolvedStep resolveUnlessBreaking(Step step, Map<String, TableVersion> tables) {
+    Map<String, TableVersion> initialTables = new HashMap<>(tables);
+    for (SavedChange saved :
+        ShardRevert.fetchChanges(context, shard, changeIdPrefix).changes().reversed()) {
+      if (changeIdPrefix.equals(saved.rolloutId())) {
+        saved
+            .tables()
+            .forEach(table -> initialTables.compute(table.name(), (_, _) -> table.before()));
+      }
+    }
     List<TableChange> changes = step.resolve(tables, context.scheduler().now());
+    List<String> breaking =
+        ScriptAnalysis.listBreakingChanges(step, initialTables, tables, changes);
+    if (!breaking.isEmpty()) {
+      throw step.addLineTo(
+          new SqlException(
+              SqlError.ROLLOUT_STOPPED,
+              "with the shard's current tables, the statement %s; restore them and resume, or cancel %s and start what remains with --allow-breaking"
+                  .formatted(breaking.getFirst(), changeIdPrefix)));
+    }
+    return encodeStep(step, tables, changes);
+  }
+
+  private ResolvedStep encodeStep(
+      Step step, Map<String, TableVersion> tables, List<TableChange> changes) {
     return new ResolvedStep(
         step,
         ControlRequest.ApplySchemaChanges.encodeChange(
             new SchemaChange(
-                step.getChangeId(changeIdPrefix), step.statement().sql(), rolloutId, changes)),
-        !context.followsMysql()
-            && changes.stream().anyMatch(change -> canRowsViolate(change, tables)));
+                step.getChangeId(changeIdPrefix),
+                step.statement().sql(),
+                rolloutId,
+                context.followsMysql()
+                    ? MysqlPreconditions.addExpectedVersions(
+                        changes, step.resolver().listTableNames(), tables)
+                    : changes)));
+  }
+
+  private boolean locksDefinitions(Step step) {
+    return context.followsMysql() && !allowBreaking && MysqlPreconditions.needsDefinitionLock(step);
   }
 
   private static boolean canRowsViolate(TableChange change, Map<String, TableVersion> tables) {
@@ -253,22 +302,13 @@ final class ShardMigration implements ShardTask {
         || RowConverter.between(source, alter.definition(), alter.fillValues()).canFail();
   }
 
-  private static boolean needsValidation(List<ResolvedStep> steps) {
-    return steps.stream().anyMatch(ResolvedStep::needsValidation);
-  }
-
-  private List<ChangeOutcome> send(List<ResolvedStep> steps, boolean validateOnly) {
-    hasSentChange |= !validateOnly;
-    return control
-        .callPrimary(
-            shard, createRequest(steps, validateOnly), ControlResponse.ChangeOutcomes.class)
-        .outcomes();
-  }
-
   private ControlRequest.ApplySchemaChanges createRequest(
       List<ResolvedStep> steps, boolean validateOnly) {
     return new ControlRequest.ApplySchemaChanges(
-        epoch, validateOnly, steps.stream().map(ResolvedStep::encodedChange).toList());
+        epoch,
+        validateOnly,
+        locksDefinitions(steps.getFirst().step()),
+        steps.stream().map(ResolvedStep::encodedChange).toList());
   }
 
   private void markCompleted(Step step, LogPosition position) {

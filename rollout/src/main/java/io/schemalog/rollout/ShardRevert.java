@@ -182,7 +182,7 @@ final class ShardRevert implements ShardTask {
   /** Returns early if a change is not saved. One that overtakes a change that it needs is stale. */
   private void sendChanges(List<Revert.Change> changes) {
     for (List<Revert.Change> batch : splitIntoBatches(changes)) {
-      ControlRequest request =
+      ControlRequest.ApplySchemaChanges request =
           new ControlRequest.ApplySchemaChanges(
               epoch,
               /* validateOnly= */ false,
@@ -190,11 +190,7 @@ final class ShardRevert implements ShardTask {
                   && batch.stream()
                       .anyMatch(change -> needsValueCheck(context, plannedTables, change)),
               encodeChanges(batch, rolloutId));
-      List<ChangeOutcome> outcomes =
-          context
-              .control()
-              .callPrimary(shard, request, ControlResponse.ChangeOutcomes.class)
-              .outcomes();
+      List<ChangeOutcome> outcomes = context.applyChanges(shard, request);
       for (ChangeOutcome outcome : outcomes) {
         if (outcome instanceof ChangeOutcome.Rejected rejected) {
           throw allowBreaking || !rejected.error().getMessage().endsWith("--allow-breaking")

@@ -30,18 +30,18 @@ class AliasRolloutTest {
       assertThat(cluster.shards).allMatch(shard -> hasName(shard, "b") && hasName(shard, "c"));
       assertThat(cluster.waitUntilStopped(id)).isEqualTo(RolloutStatus.PAUSED);
       assertThat(listNames("blue")).containsExactly("c (b)", "b (c)", "b (c)");
-      assertThatThrownBy(() -> router.commands().complete(id, false))
+      assertThatThrownBy(() -> router.commands().complete(id, false, true))
           .hasMessageContaining("it is paused");
 
       router.commands().resume(new RouterRequest.ResumeRollout(id, null, null));
       cluster.waitUntilStopped(id);
-      assertThat(router.commands().complete(id, true).notes())
+      assertThat(router.commands().complete(id, true, true).notes())
           .contains("breaking: removes the alias b of column blue.c");
       assertThat(listNames("blue")).containsOnly("c (b)");
-      waitUntilDone(router.commands().complete(id, false));
+      waitUntilDone(router.commands().complete(id, false, true));
 
       assertThat(listNames("blue")).containsOnly("c");
-      assertThat(router.commands().complete(id, false).rollouts()).isEmpty();
+      assertThat(router.commands().complete(id, false, true).rollouts()).isEmpty();
     });
   }
 
@@ -109,7 +109,7 @@ class AliasRolloutTest {
       assertThat(listNames("red")).containsOnly("c (b)");
       assertThat(listNames("copy")).containsOnly("c");
 
-      waitUntilDone(router.commands().complete(id, false));
+      waitUntilDone(router.commands().complete(id, false, true));
 
       assertThat(listNames("red")).containsOnly("c");
     });
@@ -122,7 +122,7 @@ class AliasRolloutTest {
       Fingerprint original = cluster.shards.getFirst().getTables().get("blue").fingerprint();
       String id = startRename(router, RENAME, Duration.ZERO, 0);
       cluster.waitUntilStopped(id);
-      String completion = waitUntilDone(router.commands().complete(id, false));
+      String completion = waitUntilDone(router.commands().complete(id, false, true));
       assertThatThrownBy(() -> router.commands().revert(id, Duration.ZERO, false))
           .hasMessageContaining("because of rollout " + completion);
 
@@ -159,11 +159,11 @@ class AliasRolloutTest {
       cluster.waitUntilStopped(id);
       router.commands().cancel(id);
       cluster.shards.get(1).execute(RENAME);
-      assertThatThrownBy(() -> router.commands().complete(id, false))
+      assertThatThrownBy(() -> router.commands().complete(id, false, true))
           .hasMessageContaining("shards 2 are not renamed");
 
       cluster.shards.get(2).execute(RENAME);
-      waitUntilDone(router.commands().complete(id, false));
+      waitUntilDone(router.commands().complete(id, false, true));
 
       assertThat(listNames("blue")).containsOnly("c");
     });

@@ -67,7 +67,7 @@ class RolloutReportTest {
       assertThat(getReport("r1").needsAttention()).isTrue();
       assertThat(describe("r1")).endsWith("until it is completed > complete r1 --dry-run");
 
-      router.commands().complete("r1", false);
+      router.commands().complete("r1", false, true);
       cluster.waitUntilStopped("r2");
       assertThat(getReport("r1").needsAttention()).isFalse();
     });

@@ -45,10 +45,10 @@ final class FollowedShard implements AutoCloseable {
   private final Path directory;
 
   /** Starts MySQL with the table {@code shop.item}, and not yet the cluster. */
-  FollowedShard(Path directory) throws Exception {
+  FollowedShard(Path directory, String... mysqlOptions) throws Exception {
     this.directory = directory;
     this.cluster = directory.resolve("cluster");
-    this.mysql = new ReplicaSet(directory);
+    this.mysql = new ReplicaSet(directory, mysqlOptions);
     try {
       mysql.start("shop");
       execute("CREATE TABLE item (id INT PRIMARY KEY, name VARCHAR(20))");

@@ -130,13 +130,15 @@ public final class ControlClient {
   }
 
   private ControlResponse call(NodeName server, ControlRequest request, Duration timeout) {
-    if (needsRevision1(request) && Futures.await(rpc.getPeerRevision(server, timeout)) == 0) {
+    int minRevision = getMinRevision(request);
+    if (minRevision > 0 && Futures.await(rpc.getPeerRevision(server, timeout)) < minRevision) {
       if (call(server, new ControlRequest.DescribeTables(List.of()), timeout)
           instanceof ControlResponse.NotPrimary redirect) {
         return redirect;
       }
       throw new SqlException(
-          SqlError.NOT_SUPPORTED, server + " runs release 0.3.0, which cannot make this check");
+          SqlError.NOT_SUPPORTED,
+          server + " runs a release before 0.4.1, which cannot make this check; upgrade it first");
     }
     ControlResponse response = Futures.await(rpc.call(server, request, timeout));
     if (response instanceof ControlResponse.Failed failed) {
@@ -145,10 +147,15 @@ public final class ControlClient {
     return response;
   }
 
-  /** Under {@code requiresExactValues}, release 0.3.0 refuses only to round a value. */
-  private static boolean needsRevision1(ControlRequest request) {
-    return request instanceof ControlRequest.DescribeVersions
-        || (request instanceof ControlRequest.ApplySchemaChanges batch
-            && batch.requiresExactValues());
+  /**
+   * Before revision 2, a server runs the changes of a batch in any order, and misses some losses
+   * under {@code requiresExactValues}.
+   */
+  private static int getMinRevision(ControlRequest request) {
+    if (request instanceof ControlRequest.ApplySchemaChanges batch) {
+      boolean needsOrder = !batch.validateOnly() && batch.encodedChanges().size() > 1;
+      return needsOrder || batch.requiresExactValues() ? 2 : 0;
+    }
+    return request instanceof ControlRequest.DescribeVersions ? 1 : 0;
   }
 }

@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
 
 /** Blocking rollout commands, through a router that reaches the shards. Thread-safe. */
 public final class RolloutClient {
+  /** The router makes a rollout's checks, and one of an earlier revision lacks some. */
+  private static final int MIN_CHECKING_REVISION = 2;
+
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration USAGE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
@@ -67,7 +70,7 @@ public final class RolloutClient {
    * @throws RolloutException if it is refused
    */
   public RouterResponse.Rollouts sendCommand(RouterRequest request) {
-    NodeName router = getRouter();
+    NodeName router = getRouter(getMinRevision(request));
     try {
       return request instanceof RouterRequest.StartRollout
           ? callWithFailover(router, request, COMMAND_TIMEOUT)
@@ -78,21 +81,13 @@ public final class RolloutClient {
     }
   }
 
-  /** Throws a {@link RolloutException} if commands go through a router of release 0.3.0. */
-  public void requireCurrentRouter(String feature) {
-    NodeName router = getRouter();
-    if (Futures.await(rpc.getPeerRevision(router, STATUS_TIMEOUT)) == 0) {
-      throw new RolloutException(feature + " needs " + router + " to run release 0.4.0 or later");
-    }
-  }
-
   public List<Rollout> listRollouts() {
-    return callWithFailover(getRouter(), new RouterRequest.ListRollouts(), COMMAND_TIMEOUT)
+    return callWithFailover(getRouter(0), new RouterRequest.ListRollouts(), COMMAND_TIMEOUT)
         .rollouts();
   }
 
   public Rollout getRollout(String id) {
-    return callWithFailover(getRouter(), new RouterRequest.GetRollout(id), READ_TIMEOUT)
+    return callWithFailover(getRouter(0), new RouterRequest.GetRollout(id), READ_TIMEOUT)
         .rollouts()
         .getFirst();
   }
@@ -117,22 +112,48 @@ public final class RolloutClient {
     }
   }
 
-  private NodeName getRouter() {
-    return findRouter()
+  /** Any router may show or stop a rollout. */
+  private static int getMinRevision(RouterRequest request) {
+    return switch (request) {
+      case RouterRequest.ListRollouts _,
+          RouterRequest.GetRollout _,
+          RouterRequest.PauseRollout _,
+          RouterRequest.CancelRollout _ ->
+          0;
+      default -> MIN_CHECKING_REVISION;
+    };
+  }
+
+  private NodeName getRouter(int minRevision) {
+    return findRouter(minRevision)
         .orElseThrow(() ->
-            new UncheckedIOException(
-                "no router answers; see 'schemalog status'", new IOException()));
+            minRevision > 0 && findRouter(0).isPresent()
+                ? new RolloutException(
+                    "no router of release 0.4.1 or later answers, and earlier ones lack this command's checks; nothing was changed, so upgrade a router first")
+                : new UncheckedIOException(
+                    "no router answers; see 'schemalog status'", new IOException()));
+  }
+
+  private boolean hasRevision(NodeName router, int minRevision) {
+    try {
+      return Futures.await(rpc.getPeerRevision(router, STATUS_TIMEOUT)) >= minRevision;
+    } catch (UncheckedIOException _) {
+      return false;
+    }
   }
 
   /** Prefers a router that serves every shard, then one that can read the rollouts in shard 0. */
-  private Optional<NodeName> findRouter() {
+  private Optional<NodeName> findRouter(int minRevision) {
     NodeName preferred = NodeName.router(preferredRouter);
     RouterResponse.Status status = getRouterStatuses(List.of(preferred)).get(preferred);
-    if (status != null && (status.problem() == null || routerCount == 1)) {
+    if (status != null
+        && (status.problem() == null || routerCount == 1)
+        && hasRevision(preferred, minRevision)) {
       return Optional.of(preferred);
     }
     Map<NodeName, RouterResponse.Status> statuses =
         getRouterStatuses(IntStream.range(0, routerCount).mapToObj(NodeName::router).toList());
+    statuses.keySet().removeIf(router -> !hasRevision(router, minRevision));
     if (statuses.isEmpty()) {
       return Optional.empty();
     }
@@ -164,7 +185,7 @@ public final class RolloutClient {
             || call.isCompletedExceptionally())
         && !deadline.hasPassed()) {
       boolean hasFailed = call.isCompletedExceptionally();
-      NodeName next = findRouter().orElse(router);
+      NodeName next = findRouter(getMinRevision(request)).orElse(router);
       if (!next.equals(router) && call.state() != Future.State.SUCCESS) {
         router = next;
         call = rpc.call(router, request, timeout);

@@ -66,6 +66,8 @@ public sealed interface RouterRequest {
    * @param keepOldNames whether renamed columns keep their old names until {@link CompleteRollout}
    * @param maxReplicaLag as in {@link RolloutPace}
    * @param shards the shards to change, or none for all
+   * @param mayQueue false if the sender has made a check that waiting would outdate. A command
+   *     before revision 2 omits it, and a router before it gets no such request.
    */
   record StartRollout(
       long requestId,
@@ -76,7 +78,8 @@ public sealed interface RouterRequest {
       boolean dryRun,
       boolean keepOldNames,
       @Nullable Duration maxReplicaLag,
-      List<Integer> shards)
+      List<Integer> shards,
+      boolean mayQueue)
       implements RouterRequest {
     private static final SecureRandom REQUEST_IDS = new SecureRandom();
 
@@ -108,7 +111,22 @@ public sealed interface RouterRequest {
           dryRun,
           keepOldNames,
           maxReplicaLag,
-          shards);
+          shards,
+          /* mayQueue= */ true);
+    }
+
+    public StartRollout withQueueing(boolean isAllowed) {
+      return new StartRollout(
+          requestId,
+          script,
+          duration,
+          pauseAfter,
+          allowBreaking,
+          dryRun,
+          keepOldNames,
+          maxReplicaLag,
+          shards,
+          isAllowed);
     }
 
     private void encode(ByteWriter writer) {
@@ -121,6 +139,7 @@ public sealed interface RouterRequest {
       writer.writeBoolean(keepOldNames);
       RolloutPace.encodeOptional(maxReplicaLag, writer);
       writer.writeList(shards, (shard, _) -> writer.writeVarInt(shard));
+      writer.writeBoolean(mayQueue);
     }
 
     private static StartRollout decode(ByteReader reader) {
@@ -133,7 +152,8 @@ public sealed interface RouterRequest {
           reader.readBoolean(),
           reader.readBoolean(),
           RolloutPace.decodeOptional(reader),
-          reader.readList(ByteReader::readVarInt));
+          reader.readList(ByteReader::readVarInt),
+          reader.remaining() == 0 || reader.readBoolean());
     }
   }
 
@@ -177,15 +197,27 @@ public sealed interface RouterRequest {
     }
   }
 
-  /** Gets a new rollout that removes the old names which rollout {@code id} has kept. */
-  record CompleteRollout(String id, boolean dryRun) implements RouterRequest {
+  /**
+   * Gets a new rollout that removes the old names which rollout {@code id} has kept.
+   *
+   * @param mayQueue as in {@link StartRollout}
+   */
+  record CompleteRollout(String id, boolean dryRun, boolean mayQueue) implements RouterRequest {
+    public CompleteRollout(String id, boolean dryRun) {
+      this(id, dryRun, /* mayQueue= */ true);
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       writer.writeBoolean(dryRun);
+      writer.writeBoolean(mayQueue);
     }
 
     private static CompleteRollout decode(ByteReader reader) {
-      return new CompleteRollout(reader.readString(), reader.readBoolean());
+      return new CompleteRollout(
+          reader.readString(),
+          reader.readBoolean(),
+          reader.remaining() == 0 || reader.readBoolean());
     }
   }
 

@@ -144,8 +144,9 @@ final class BatchRun {
   private Optional<ChangeOutcome> executeChange(PrimarySession primary, SchemaChange change)
       throws SQLException, InterruptedException {
     primary.useDatabase();
-    if (Revert.isUndo(change.changeId())) {
-      // The text is derived from the definitions, so no other DDL may precede it.
+    if (Revert.isUndo(change.changeId()) || request.requiresExactValues()) {
+      // The text is derived from or checked against the definitions, so no other DDL may precede
+      // it.
       waitReason = "waiting for other DDL on " + primary.getAddress() + ", and for its replicas";
       primary.lockDefinitions(log.applied());
     }
@@ -167,7 +168,7 @@ final class BatchRun {
   private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
       throws SQLException, InterruptedException {
     ValueCheck check =
-        request.requiresExactValues()
+        request.requiresExactValues() && Revert.isUndo(change.changeId())
             ? new ValueCheck(log.getHistory(), log.getRolloutArchive(), change)
             : null;
     boolean locksTable = check != null && check.needsLock();

@@ -7,6 +7,7 @@ import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 
 /** Checks, without locks, that a shard can take changes, and that a revert discards no value. */
@@ -51,6 +53,19 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
         new ChangeOutcome.Rejected(new SqlException(SqlError.ROLLOUT_STOPPED, problem)));
   }
 
+  /** The history has a name as MySQL stores it, so no other spelling can be checked. */
+  private static void requireStoredNames(PrimarySession primary, SchemaChange change)
+      throws SQLException {
+    for (TableChange table : change.tables()) {
+      if (!table.name().equals(table.name().toLowerCase(Locale.ROOT))
+          && !primary.getSession().queryValue("SELECT @@lower_case_table_names").equals("0")) {
+        throw new SqlException(
+            SqlError.WRONG_TABLE_NAME,
+            "with lower_case_table_names, table " + table.name() + " is tracked in lower case");
+      }
+    }
+  }
+
   /** A change that is skipped here is still checked when it runs, as all are. */
   private static List<ChangeOutcome> checkRows(
       PrimarySession primary,
@@ -63,6 +78,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
     List<ChangeOutcome> outcomes = new ArrayList<>();
     for (SchemaChange change : changes) {
       try {
+        requireStoredNames(primary, change);
         if (!deadline.hasPassed() && history.check(change) instanceof ChangeCheck.Applicable) {
           ValueCheck check = new ValueCheck(history, archive, change);
           check.checkRows(primary.getSession());

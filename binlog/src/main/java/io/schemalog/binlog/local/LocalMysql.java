@@ -71,7 +71,8 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
   public static LocalMysql start(Path directory, int port, String... extraOptions)
       throws IOException, InterruptedException {
     Path absolute = directory.toAbsolutePath();
-    Path template = initializeTemplate(absolute.resolveSibling("mysql-template")).resolve("data");
+    Path template =
+        initializeTemplate(absolute.resolveSibling("mysql-template"), extraOptions).resolve("data");
     Path data = Files.createDirectories(absolute).resolve("data");
     try (Stream<Path> paths = Files.walk(template)) {
       for (Path path : paths.toList()) {
@@ -137,11 +138,15 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
     kill();
   }
 
-  private static synchronized Path initializeTemplate(Path template)
+  private static synchronized Path initializeTemplate(Path template, String... extraOptions)
       throws IOException, InterruptedException {
     if (!Files.isDirectory(template.resolve("data"))) {
       Files.createDirectories(template);
-      if (startProcess(template, List.of("--initialize-insecure")).waitFor() != 0) {
+      List<String> options = new ArrayList<>(List.of(extraOptions));
+      // MySQL fixes this setting when it initializes the data directory.
+      options.removeIf(option -> !option.startsWith("--lower-case-table-names"));
+      options.add("--initialize-insecure");
+      if (startProcess(template, options).waitFor() != 0) {
         throw new IOException("mysqld --initialize-insecure failed:\n" + readLog(template));
       }
       // Each copy generates a server UUID of its own.

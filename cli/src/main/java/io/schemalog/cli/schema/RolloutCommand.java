@@ -146,15 +146,16 @@ public final class RolloutCommand {
           wait,
           dryRun ->
               new RouterRequest.StartRollout(
-                  script,
-                  getDuration(
-                      duration, shards.isEmpty() ? launcher.getShardCount() : shards.size()),
-                  pauseAfter,
-                  allowBreaking,
-                  dryRun,
-                  keepOldNames,
-                  maxReplicaLag,
-                  shards));
+                      script,
+                      getDuration(
+                          duration, shards.isEmpty() ? launcher.getShardCount() : shards.size()),
+                      pauseAfter,
+                      allowBreaking,
+                      dryRun,
+                      keepOldNames,
+                      maxReplicaLag,
+                      shards)
+                  .withQueueing(evidence.unusedFor == null));
     }
   }
 
@@ -239,16 +240,18 @@ public final class RolloutCommand {
       @Mixin EvidenceOptions evidence,
       @Mixin WaitOption alwaysWaits) {
     try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
+      boolean mayQueue = allowBreaking && evidence.unusedFor == null;
       RolloutLauncher.Preview preview =
           evidence.preview(
-              launcher, new RouterRequest.CompleteRollout(target.id, /* dryRun= */ true));
+              launcher, new RouterRequest.CompleteRollout(target.id, /* dryRun= */ true, mayQueue));
       if (!allowBreaking) {
         preview.usage().requireNoReaderOfOldNames();
       }
       return evidence.dryRun
           ? preview.printNotes()
           : launcher.launch(
-              new RouterRequest.CompleteRollout(target.id, /* dryRun= */ false), /* waits= */ true);
+              new RouterRequest.CompleteRollout(target.id, /* dryRun= */ false, mayQueue),
+              /* waits= */ true);
     }
   }
 

@@ -43,8 +43,6 @@ final class RolloutLauncher implements AutoCloseable {
   Preview preview(RouterRequest dryRun, @Nullable Duration unusedFor, PrintStream output) {
     if (unusedFor != null && loop.getDirectory().config().findMysql() != null) {
       throw new RolloutException(MysqlSources.describeQueryOption("--require-unused-for"));
-    } else if (unusedFor != null && dryRun instanceof RouterRequest.PreviewRevert) {
-      client.requireCurrentRouter("--require-unused-for on a revert");
     }
     RouterResponse.Rollouts response;
     try {

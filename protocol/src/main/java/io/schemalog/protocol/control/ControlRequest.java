@@ -107,12 +107,15 @@ public sealed interface ControlRequest {
 
   /**
    * Primary. Gets {@link ControlResponse.ChangeOutcomes} once every change is saved or refused. The
-   * changes are independent of each other, and continue if the connection closes.
+   * changes continue if the connection closes. They run in order, up to the first that is refused;
+   * if they are only validated, or before revision 2, they are independent of each other.
    *
    * @param epoch compared with the fence of each change's rollout; ignored outside a rollout
    * @param validateOnly logs nothing: a change that would be saved gets {@link
    *     ChangeOutcome.NoEffect}
-   * @param requiresExactValues rejects a change that would discard or round a stored value
+   * @param requiresExactValues rejects a change that would discard or round a stored value. On
+   *     MySQL, that is checked for a revert; for any other statement the sender has checked it, and
+   *     other DDL is excluded.
    * @param encodedChanges encoded, so that the server can decode a large batch in slices
    */
   record ApplySchemaChanges(

@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -29,12 +30,14 @@ public final class ReplicaSet implements AutoCloseable {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path directory;
+  private final List<String> serverOptions;
   private final List<LocalMysql> servers = new CopyOnWriteArrayList<>();
   private volatile int primaryIndex;
   private int startCount;
 
   /** Starts nothing. Sets that share {@code directory} share one initialization. */
-  public ReplicaSet(Path directory) {
+  public ReplicaSet(Path directory, String... serverOptions) {
+    this.serverOptions = List.of(serverOptions);
     this.directory = directory;
   }
 
@@ -172,9 +175,10 @@ public final class ReplicaSet implements AutoCloseable {
   }
 
   private LocalMysql startServer(int port) throws IOException, InterruptedException {
+    List<String> options = new ArrayList<>(serverOptions);
     // A replica skips the events of its own server id, so a rebuilt server needs a new one.
-    return LocalMysql.start(
-        getServerDirectory(port), port, "--relay-log-recovery=ON", "--server-id=" + ++startCount);
+    options.addAll(List.of("--relay-log-recovery=ON", "--server-id=" + ++startCount));
+    return LocalMysql.start(getServerDirectory(port), port, options.toArray(String[]::new));
   }
 
   private Path getServerDirectory(int port) {

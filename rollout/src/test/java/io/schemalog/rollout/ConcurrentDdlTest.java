@@ -1,0 +1,107 @@
+package io.schemalog.rollout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Other DDL that changes a shard between a rollout's check, its steps and its end. */
+class ConcurrentDdlTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, SimulatedShard.Defect.NONE);
+  private final SimulatedShard canary = cluster.shards.getFirst();
+  private final SimulatedShard last = cluster.shards.getLast();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE blue MODIFY b BIGINT | ALTER TABLE blue MODIFY b DECIMAL(30,4) | narrows column blue.b
+          ALTER TABLE blue MODIFY b BIGINT | ALTER TABLE blue ALTER b SET DEFAULT 7 | changes the default
+          DROP TABLE IF EXISTS red; ALTER TABLE green ADD h INT | CREATE TABLE red LIKE blue | drops table red
+          """)
+  void stepThatHasBecomeBreakingFailsItsShard(String script, String otherDdl, String reason) {
+    cluster.run(() -> {
+      RolloutCommands commands = startCanary(script, false);
+      last.execute(otherDdl);
+
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.FAILED);
+      assertThat(cluster.getRollout("r1").error())
+          .hasMessageContainingAll("shard 2", reason, "--allow-breaking");
+      assertThat(last.listSavedIds("r1")).isEmpty();
+    });
+  }
+
+  @Test
+  void resumedStepMayChangeWhatItsScriptHasAdded() {
+    cluster.run(() -> {
+      RolloutCommands commands =
+          startCanary(
+              "ALTER TABLE blue ADD code INT; ALTER TABLE green ADD h INT; CREATE UNIQUE INDEX u ON blue (id, code)",
+              false);
+      last.execute("ALTER TABLE green ADD h INT");
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.FAILED);
+      last.execute("ALTER TABLE green DROP h");
+      last.prune();
+
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.DONE);
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          MODIFY b INT FIRST                              | MODIFY b INT AFTER id         | the column order of
+          ADD c INT AFTER id                              | MODIFY c INT AFTER b          | the column order of
+          ADD KEY k (b) COMMENT 'new'                     | DROP KEY k, ADD KEY k (b)     | index k of
+          MODIFY b INT                                    | MODIFY b SMALLINT             | changed
+          """)
+  void auditCoversTheWholeDefinition(String clauses, String undo, String part) {
+    cluster.run(() -> {
+      RolloutCommands commands = startCanary("ALTER TABLE blue " + clauses, true);
+      canary.execute("ALTER TABLE blue " + undo);
+
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.FAILED);
+      assertThat(cluster.getRollout("r1").error()).hasMessageContaining(part + " table blue");
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DROP note, FAILED", "ADD unrelated INT FIRST, DONE"})
+  void unpacedRolloutAuditsDdlBetweenItsStatements(String otherClause, RolloutStatus expected) {
+    cluster.run(() -> {
+      cluster.requestHook =
+          _ -> {
+            if (!canary.listSavedIds("r1").isEmpty()) {
+              cluster.requestHook = _ -> {};
+              canary.execute("ALTER TABLE blue " + otherClause);
+            }
+          };
+      cluster
+          .startRouter()
+          .startRollout(
+              "ALTER TABLE blue ADD note TEXT; ALTER TABLE blue ADD c INT", Duration.ZERO, 0);
+
+      assertThat(cluster.waitUntilStopped("r1")).isEqualTo(expected);
+    });
+  }
+
+  private RolloutCommands startCanary(String script, boolean allowBreaking) {
+    RolloutCommands commands = cluster.startRouter().commands();
+    commands.start(
+        new RouterRequest.StartRollout(script, Duration.ZERO, 1, allowBreaking, false, false));
+    assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.PAUSED);
+    return commands;
+  }
+
+  private RolloutStatus resumeRollout(RolloutCommands commands) {
+    commands.resume(new RouterRequest.ResumeRollout("r1", null, null));
+    return cluster.waitUntilStopped("r1");
+  }
+}
