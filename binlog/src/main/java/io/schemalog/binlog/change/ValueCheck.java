@@ -56,12 +56,16 @@ public final class ValueCheck {
     }
     for (TableChange table : change.tables()) {
       if (table instanceof TableChange.Alter alter) {
+        TableDefinition source = requireNonNull(history.catalog().find(alter.sourceName()));
         if (alter.definition().constraints().stream()
-            .anyMatch(other -> other.sql().equals("ENGINE=BLACKHOLE"))) {
+            .filter(other ->
+                other.kind() == Constraint.Kind.ENGINE && !source.constraints().contains(other))
+            .anyMatch(engine -> !engine.sql().equals("ENGINE=MYISAM"))) {
+          // Only InnoDB and MyISAM are known to keep every row.
           conditions.add(
               new Condition(alter.sourceName(), "TRUE", "The rows of table " + alter.sourceName()));
         }
-        TableDefinition source = requireNonNull(history.catalog().find(alter.sourceName()));
+
         if (DdlParser.parseStatement(change.ddl()) instanceof DdlStatement.AlterTable statement) {
           for (String effect :
               AlterCost.describeSessionEffects(

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reverts of definitions and values that the seeded test does not generate. */
 @ExtendWith(MysqlExtension.class)
@@ -100,11 +101,7 @@ final class RevertFormsTest {
       String original, String changed, String value, FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (c " + original + ")");
     Revert revert = planRevert("ALTER TABLE t MODIFY c " + changed, database);
-    ValueCheck check =
-        new ValueCheck(
-            database.history,
-            RolloutArchive.EMPTY,
-            revert.changes().getFirst().toSchemaChange("r2"));
+    ValueCheck check = createCheck(revert, database);
     assertThat(check.needsLock()).isTrue();
     check.lockAndCheck(database.session);
 
@@ -112,6 +109,22 @@ final class RevertFormsTest {
 
     assertThatThrownBy(() -> check.lockAndCheck(database.session))
         .hasMessageEndingWith("--allow-breaking");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MEMORY", "MERGE", "BLACKHOLE"})
+  void refusesToMoveRowsToAnEngineThatCanLoseThem(String engine, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck("CREATE TABLE t (c INT) ENGINE " + engine);
+    Revert revert = planRevert("ALTER TABLE t ENGINE InnoDB", database, "INSERT t VALUES (1)");
+
+    assertThatThrownBy(() -> createCheck(revert, database).lockAndCheck(database.session))
+        .hasMessageContaining("The rows of table t");
+  }
+
+  private static ValueCheck createCheck(Revert revert, FollowedDatabase database) {
+    return new ValueCheck(
+        database.history, RolloutArchive.EMPTY, revert.changes().getFirst().toSchemaChange("r2"));
   }
 
   private static Revert planRevert(
