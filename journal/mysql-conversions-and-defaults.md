@@ -12,3 +12,7 @@ An independent tester (a model) compared mirrors with MySQL after unusual DDL.
 | An emoji as an `ENUM` default, at the first attach | The label is shown as `?`, the default in hexadecimal | The default gives the label |
 
 Tests: `UnloggedRowsTest`, `ConversionMatrixTest`. Cost: more conversions refuse readers.
+
+A matrix of 23 types and 16 values then found 94 more differences in four kinds: `'0'` becomes an `ENUM`'s error value, `TEXT` to `DECIMAL` ignores
+a zero byte, an empty label reads like the error value, and a shortened `VARCHAR` loses trailing spaces unless its collation and length prefix
+stay. The first three are marked, and the converter follows the last.

@@ -155,20 +155,23 @@ final class ExistingRows {
         ? column.generation() == null
         : !hasGenerated
             && (session.isStrict() || TypeConversion.isWidening(from, to))
-            && convertsAlike(from.family(), to.family())
+            && convertsAlike(from, to)
             && isConvertible(from)
             && isConvertible(to);
   }
 
   /** Returns whether {@link TypeConversion} is known to give MySQL's result for every value. */
-  private static boolean convertsAlike(TypeKind.Family from, TypeKind.Family to) {
-    return from == to
-        || switch (to) {
-          case STRING, BYTES -> true;
-          case INTEGER, DECIMAL, FLOAT, DOUBLE -> from != TypeKind.Family.BYTES;
-          case ENUM, SET -> from == TypeKind.Family.STRING;
-          default -> false;
-        };
+  private static boolean convertsAlike(ColumnType from, ColumnType to) {
+    if (from.labels().contains("")) {
+      // A row has the same text for that label and for the error value.
+      return false;
+    }
+    return switch (to.family()) {
+      case STRING, BYTES -> true;
+      case INTEGER, DECIMAL, FLOAT, DOUBLE ->
+          from.family() != TypeKind.Family.BYTES && !from.kind().isLargeObject();
+      default -> from.family() == to.family();
+    };
   }
 
   private static boolean isTemporal(ColumnType type) {

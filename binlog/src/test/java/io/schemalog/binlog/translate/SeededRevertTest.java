@@ -21,8 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Reverting seeded DDL on a real server restores {@code SHOW CREATE TABLE} and keeps the values of
@@ -35,8 +36,11 @@ final class SeededRevertTest {
   private final Map<String, Integer> outcomeCounts = new TreeMap<>();
   private final List<String> executed = new ArrayList<>();
 
-  @Test
-  void revertRestoresDefinitionsAndKeepsValues(FollowedDatabase database) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertRestoresDefinitionsAndKeepsValues(boolean usesUncommonText, FollowedDatabase database)
+      throws Exception {
+
     List<String> failures = new ArrayList<>();
     for (int seed = 0; seed < Integer.getInteger("binlog.seeds", 3); seed++) {
       database.reset();
@@ -44,6 +48,9 @@ final class SeededRevertTest {
       try {
         for (int round = 0; round < ROUND_COUNT; round++) {
           executeStatements(database, statements, "(CREATE|ALTER) TABLE|INSERT", 3);
+          if (usesUncommonText && round % 5 == 0) {
+            createUncommonTables(database);
+          }
           outcomeCounts.merge(runRound(database, statements, 1 + round % 3), 1, Integer::sum);
         }
       } catch (UnfollowableException stop) {
@@ -55,6 +62,21 @@ final class SeededRevertTest {
     System.out.println(outcomeCounts);
     assertThat(String.join("\n", failures)).isEmpty();
     assertThat(outcomeCounts.get("restored")).isGreaterThan(ROUND_COUNT);
+  }
+
+  /** Two tables have what MySQL does not show at an attach, and two what depends on the session. */
+  private static void createUncommonTables(FollowedDatabase database) throws Exception {
+    database.reset();
+    database.execute(
+        "CREATE TABLE t0 (n INT, c0 TEXT DEFAULT ('👍'), c1 TEXT AS (CONCAT(n, '👍')))",
+        "CREATE TABLE t1 (n INT, c0 TEXT, FULLTEXT (c0) WITH PARSER ngram)");
+    database.attach();
+    database.execute(
+        "SET sql_mode = 'PIPES_AS_CONCAT,HIGH_NOT_PRECEDENCE'",
+        "CREATE TABLE t2 (n INT, c0 TEXT AS (n || n))",
+        "CREATE TABLE t3 (n INT, c0 INT AS (NOT n BETWEEN 1 AND 5))",
+        "SET sql_mode = DEFAULT");
+    database.follow(Integer.MAX_VALUE);
   }
 
   private String runRound(FollowedDatabase database, RandomStatements statements, int ddlCount)
@@ -83,6 +105,7 @@ final class SeededRevertTest {
       SchemaChange change = undo.toSchemaChange("r2");
       executed.add(change.ddl());
       ValueCheck check = new ValueCheck(database.history, RolloutArchive.EMPTY, change);
+
       SqlException overflow = null;
       try {
         check.checkOverflows(database.session);
@@ -117,6 +140,7 @@ final class SeededRevertTest {
       throws Exception {
     for (int attempt = 0, remaining = count; remaining > 0 && attempt < 100; attempt++) {
       String sql = statements.createStatement(database.history.catalog());
+
       if (sql.matches("(?s)(" + pattern + ") .*")
           && !sql.matches("(?s).*(SELECT|PARTITION p0).*")) {
         try {

@@ -12,6 +12,7 @@ import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Objects;
 
 /** What ALTER TABLE does to the values of a column whose type changes. */
 public final class TypeConversion {
@@ -41,9 +42,12 @@ public final class TypeConversion {
             toIntermediate(value, source, new CoercionTarget(target, columnName)),
             target,
             columnName);
-    // INSERT drops the trailing spaces that do not fit, but shortening a VARCHAR does not.
+    // INSERT drops the trailing spaces that do not fit, but shortening a VARCHAR does not if it
+    // keeps its collation and the size of its length prefix.
     if (source.kind() == TypeKind.VARCHAR
         && target.kind() == TypeKind.VARCHAR
+        && Objects.equals(source.collation(), target.collation())
+        && (source.maxByteLength() > 255) == (target.maxByteLength() > 255)
         && !converted.equals(value)) {
       throw new CoercionTarget(target, columnName).createTruncatedError();
     }

@@ -6,6 +6,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.catalog.value.ValueText;
+import io.schemalog.sql.ddl.syntax.ShownLabels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -99,8 +100,14 @@ final class StringTypes {
       return type;
     }
     if (type.family() != TypeKind.Family.STRING) {
+      // A "?" is a reason to refuse a rollout, but not to stop a shard.
+      boolean mayHideCharacters =
+          rules.session() == null
+              && ShownLabels.mayBeLossy(type)
+              && !type.collation().charset().equals(collation.charset());
       if (rules.isOffline()
-          && !keepsLabels(type, type.collation().charset(), collation.charset())) {
+          && (mayHideCharacters
+              || !keepsLabels(type, type.collation().charset(), collation.charset()))) {
         throw DdlErrors.create(
             SqlError.NOT_SUPPORTED,
             "MySQL reads the bytes of the labels of column '%s' in the new character set, which changes them; use MODIFY for that column first",
