@@ -2,6 +2,7 @@ package io.schemalog.stream;
 
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.change.RowImages;
@@ -98,7 +99,7 @@ final class EventDecoder {
           return UnloggedChangeException.forStatement(table.name(), cause, ddl.position());
         } else if (after == null) {
           unknown.add(table.after());
-        } else if (after.hasCascadingKey()) {
+        } else if (after.hasCascadingKey() || MergeTables.hasExternalRows(after)) {
           return UnloggedChangeException.forCascade(table.name());
         }
       }

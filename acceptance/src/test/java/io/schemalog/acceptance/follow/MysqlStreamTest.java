@@ -148,6 +148,24 @@ final class MysqlStreamTest {
   }
 
   @Test
+  void mergeTableAndItsMemberAreRefused() throws Exception {
+    shard.execute(
+        "CREATE TABLE part (n INT, a INT, b INT, c INT, d INT) ENGINE MyISAM",
+        "CREATE TABLE merged (n INT, a INT, b INT, c INT, d INT) ENGINE MERGE UNION (part) INSERT_METHOD LAST",
+        "INSERT merged (n) VALUES (1)");
+    shard.waitUntilSaved();
+
+    for (String start : List.of("earliest", "now")) {
+      for (String table : List.of("part", "merged")) {
+        assertThat(
+                shard.run("stream", "--from", start, "--until", "now", "--tables", table).errors())
+            .contains("table `" + table + "` is refused", "MERGE");
+      }
+    }
+    assertThat(readRows("earliest", "merged", "--accept-unlogged", "merged")).hasSize(1);
+  }
+
+  @Test
   void readerStopsJustBeforeADroppedPartitionAndContinuesIfItAccepts() throws Exception {
     shard.execute(
         "CREATE TABLE parted (n INT) PARTITION BY LIST (n) (PARTITION p1 VALUES IN (1), PARTITION p2 VALUES IN (2))",

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
@@ -55,6 +56,7 @@ public final class LoggedDdl {
   private final LoggedSession session;
   private final DdlRules rules;
   private final Map<TableName, String> foreignNames = new HashMap<>();
+  private final Set<Long> scannedTableIds = new HashSet<>();
 
   /** {@code foldsNames} is whether {@code lower_case_table_names} is set. */
   public LoggedDdl(
@@ -117,15 +119,19 @@ public final class LoggedDdl {
   public List<TableChange> resolve(String sql, SchemaHistory history, boolean isRollout) {
     TokenCursor cursor = createCursor(sql);
     List<TableChange> changes = new ArrayList<>();
-    TableCopies copies = new TableCopies(session, isRollout);
-    if (cursor.accept("OPTIMIZE")) {
+    TableCopies copies = new TableCopies(session, isRollout, scannedTableIds);
+    boolean isRepair = cursor.isAt("REPAIR");
+    if (cursor.acceptAny("OPTIMIZE", "REPAIR")) {
       cursor.expectAny("TABLE", "TABLES");
       for (TableName table : cursor.readList(cursor::readTableName)) {
         updateAlter(
             table,
             history,
             changes,
-            (source, change) -> copies.markCopy(TableCopies.OPTIMIZE, source, change));
+            (source, change) ->
+                isRepair
+                    ? markRepair(change)
+                    : copies.markCopy(TableCopies.OPTIMIZE, source, change));
       }
       return changes;
     }
@@ -165,6 +171,11 @@ public final class LoggedDdl {
     ForeignKeyReferences.updateReferences(changes, history, this::mapParent, this::findForeignName);
     changes.removeIf(change -> change.name().startsWith(FOREIGN_PREFIX));
     return changes;
+  }
+
+  /** Returns the tables that {@link #resolve} has scanned without finding a zero date. */
+  Set<Long> getScannedTableIds() {
+    return scannedTableIds;
   }
 
   /** Returns, if {@code sql} alters a table, a change that gives it an equal, new version. */
@@ -251,6 +262,14 @@ public final class LoggedDdl {
         }
       }
     }
+  }
+
+  /** InnoDB ignores {@code REPAIR TABLE}; other engines discard damaged rows. */
+  private static TableChange.Alter markRepair(TableChange.Alter change) {
+    return change.definition().constraints().stream()
+            .anyMatch(other -> other.kind() == Constraint.Kind.ENGINE)
+        ? change.markUnlogged("REPAIR TABLE")
+        : change;
   }
 
   private TableChange.Alter addUnloggedSettings(TableDefinition source, TableChange.Alter change) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.Attempts;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.ScannedTables;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Collation;
@@ -66,6 +68,8 @@ public final class LoggedStatement {
   /** Is after the words that give the subject. */
   private final SqlLexer lexer;
 
+  private ScannedTables scannedTables = ScannedTables.EMPTY;
+
   public LoggedStatement(String database, Gtid gtid, QueryEvent event, ServerFacts server) {
     this.database = database;
     this.gtid = gtid;
@@ -104,7 +108,7 @@ public final class LoggedStatement {
     lexer = session.dialect().createLexer(sql);
     verb = readWord();
     subject =
-        verb.equals("TRUNCATE") || verb.equals("OPTIMIZE")
+        verb.equals("TRUNCATE") || verb.equals("OPTIMIZE") || verb.equals("REPAIR")
             ? Subject.TABLE
             : VERBS.contains(verb) ? readSubject() : Subject.OTHER;
   }
@@ -151,6 +155,10 @@ public final class LoggedStatement {
       }
     }
 
+    if (!ddl.getScannedTableIds().isEmpty()) {
+      scannedTables =
+          new ScannedTables(ddl.getScannedTableIds(), server.query(MysqlSession::queryExecutedSet));
+    }
     String rolloutId = attempt == null ? null : attempt.rolloutId();
     String changeId = (attempt == null ? "" : attempt.changeId() + " ") + gtid.toChangeId();
     SchemaChange change = new SchemaChange(changeId, sql, rolloutId, changes);
@@ -159,6 +167,11 @@ public final class LoggedStatement {
       change = new SchemaChange(changeId, sql, rolloutId, ddl.listNeutralChanges(sql, history));
     }
     return history.check(change) instanceof ChangeCheck.Applicable ? change : null;
+  }
+
+  /** Returns what {@link #resolveChange} has scanned. */
+  public ScannedTables getScannedTables() {
+    return scannedTables;
   }
 
   /** Returns the tracked database's default collation after the statement. */

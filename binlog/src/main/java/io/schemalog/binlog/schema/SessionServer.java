@@ -9,6 +9,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.ddl.LoggedSession.DateScan;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
@@ -89,10 +90,10 @@ record SessionServer(
   }
 
   @Override
-  public boolean mayHaveZeroedDates(String table, List<String> columns) {
+  public DateScan scanDates(String table, List<String> columns) {
     long maxRowCount = (durationSeconds + 1) * MAX_COPIED_ROWS_PER_SECOND;
     String sql =
-        "SELECT /*+ MAX_EXECUTION_TIME(%d) */ MAX(is_zero) AND COUNT(*) < %d FROM (SELECT %s AS is_zero FROM %s.%s LIMIT %2$d) AS scanned"
+        "SELECT /*+ MAX_EXECUTION_TIME(%d) */ MAX(is_zero), COUNT(*) < %d FROM (SELECT %s AS is_zero FROM %s.%s LIMIT %2$d) AS scanned"
             .formatted(
                 SCAN_TIMEOUT_MILLIS,
                 maxRowCount,
@@ -102,7 +103,12 @@ record SessionServer(
                 SqlText.quoteIdentifier(database),
                 SqlText.quoteIdentifier(table));
     List<List<String>> rows = queryAfterStatement(sql);
-    return rows.isEmpty() || rows.getFirst().getFirst().equals("1");
+    if (!rows.isEmpty() && rows.getFirst().getLast().equals("0")) {
+      return DateScan.NOT_COPIED;
+    }
+    return rows.isEmpty() || rows.getFirst().getFirst().equals("1")
+        ? DateScan.MAY_HAVE_ZERO_DATE
+        : DateScan.NO_ZERO_DATE;
   }
 
   @Override

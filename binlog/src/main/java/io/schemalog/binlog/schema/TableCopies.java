@@ -2,6 +2,7 @@ package io.schemalog.binlog.schema;
 
 import static java.util.stream.Collectors.joining;
 
+import io.schemalog.binlog.source.ScannedTables;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.FillValue;
@@ -14,10 +15,12 @@ import io.schemalog.innodb.AlterCost;
 import io.schemalog.sql.breaking.GeneratedValues;
 import io.schemalog.sql.breaking.GeneratedValues.Dependency;
 import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.ddl.LoggedSession.DateScan;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * old_alter_table}, which makes every statement copy. See journal/mysql-definitions.md.
  *
  * @param isRollout whether {@code old_alter_table} is known to be off
+ * @param scannedTableIds gets each table that may have been copied, and has no zero date now
  */
-record TableCopies(LoggedSession session, boolean isRollout) {
+record TableCopies(LoggedSession session, boolean isRollout, Set<Long> scannedTableIds) {
   /** The clauses of {@code OPTIMIZE TABLE}, which ignores strict mode. */
   static final List<TableClause> OPTIMIZE = List.of(new StorageOption("OPTIMIZE", "PARTITION"));
 
@@ -43,7 +47,7 @@ record TableCopies(LoggedSession session, boolean isRollout) {
         listRecomputedColumns(clauses, source.definition(), change.definition());
     String cause =
         recomputed.isEmpty()
-            ? findDateChange(clauses, source.definition(), change)
+            ? findDateChange(clauses, source, change)
             : "computing column " + recomputed.stream().map(Column::name).collect(joining(", "));
     return cause == null ? change : change.markUnlogged(cause);
   }
@@ -68,7 +72,8 @@ record TableCopies(LoggedSession session, boolean isRollout) {
 
   /** Returns why the rows of {@code change} may have other dates than {@code source}'s, or null. */
   private @Nullable String findDateChange(
-      List<TableClause> clauses, TableDefinition source, TableChange.Alter change) {
+      List<TableClause> clauses, TableVersion version, TableChange.Alter change) {
+    TableDefinition source = version.definition();
     TableDefinition target = change.definition();
     List<Column> dates = new ArrayList<>();
     boolean changesType = false;
@@ -94,11 +99,12 @@ record TableCopies(LoggedSession session, boolean isRollout) {
         return "copying dates outside strict mode";
       }
     }
-    return session
-            .server()
-            .mayHaveZeroedDates(change.name(), dates.stream().map(Column::name).toList())
-        ? "a possible table copy, which sets invalid dates to zero"
-        : null;
+    DateScan scan =
+        session.server().scanDates(change.name(), dates.stream().map(Column::name).toList());
+    if (scan == DateScan.NO_ZERO_DATE) {
+      scannedTableIds.add(version.tableId());
+    }
+    return scan == DateScan.MAY_HAVE_ZERO_DATE ? ScannedTables.UNLOGGED_CAUSE : null;
   }
 
   private static boolean mayCopy(TableClause clause) {

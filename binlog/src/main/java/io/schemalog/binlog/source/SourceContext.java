@@ -18,17 +18,31 @@ import org.jspecify.annotations.Nullable;
  *     definitions were read
  */
 public record SourceContext(
-    Collation databaseCollation, Map<String, Gtid> preparedXa, GtidSet attachedSet) {
+    Collation databaseCollation,
+    Map<String, Gtid> preparedXa,
+    GtidSet attachedSet,
+    ScannedTables scannedTables) {
+
+  public SourceContext(
+      Collation databaseCollation, Map<String, Gtid> preparedXa, GtidSet attachedSet) {
+    this(databaseCollation, preparedXa, attachedSet, ScannedTables.EMPTY);
+  }
+
+  public SourceContext withScannedTables(ScannedTables tables) {
+    return tables.equals(scannedTables)
+        ? this
+        : new SourceContext(databaseCollation, preparedXa, attachedSet, tables);
+  }
 
   public SourceContext withDatabaseCollation(Collation collation) {
-    return new SourceContext(collation, preparedXa, attachedSet);
+    return new SourceContext(collation, preparedXa, attachedSet, scannedTables);
   }
 
   /** Returns the context in which {@code xid} is prepared by {@code gtid}, or ended if null. */
   public SourceContext withPreparedXa(String xid, @Nullable Gtid gtid) {
     Map<String, Gtid> prepared = new HashMap<>(preparedXa);
     prepared.compute(xid, (_, _) -> gtid);
-    return new SourceContext(databaseCollation, Map.copyOf(prepared), attachedSet);
+    return new SourceContext(databaseCollation, Map.copyOf(prepared), attachedSet, scannedTables);
   }
 
   public byte[] toBytes() {
@@ -41,6 +55,7 @@ public record SourceContext(
           entry.getValue().encode(writer);
         });
     writer.writeString(attachedSet.toString());
+    scannedTables.encode(writer);
     return writer.finish();
   }
 
@@ -50,6 +65,10 @@ public record SourceContext(
     for (int count = reader.readLength(); count > 0; count--) {
       prepared.put(reader.readString(), Gtid.decode(reader));
     }
-    return new SourceContext(collation, Map.copyOf(prepared), GtidSet.parse(reader.readString()));
+    return new SourceContext(
+        collation,
+        Map.copyOf(prepared),
+        GtidSet.parse(reader.readString()),
+        reader.remaining() > 0 ? ScannedTables.decode(reader) : ScannedTables.EMPTY);
   }
 }

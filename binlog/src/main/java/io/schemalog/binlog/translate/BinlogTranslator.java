@@ -12,6 +12,7 @@ import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.RowLimit;
+import io.schemalog.binlog.source.ScannedTables;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.binlog.source.SourceState;
@@ -48,6 +49,7 @@ public final class BinlogTranslator implements Closeable {
     private boolean hasBegun;
     private String xid = "";
     private @Nullable SchemaChange change;
+    private ScannedTables scannedTables = ScannedTables.EMPTY;
 
     private Group(GtidEvent header, RowSpool rows) {
       this.header = header;
@@ -67,6 +69,7 @@ public final class BinlogTranslator implements Closeable {
   private final Path spoolDirectory;
   private final RowLimit limit;
   private final RowEventReader rowReader;
+  private final UnloggedWrites unloggedWrites;
   private final Map<String, PreparedRows> preparedRows = new HashMap<>();
   private SourceContext context;
   private SourceContext returnedContext;
@@ -100,6 +103,7 @@ public final class BinlogTranslator implements Closeable {
     this.rowReader = new RowEventReader(database, server, limit, this::findDefinition);
     this.context = start.context();
     this.returnedContext = context;
+    this.unloggedWrites = new UnloggedWrites(context.scannedTables());
   }
 
   /**
@@ -226,6 +230,7 @@ public final class BinlogTranslator implements Closeable {
     if (!isPartlyLogged(current.header.gtid())) {
       current.change =
           statement.resolveChange(history.get(), context.databaseCollation(), attempts.get());
+      current.scannedTables = statement.getScannedTables();
       context =
           context.withDatabaseCollation(
               statement.resolveDatabaseCollation(context.databaseCollation()));
@@ -287,6 +292,13 @@ public final class BinlogTranslator implements Closeable {
         finished.rows = new RowSpool(spoolDirectory);
         RowDifference.copyUnloggedRows(allRows, loggedRecords, loggedRowCount, finished.rows);
       }
+    }
+    if (!isPartlyLogged(finished.header.gtid())) {
+      finished.change =
+          unloggedWrites.markTables(
+              finished.header.gtid(), finished.change, finished.rows, history.get());
+      unloggedWrites.addScan(finished.scannedTables);
+      context = context.withScannedTables(unloggedWrites.getScannedTables());
     }
     byte[] changedContext = context.equals(returnedContext) ? null : context.toBytes();
     returnedContext = context;

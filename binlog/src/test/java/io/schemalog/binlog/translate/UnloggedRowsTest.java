@@ -76,6 +76,71 @@ final class UnloggedRowsTest {
     database.check();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UPDATE t SET d = '2021-03-01'", "DELETE FROM t", "RENAME TABLE t TO v, u TO t"})
+  void marksAZeroedDateThatIsGoneBeforeTheScan(String sql, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "SET sql_mode = 'ALLOW_INVALID_DATES'",
+        "CREATE TABLE t (d DATE)",
+        "CREATE TABLE u LIKE t",
+        "INSERT t VALUES ('2021-02-31')");
+    database.execute("SET sql_mode = '', old_alter_table = ON", "OPTIMIZE TABLE t", sql);
+
+    database.follow(1);
+    database.resume();
+    database.check();
+
+    assertThat(database.unloggedCauses).singleElement().asString().contains("invalid dates");
+  }
+
+  @Test
+  void acceptsLaterWritesOfATableWithoutZeroedDates(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (d DATE)", "INSERT t VALUES ('2021-02-01')");
+    database.execute("SET sql_mode = ''", "OPTIMIZE TABLE t", "ALTER TABLE t ADD n INT");
+
+    database.executeAndCheck("UPDATE t SET n = 1", "UPDATE t SET d = 0", "DELETE FROM t");
+
+    assertThat(database.unloggedCauses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT merged VALUES (2)",
+        "INSERT merged VALUES (2); DELETE FROM merged WHERE m = 2",
+        "TRUNCATE merged",
+        "CREATE TABLE other.m (n INT) ENGINE MERGE UNION (orders.t)"
+      })
+  void marksTheTablesUnderAMergeTable(String sql, FollowedDatabase database) throws Exception {
+    database.execute(
+        "CREATE TABLE merged (m INT) ENGINE MERGE UNION (t) INSERT_METHOD LAST",
+        "CREATE TABLE t (n INT) ENGINE MyISAM",
+        "CREATE TABLE other_columns (n INT, m INT) ENGINE MyISAM",
+        "CREATE TABLE other_engine (n INT)",
+        "INSERT t VALUES (1)");
+    database.execute(sql.split("; ", -1));
+
+    database.follow(Integer.MAX_VALUE);
+
+    assertThat(database.unloggedCauses)
+        .singleElement()
+        .asString()
+        .startsWith("t: ")
+        .contains("MERGE");
+  }
+
+  @Test
+  void marksARepairOutsideInnodb(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (n INT) ENGINE MyISAM",
+        "CREATE TABLE u (n INT)",
+        "REPAIR TABLE u, t QUICK");
+
+    assertThat(database.unloggedCauses).containsExactly("t: REPAIR TABLE");
+  }
+
   @Test
   void attachesToADefaultWhoseLabelMysqlDoesNotShow(FollowedDatabase database) throws Exception {
     database.execute(

@@ -30,6 +30,15 @@ public record LoggedSession(
     Instant startTime,
     Server server) {
 
+  /** The result of {@link Server#scanDates}. */
+  public enum DateScan {
+    /** The table has more rows than the statement had time to copy. */
+    NOT_COPIED,
+    /** A later transaction may have removed a zero date before the scan. */
+    NO_ZERO_DATE,
+    MAY_HAVE_ZERO_DATE
+  }
+
   /** What only the server that executed the statement can tell. Calls may block. */
   public interface Server {
     /** Converts a time in the session's time zone. */
@@ -49,11 +58,8 @@ public record LoggedSession(
     /** Returns the columns of each index that {@code table} has now, after the statement. */
     Map<String, List<String>> listIndexes(String table);
 
-    /**
-     * Returns false if {@code table} now has no zero date in {@code columns}, or has more rows than
-     * the statement had time to copy.
-     */
-    boolean mayHaveZeroedDates(String table, List<String> columns);
+    /** Looks for a zero date in the current {@code columns} of {@code table}. */
+    DateScan scanDates(String table, List<String> columns);
 
     /** Returns false for an engine that MySQL replaces, without {@code NO_ENGINE_SUBSTITUTION}. */
     boolean hasEngine(String name);
