@@ -76,6 +76,7 @@ final class Router {
     SchemaTimestamps timestamps = recordTimestamps(tracker.view());
     ShardMonitor shardMonitor =
         new ShardMonitor(tracker.view(), controlLoop, InstantSource.system());
+    var _ = tracker.view().getRestoreNotice().thenAccept(Router::haltAfterRestore);
     tracker.start();
     RouterUsage usage =
         new RouterUsage(
@@ -194,6 +195,12 @@ final class Router {
     return settings
         .get(Settings.ROUTER_THREADS)
         .orElse(config.shardCount() >= 32 && coreCount > 1 ? 2 : 1);
+  }
+
+  /** Skips the shutdown hook, which would go on answering from the lost history. */
+  private static void haltAfterRestore(String notice) {
+    LOG.error("exiting, because {}; start this router again to load the restored schema", notice);
+    Runtime.getRuntime().halt(1);
   }
 
   private static SchemaTimestamps recordTimestamps(ClusterView view) {

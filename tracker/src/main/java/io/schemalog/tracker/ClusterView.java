@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,6 +33,7 @@ public final class ClusterView {
   private final Map<Fingerprint, TableDefinition> definitions;
   private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger loadedShardCount = new AtomicInteger();
+  private final CompletableFuture<String> restoreNotice = new CompletableFuture<>();
 
   /** Replaced after every change of a view, so that no entry outlives the views that gave it. */
   private volatile Map<String, List<TableDefinition>> definitionsByTable =
@@ -109,6 +111,14 @@ public final class ClusterView {
    */
   public void addListener(IntConsumer listener) {
     listeners.add(listener);
+  }
+
+  /**
+   * Returns a future that completes, on the subscriber's loop, with a description of the first
+   * shard that is restored from a backup. Its view cannot follow it, and stays disconnected.
+   */
+  public CompletableFuture<String> getRestoreNotice() {
+    return restoreNotice;
   }
 
   void setShardView(int shard, ShardView view) {

@@ -36,6 +36,9 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
 
   /** Receives a link's events. */
   interface Listener {
+    /** Returns false to treat the server as silent. */
+    boolean admitHeartbeat(Heartbeat heartbeat);
+
     void onHeartbeat(HeartbeatLink link, boolean roleChanged);
 
     void onUnreachable(HeartbeatLink link);
@@ -130,6 +133,9 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   public void onMessage(Connection<TrackerMessage> source, TrackerMessage message) {
     if (!(message instanceof Heartbeat next)) {
       listener.onMessage(this, message);
+      return;
+    }
+    if (!listener.admitHeartbeat(next)) {
       return;
     }
     boolean roleChanged =

@@ -37,6 +37,9 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   private static final long MAX_SOURCE_LAG_MILLIS = 1000;
   private static final int MAX_SMALL_DELTA_SIZE = 4;
 
+  /** A restore raises the term by at least this much, and an election by one. */
+  private static final long MIN_RESTORE_TERM_GAP = 100_000;
+
   private final int shard;
   private final SubscriptionMode mode;
   private final ClusterView cluster;
@@ -53,6 +56,9 @@ final class ShardSubscription implements HeartbeatLink.Listener {
 
   /** The lowest schema index that the next view may have. */
   private long minimumIndex = UNCONFIRMED;
+
+  /** The highest term of a server that had finished recovering, or 0. */
+  private long highestTerm;
 
   private boolean acceptsDelta;
   private boolean loading;
@@ -126,6 +132,27 @@ final class ShardSubscription implements HeartbeatLink.Listener {
     }
     subscribe(behind && behindAtLastTick);
     behindAtLastTick = behind;
+  }
+
+  /**
+   * Log indexes from before and after a restore are not comparable, so a view must not mix them.
+   */
+  @Override
+  public boolean admitHeartbeat(Heartbeat heartbeat) {
+    long termGap = highestTerm == 0 ? 0 : heartbeat.term() - highestTerm;
+    if (termGap >= MIN_RESTORE_TERM_GAP) {
+      cluster
+          .getRestoreNotice()
+          .complete(
+              "shard %d was restored from a backup: its term rose from %d to %d"
+                  .formatted(shard, highestTerm, heartbeat.term()));
+      return false;
+    }
+    if (heartbeat.role() == ServerRole.RECOVERING) {
+      return true;
+    }
+    highestTerm = Math.max(highestTerm, heartbeat.term());
+    return termGap > -MIN_RESTORE_TERM_GAP;
   }
 
   @Override

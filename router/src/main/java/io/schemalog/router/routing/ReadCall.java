@@ -246,7 +246,7 @@ final class ReadCall extends PlannedCall {
    * A replica that has yet to apply a change serves the read if the plan's columns are unchanged.
    */
   private void tryOlderVersion(ServerLink source, @Nullable Fingerprint fingerprint) {
-    if (fingerprint != null && !triedOlderVersion) {
+    if (fingerprint != null && !triedOlderVersion && attemptMode == ReadMode.REPLICA) {
       TableDefinition older = shard.getContext().view().findDefinition(fingerprint);
       if (older == null) {
         // For later reads; this one does not wait for it.

@@ -1,0 +1,55 @@
+package io.schemalog.router.routing;
+
+import static io.schemalog.router.routing.RoutingFixture.REPLICA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.query.QueryRequest.Execute;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.tracker.ClusterView;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A router that runs while a shard is restored from a backup. */
+class RestoredShardTest {
+  private static final long RESTORED_TERM = 1_000_001;
+
+  private final RoutingFixture fixture = new RoutingFixture();
+  private final ClusterView view = fixture.router.getContext().view();
+  private final List<ScriptedQueryServer> servers =
+      IntStream.range(0, 3).mapToObj(member -> fixture.getServer(0, member)).toList();
+
+  @Test
+  void neverReadsARestoredServerAsALaggingReplica() {
+    fixture.apply(0, "ALTER TABLE item ADD b INT");
+    SchemaHistory backup = servers.getFirst().history;
+    fixture.apply(0, "ALTER TABLE item RENAME COLUMN a TO b, RENAME COLUMN b TO a");
+    for (ScriptedQueryServer server : servers) {
+      server.history = backup;
+      server.term = RESTORED_TERM;
+    }
+    fixture.loop.runFor(Duration.ofSeconds(5));
+
+    fixture.execute(REPLICA, "SELECT a FROM item");
+    ScriptedQueryServer reader =
+        servers.stream().filter(server -> !server.requests.isEmpty()).findFirst().orElseThrow();
+    Execute read = reader.takeExecute();
+    reader.respond(
+        new QueryResponse.ServerBehind(
+            read.correlationId(), 0, backup.findCurrent("item").fingerprint()));
+
+    assertThat(reader.requests).isEmpty();
+    assertThat(view.isConnected(0)).isFalse();
+    assertThat(view.getRestoreNotice().getNow(null)).contains("shard 0 was restored");
+  }
+
+  @Test
+  void followsAShardThroughManyElections() {
+    servers.forEach(server -> server.term = 5_000);
+    fixture.loop.runFor(Duration.ofSeconds(15));
+
+    assertThat(view.isConnected(0)).isTrue();
+  }
+}
