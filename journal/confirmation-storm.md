@@ -12,7 +12,7 @@
 
 256 shards, packed 64 servers to a process, and one router, with default heaps on one 32-core machine whose load average was 39 to 70 from other work.
 9,600 PyMySQL connections each sent one statement a second for 20 s, reading each reply before the next. Another connection read an unchanged table and
-`SHOW SHARD VERSIONS` about every 20 ms. "Half" is a change on 128 shards. One run; the rows follow each other on one cluster.
+`SHOW SHARD VERSIONS` about every 20 ms. "Half" is a change on 128 shards. The rows follow each other on one cluster.
 
 | Statement | Views disconnected | Slowest other read | Outcomes |
 |---|---|---|---|
@@ -27,3 +27,6 @@
 | Cross-shard write | 0 | 57 ms | 201,600 × 9006 |
 | `SHOW COLUMNS` | 0 | 66 ms | 195,200 results |
 | `SHOW TABLES` | 0 | 55 ms | 193,029 results, 5,371 × 9004 |
+
+A second run, at a load average of 55 to 94, also disconnected no view; its slowest other read took 725 ms. The router used 0.9 to 2.0 cores in both.
+On 0.4.0 the dropped column disconnected all 256 views, and the router exited with `OutOfMemoryError`.
