@@ -3,6 +3,7 @@ package io.schemalog.agent;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -86,6 +87,11 @@ record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplie
   public void openRowSnapshot(
       TableFilter filter, Consumer<RowSnapshot> onOpened, Consumer<String> onFailed) {
     backend.openRowSnapshot(filter, onOpened, onFailed);
+  }
+
+  @Override
+  public @Nullable TimeCoverage findTimeCoverage() {
+    return backend.findTimeCoverage();
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.stream.StreamService;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.monitoring.OptimizerScheduler;
+import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.replication.LogEntry;
@@ -115,7 +116,11 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     if (record instanceof LogRecord.SchemaChanged) {
       FaultHooks.INSTANCE.onChangeCommitted();
     }
-    state.apply(entry.term(), entry.index(), entry.timestampMillis(), record);
+    long timeMillis =
+        record instanceof LogRecord.Followed(SourceRecord source)
+            ? source.getCommitMillis(entry.timestampMillis())
+            : entry.timestampMillis();
+    state.apply(entry.term(), entry.index(), timeMillis, record);
     backend.applyEntry(entry, record);
     if (record instanceof LogRecord.Attached attached && attached.followsGap()) {
       // Live readers must not pass the gap. When they subscribe again, they are below the floor.

@@ -8,6 +8,7 @@ import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.binlog.change.ChangeExecutor;
 import io.schemalog.binlog.follow.AppliedSource;
@@ -23,6 +24,7 @@ import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.ServiceRegistry;
@@ -68,7 +70,7 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public void applyEntry(LogEntry entry, LogRecord record) {
     history = context.state().getHistory();
-    applied = applied.advance(entry.index(), record);
+    applied = applied.advance(entry, record);
     snapshots.recordEntry(captureEntry());
   }
 
@@ -139,6 +141,20 @@ final class MysqlBackend implements ShardBackend {
   public void openRowSnapshot(
       TableFilter filter, Consumer<StreamSource.RowSnapshot> onOpened, Consumer<String> onFailed) {
     ReplicaSnapshot.open(snapshots, filter, context.loop(), onOpened, onFailed);
+  }
+
+  @Override
+  public TimeCoverage findTimeCoverage() {
+    SourceStatus status = tailer == null ? null : tailer.getStatus();
+    boolean isCurrent =
+        status != null
+            && status.state() == SourceStatus.State.FOLLOWING
+            && status.pendingGtids().isEmpty()
+            && status.pendingDdl() == null;
+    return new TimeCoverage(
+        applied.attachedIndex(),
+        applied.gaps(),
+        isCurrent ? Long.MAX_VALUE : applied.getSavedThroughMillis());
   }
 
   @Override

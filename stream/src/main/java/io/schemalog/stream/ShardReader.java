@@ -202,7 +202,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void onClock(Clock clock, Connection<StreamMessage> source) {
     try {
-      source.send(cursor.getLocator().onClock(clock));
+      source.send(cursor.getLocator().onClock(clock, source.getPeerRevision()));
     } catch (IllegalArgumentException e) {
       finish(new Delivery.InvalidStart(e));
     }

@@ -1,6 +1,7 @@
 package io.schemalog.stream;
 
 import io.schemalog.protocol.stream.LogMark;
+import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Clock;
 import io.schemalog.protocol.stream.StreamMessage.Locate;
 import io.schemalog.protocol.stream.StreamMessage.Located;
@@ -40,7 +41,7 @@ final class StartLocator {
    *
    * @throws IllegalArgumentException if the start time is too far in the primary's future
    */
-  Request onClock(Clock clock) {
+  Request onClock(Clock clock, int peerRevision) {
     Instant serverTime = Instant.EPOCH.plus(clock.epochMicros(), ChronoUnit.MICROS);
     if (estimate != null) {
       return estimate.addSample(serverTime)
@@ -54,7 +55,9 @@ final class StartLocator {
       throw new IllegalArgumentException(
           "start time " + time + " is in the future: the primary's clock shows " + serverTime);
     }
-    return new Locate(time.toEpochMilli());
+    return peerRevision >= 2
+        ? new StreamMessage.LocateCommit(time.toEpochMilli())
+        : new Locate(time.toEpochMilli());
   }
 
   /** Returns the instant of a {@link StartPoint.Now} by the primary's clock, and else null. */

@@ -5,6 +5,7 @@ import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -84,6 +85,11 @@ public interface ShardBackend {
   /** See {@link StreamSource#openRowSnapshot}. */
   void openRowSnapshot(
       TableFilter filter, Consumer<StreamSource.RowSnapshot> onOpened, Consumer<String> onFailed);
+
+  /** Returns null unless the log follows an external database. */
+  default @Nullable TimeCoverage findTimeCoverage() {
+    return null;
+  }
 
   /** Returns whether a table can have a foreign key. */
   default boolean hasForeignKeys() {

@@ -6,6 +6,7 @@ import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.state.SystemRecords;
+import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -42,6 +43,9 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     /** Lets open transactions finish, then transfers leadership as the log does. */
     void handOver(int member, ReplicatedLog.Completion completion);
   }
+
+  private static final Duration COVERAGE_WAIT = Duration.ofMillis(100);
+  private static final int MAX_COVERAGE_WAITS = 15;
 
   private final AgentContext context;
   private final Host host;
@@ -104,13 +108,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
       case ControlRequest.GetHistory page ->
           queryInBackground(
               queries -> queries.getHistoryPage(page, context.log().reader()), responder);
-      case ControlRequest.GetDefinitionAtTime lookup ->
-          read(
-              responder,
-              _ ->
-                  queryInBackground(
-                      queries -> queries.getDefinitionAtTime(lookup, context.log().reader()),
-                      responder));
+      case ControlRequest.GetDefinitionAtTime lookup -> lookUpTime(lookup, 0, responder);
       case ControlRequest.ListReaders _ -> {
         ReaderQuery query = ReaderQuery.capture(context, host.listObservedReaders());
         queryInBackground(_ -> query.listReaders(), responder);
@@ -310,6 +308,29 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
                               SqlError.NO_PRIMARY,
                               "No replica took over as the primary within the election timeout"))));
     }
+  }
+
+  /** Waits briefly for an external database's changes before the requested time. */
+  private void lookUpTime(
+      ControlRequest.GetDefinitionAtTime lookup,
+      int waitCount,
+      Consumer<ControlResponse> responder) {
+    read(
+        responder,
+        _ -> {
+          TimeCoverage coverage = backend.findTimeCoverage();
+          if (coverage == null || coverage.coversTime(lookup.timeMillis())) {
+            queryInBackground(
+                queries -> queries.getDefinitionAtTime(lookup, context.log().reader()), responder);
+          } else if (lookup.timeMillis() > coverage.throughMillis()
+              && waitCount < MAX_COVERAGE_WAITS) {
+            context
+                .loop()
+                .schedule(COVERAGE_WAIT, () -> lookUpTime(lookup, waitCount + 1, responder));
+          } else {
+            responder.accept(new ControlResponse.PositionPruned(context.state().getPruneFloor()));
+          }
+        });
   }
 
   private void queryInBackground(

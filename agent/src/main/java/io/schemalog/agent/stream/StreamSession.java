@@ -1,5 +1,6 @@
 package io.schemalog.agent.stream;
 
+import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +82,11 @@ final class StreamSession {
       case ReadClock _ when !requested -> sendClock();
       case Locate locate when !requested -> {
         requested = true;
-        confirmLeadership(() -> locate(locate.timeMillis()));
+        confirmLeadership(() -> locate(locate.timeMillis(), /* usesCommitTimes= */ false));
+      }
+      case StreamMessage.LocateCommit(long timeMillis) when !requested -> {
+        requested = true;
+        confirmLeadership(() -> locate(timeMillis, /* usesCommitTimes= */ true));
       }
       case Subscribe request when !requested -> {
         requested = true;
@@ -149,11 +155,12 @@ final class StreamSession {
     }
   }
 
-  private void locate(@Nullable Long timeMillis) {
+  private void locate(@Nullable Long timeMillis, boolean usesCommitTimes) {
     record Result(long startIndex, LogMark end) {}
     LogPosition end = source.getAppliedPosition();
     LogPosition floor = source.getPruneFloor();
     LogReader log = context.log().reader();
+    TimeCoverage coverage = source.findTimeCoverage();
     if (log.readableIndex() < end.index()) {
       decline("the server is still copying the log");
     } else if (timeMillis == null) {
@@ -163,6 +170,8 @@ final class StreamSession {
               channel,
               () -> context.readMark(end, floor),
               mark -> channel.finish(new Located(end, mark)));
+    } else if (coverage != null && coverage.attachedIndex() == 0) {
+      decline("the shard does not follow MySQL yet");
     } else {
       context
           .reads()
@@ -172,16 +181,61 @@ final class StreamSession {
                   new Result(
                       Math.min(end.index(), log.findLastIndexBefore(timeMillis)),
                       context.readMark(end, floor)),
-              result -> finishLocate(result.startIndex(), result.end()));
+              result -> {
+                if (coverage != null && usesCommitTimes && !isPruned(result.startIndex())) {
+                  skipEarlierCommits(
+                      new CommitScan(log, result.startIndex(), end.index(), timeMillis),
+                      result.end(),
+                      timeMillis <= coverage.throughMillis());
+                } else {
+                  finishLocate(result.startIndex(), result.end());
+                }
+              });
     }
   }
 
-  private void finishLocate(long index, LogMark end) {
+  /**
+   * {@code isSaved} is whether {@code end} covers all that MySQL committed before the scan's time.
+   */
+  private void skipEarlierCommits(CommitScan scan, LogMark end, boolean isSaved) {
+    silentTicks = 0;
+    context
+        .reads()
+        .submit(
+            channel,
+            scan::scanSlice,
+            isComplete -> {
+              if (!isComplete) {
+                skipEarlierCommits(scan, end, isSaved);
+              } else if (scan.getStartIndex() == end.position().index() && !isSaved) {
+                decline("the shard has not saved MySQL's transactions up to the start time");
+              } else {
+                finishLocate(scan.getStartIndex(), end);
+              }
+            });
+  }
+
+  /** Returns whether the log may lack changes after a time at which {@code index} was its end. */
+  private boolean isPruned(long index) {
     // The base entry is deleted, so nothing shows that it was logged before the requested time.
     boolean atBase = index > 0 && index <= context.log().reader().baseIndex();
+    return atBase || index < getOldestCompleteIndex();
+  }
+
+  /** The log lacks what MySQL committed before the first definitions were read. */
+  private long getOldestCompleteIndex() {
+    TimeCoverage coverage = source.findTimeCoverage();
+    return Math.max(
+        source.getPruneFloor().index(), coverage == null ? 0 : coverage.attachedIndex());
+  }
+
+  private void finishLocate(long index, LogMark end) {
     LogPosition start = context.findPosition(index);
-    if (atBase || index < source.getPruneFloor().index()) {
-      channel.finish(new Pruned(source.getPruneFloor()));
+    if (isPruned(index)) {
+      channel.finish(
+          new Pruned(
+              Objects.requireNonNullElse(
+                  context.findPosition(getOldestCompleteIndex()), source.getPruneFloor())));
     } else if (start == null) {
       decline("the server does not store entry " + index);
     } else {

@@ -1,6 +1,7 @@
 package io.schemalog.agent.stream;
 
 import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -58,6 +59,11 @@ public interface StreamSource {
    */
   void openRowSnapshot(
       TableFilter filter, Consumer<RowSnapshot> onOpened, Consumer<String> onFailed);
+
+  /** Returns null unless the log follows an external database. */
+  default @Nullable TimeCoverage findTimeCoverage() {
+    return null;
+  }
 
   /** Returns whether a table can have a foreign key. */
   default boolean hasForeignKeys() {

@@ -3,12 +3,17 @@ package io.schemalog.binlog.follow;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.change.SourceRecord;
+import io.schemalog.replication.LogEntry;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,28 +22,38 @@ import org.jspecify.annotations.Nullable;
  * @param state null until the first definitions are logged
  * @param attachedIndex the entry with the definitions last read from MySQL, or 0 if there is none
  * @param stopReason null unless the shard is stopped
+ * @param gaps the time before each reading of the definitions, in order
  */
 public record AppliedSource(
     @Nullable SourceState state,
     long attachedIndex,
     @Nullable String stopReason,
-    Attempts attempts) {
-  public static final AppliedSource EMPTY = new AppliedSource(null, 0, null, Attempts.EMPTY);
+    Attempts attempts,
+    List<TimeCoverage.Gap> gaps) {
+  public static final AppliedSource EMPTY =
+      new AppliedSource(null, 0, null, Attempts.EMPTY, List.of());
 
-  /** Returns the result of applying {@code record}, the entry at {@code index}. */
-  public AppliedSource advance(long index, LogRecord record) {
+  /** Returns the result of applying {@code record}, the content of {@code entry}. */
+  public AppliedSource advance(LogEntry entry, LogRecord record) {
     return switch (record) {
       case LogRecord.Followed(SourceRecord source) ->
-          new AppliedSource(requireNonNull(state).advance(source), attachedIndex, null, attempts);
+          new AppliedSource(
+              requireNonNull(state).advance(source), attachedIndex, null, attempts, gaps);
       case LogRecord.Attached attached ->
           new AppliedSource(
               SourceState.decode(new ByteReader(attached.sourceState())),
-              index,
+              entry.index(),
               null,
-              attempts.advance(record));
+              attempts.advance(record),
+              Stream.concat(
+                      gaps.stream(),
+                      Stream.of(
+                          new TimeCoverage.Gap(getSavedThroughMillis(), entry.timestampMillis())))
+                  .toList());
       case LogRecord.SourceStopped(String reason) ->
-          new AppliedSource(state, attachedIndex, reason, attempts);
-      default -> new AppliedSource(state, attachedIndex, stopReason, attempts.advance(record));
+          new AppliedSource(state, attachedIndex, reason, attempts, gaps);
+      default ->
+          new AppliedSource(state, attachedIndex, stopReason, attempts.advance(record), gaps);
     };
   }
 
@@ -46,11 +61,19 @@ public record AppliedSource(
     return state == null ? GtidSet.EMPTY : state.executed();
   }
 
+  /** Returns the time of the last saved transaction or definitions. */
+  public long getSavedThroughMillis() {
+    return Math.max(
+        state == null ? Long.MIN_VALUE : TimeUnit.MICROSECONDS.toMillis(state.lastCommitMicros()),
+        gaps.isEmpty() ? Long.MIN_VALUE : gaps.getLast().beforeMillis());
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeNullable(state, SourceState::encode);
     writer.writeVarLong(attachedIndex);
     writer.writeNullableString(stopReason);
     attempts.encode(writer);
+    writer.writeList(gaps, TimeCoverage.Gap::encode);
   }
 
   public static AppliedSource decode(ByteReader reader) {
@@ -58,6 +81,7 @@ public record AppliedSource(
         reader.readNullable(SourceState::decode),
         reader.readVarLong(),
         reader.readNullableString(),
-        reader.remaining() == 0 ? Attempts.EMPTY : Attempts.decode(reader));
+        reader.remaining() == 0 ? Attempts.EMPTY : Attempts.decode(reader),
+        reader.remaining() == 0 ? List.of() : reader.readList(TimeCoverage.Gap::decode));
   }
 }

@@ -76,6 +76,9 @@ public final class SchemaCommand {
                 + shard
                 + " no longer has its definitions of "
                 + at
+                + (loop.getDirectory().config().findMysql() == null
+                    ? ""
+                    : ", or has not followed MySQL at that time")
                 + "; 'history' lists the changes that it keeps");
       }
       TableVersion version = found.tables().get(table);

@@ -4,6 +4,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,11 @@ public record SourceRecord(
     List<RowBatch> batches,
     @Nullable SchemaChange change,
     byte[] context) {
+
+  /** Returns the commit time, or {@code savedMillis} if the originating server has logged none. */
+  public long getCommitMillis(long savedMillis) {
+    return commitMicros == 0 ? savedMillis : TimeUnit.MICROSECONDS.toMillis(commitMicros);
+  }
 
   public long countRows() {
     long rowCount = 0;

@@ -49,6 +49,11 @@ public sealed interface StreamMessage {
               SnapshotRefused.class,
               (message, writer) -> writer.writeString(message.reason()),
               reader -> new SnapshotRefused(reader.readString()))
+          .add(
+              51,
+              LocateCommit.class,
+              (message, writer) -> writer.writeLong(message.timeMillis()),
+              reader -> new LocateCommit(reader.readLong()))
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -83,6 +88,12 @@ public sealed interface StreamMessage {
       return new Locate(reader.readNullable(ByteReader::readLong));
     }
   }
+
+  /**
+   * Like {@link Locate}, but by MySQL's commit times on a shard that follows it. From revision 2 of
+   * the protocol.
+   */
+  record LocateCommit(long timeMillis) implements Request {}
 
   /** Where a subscription starts. */
   enum Origin {

@@ -1,0 +1,86 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.PositionPrunedException;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.junit.jupiter.api.Test;
+
+/** Times are those of MySQL's commits, and one that the log does not cover is refused. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlTimeTest extends FollowedShardFixture {
+
+  @Test
+  void changesDuringAnOutageKeepTheirCommitTimes() throws Exception {
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    shard.execute("INSERT item VALUES (1, 'one')", "ALTER TABLE item DROP name");
+    String time = readTime();
+    shard.execute("INSERT item VALUES (2)");
+    shard.run("cluster", "up").requireSuccess();
+    shard.waitUntilSaved();
+
+    assertThat(showTable(time).requireSuccess()).contains("`id`").doesNotContain("`name`");
+    assertThat(shard.runForJson("stream", "--from", time, "--until", "now"))
+        .map(event -> event.path("after").toString())
+        .containsExactly("{\"id\":2}");
+  }
+
+  @Test
+  void startBeforeTheFirstDefinitionsIsRefused() throws Exception {
+    String time = readTime();
+    StartPoint now = StartPoint.now();
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.startCluster();
+
+    try (ChangeStreamReader reader =
+        ChangeStreamReader.open(
+            shard.cluster, new ReaderOptions("early").from(now).untilNow(true))) {
+      assertThatThrownBy(() -> countSnapshotRows(reader, "item"))
+          .isInstanceOf(PositionPrunedException.class);
+    }
+    assertThat(shard.run("stream", "--from", time, "--until", "now").exitStatus()).isEqualTo(3);
+    assertThat(showTable(time).exitStatus()).isEqualTo(3);
+  }
+
+  @Test
+  void definitionWhileTheShardWasStoppedIsRefused() throws Exception {
+    shard.startCluster();
+    String followedTime = readTime();
+    shard.execute(
+        "INSERT item VALUES (1, 'one')",
+        "SET binlog_format = STATEMENT",
+        "INSERT item VALUES (2, 'two')",
+        "ALTER TABLE item DROP name");
+    shard.waitUntilStopped();
+    String stoppedTime = readTime();
+    assertThat(showTable(stoppedTime).exitStatus()).isEqualTo(3);
+
+    shard.run("cluster", "resync", "--shard", "0").requireSuccess();
+
+    assertThat(showTable(stoppedTime).exitStatus()).isEqualTo(3);
+    assertThat(showTable(followedTime).requireSuccess()).contains("`name`");
+    shard.waitUntilSaved();
+    assertThat(showTable(readTime()).requireSuccess()).doesNotContain("`name`");
+  }
+
+  private CommandResult showTable(String time) {
+    return shard.run("schema", "show", "--table", "item", "--shard", "0", "--at", time);
+  }
+
+  /** Returns a millisecond that no earlier or later statement has. */
+  private static String readTime() throws InterruptedException {
+    Thread.sleep(2);
+    Instant time = Instant.now();
+    Thread.sleep(2);
+    return time.truncatedTo(ChronoUnit.MILLIS).toString();
+  }
+}
