@@ -12,5 +12,5 @@ The account cannot see other sessions, so a second connection probes the locked 
 That connection also holds a lease, by which the leader kills the session of a paused member. Closing the backend closes its snapshots. The session
 with the backup lock has a `wait_timeout` of 10 s.
 
-**Tests.** `MysqlSnapshotTest`, `MysqlReplicaTest.primaryWhoseReceiverRunsIsFollowedAndNotLocked`. **Cost.** DDL restarts a snapshot that it used to
+**Tests.** `MysqlSnapshotTest`, `FirstDefinitionsLockTest`, `MysqlReplicaTest.primaryWhoseReceiverRunsIsFollowedAndNotLocked`. **Cost.** DDL restarts a snapshot that it used to
 wait for. Each snapshot has one more connection, with a query a second.

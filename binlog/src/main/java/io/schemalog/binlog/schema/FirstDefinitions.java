@@ -1,5 +1,6 @@
 package io.schemalog.binlog.schema;
 
+import io.schemalog.binlog.source.Anchors;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
@@ -49,7 +50,11 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
       MysqlConnector connector, String database, SchemaHistory history)
       throws SQLException, UnfollowableException {
     try (MysqlSession session = new MysqlSession(connector)) {
-      session.execute("SET lock_wait_timeout = " + LOCK_TIMEOUT_SECONDS);
+      // The last two release the lock of a leader that is paused or cut off.
+      session.execute(
+          "SET lock_wait_timeout = "
+              + LOCK_TIMEOUT_SECONDS
+              + ", wait_timeout = 10, net_write_timeout = 10");
       session.execute("LOCK INSTANCE FOR BACKUP");
       GtidSet executed = session.queryExecutedSet();
       List<List<String>> schemas =
@@ -68,7 +73,7 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
       String comment = "-- The definitions at GTID set '" + executed + "'";
       return new FirstDefinitions(
           new SchemaChange(changeId, comment, null, listChanges(tables, history)),
-          new SourceState(executed, null, 0, 0, context));
+          new SourceState(executed, null, 0, 0, context, Anchors.EMPTY));
     }
   }
 

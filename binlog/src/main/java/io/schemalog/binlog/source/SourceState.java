@@ -27,16 +27,6 @@ public record SourceState(
     SourceContext context,
     Anchors anchors) {
 
-  /** Creates a state without anchors. */
-  public SourceState(
-      GtidSet executed,
-      @Nullable Gtid lastGtid,
-      long lastCommitMicros,
-      long partialRowCount,
-      SourceContext context) {
-    this(executed, lastGtid, lastCommitMicros, partialRowCount, context, Anchors.EMPTY);
-  }
-
   /** Returns the state after {@code record}. */
   public SourceState advance(SourceRecord record) {
     ByteReader changed = new ByteReader(record.context());
