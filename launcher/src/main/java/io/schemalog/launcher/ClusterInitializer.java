@@ -123,6 +123,8 @@ public final class ClusterInitializer {
   private static void writeMysqlLogin(ClusterDirectory cluster, MysqlFile.Content mysql)
       throws IOException {
     PrivateFiles.write(ClusterDirectory.getMysqlPasswordFile(cluster.path()), mysql.password());
+    PrivateFiles.write(
+        ClusterDirectory.getMysqlSslModeFile(cluster.path()), mysql.sslMode().name());
     Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(cluster.path());
     if (mysql.authority() == null) {
       Files.deleteIfExists(authorityFile);

@@ -15,6 +15,7 @@ import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +43,7 @@ final class MysqlFollowTest {
       // Each unknown account gets one of MySQL's authentication plugins.
       for (int number = 0; number < 30; number++) {
         MysqlConnector connector =
-            new MysqlLogin("absent" + number, "wrong", null)
+            new MysqlLogin("absent" + number, "wrong", null, MysqlSslMode.VERIFY_IDENTITY)
                 .createConnector(shard.mysql.getAddresses().getFirst(), Duration.ofSeconds(30));
         assertThat(TopologyMonitor.describeFailure(catchException(connector::connect)))
             .startsWith("Access denied");

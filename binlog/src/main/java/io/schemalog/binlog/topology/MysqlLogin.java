@@ -2,7 +2,10 @@ package io.schemalog.binlog.topology;
 
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.MysqlSslMode;
+import java.security.cert.CertificateException;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +13,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to connect to a cluster's MySQL servers. Every server that is not on loopback requires TLS.
  *
- * @param authority the PEM certificates that must have signed the server's, or null to accept any
+ * @param authority the PEM certificates that must have signed the server's, or null if there are
+ *     none
  */
-public record MysqlLogin(String user, String password, @Nullable String authority) {
+public record MysqlLogin(
+    String user, String password, @Nullable String authority, MysqlSslMode sslMode) {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The server's certificate is not accepted, so it gets no credentials. */
+  public static final class UnverifiedServerException extends SQLException {
+    private static final long serialVersionUID = 1L;
+
+    private UnverifiedServerException(String reason) {
+      super(reason);
+    }
+  }
 
   /** Returns a connector whose connections fail if the server is silent for {@code timeout}. */
   public MysqlConnector createConnector(Address address, Duration timeout) {
@@ -25,18 +39,44 @@ public record MysqlLogin(String user, String password, @Nullable String authorit
     properties.setProperty("allowLocalInfile", "false");
     // Otherwise each connection searches the class path.
     properties.setProperty("cacheCodecs", "true");
-    if (authority != null) {
-      properties.setProperty("sslMode", "verify-ca");
-      properties.setProperty("serverSslCert", authority);
-    } else if (address.isLoopback()) {
+    if (authority == null && address.isLoopback()) {
       properties.setProperty("allowPublicKeyRetrieval", "true");
-    } else {
+    } else if (sslMode == MysqlSslMode.REQUIRED) {
       properties.setProperty("sslMode", "trust");
+    } else if (authority == null) {
+      return () -> {
+        throw new UnverifiedServerException(
+            "its certificate cannot be verified without a ca_file; add one to the file of --mysql, or accept any certificate with ssl_mode: REQUIRED");
+      };
+    } else {
+      properties.setProperty(
+          "sslMode", sslMode == MysqlSslMode.VERIFY_CA ? "verify-ca" : "verify-full");
+      properties.setProperty("serverSslCert", authority);
     }
     String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
-    return () ->
-        DriverManager.getConnection(
+    return () -> {
+      try {
+        return DriverManager.getConnection(
             "jdbc:mariadb://" + host + ":" + address.port() + "/", properties);
+      } catch (SQLException failure) {
+        throw explainFailure(failure);
+      }
+    };
+  }
+
+  private static SQLException explainFailure(SQLException failure) {
+    // The driver gives this failure no cause.
+    if (String.valueOf(failure.getMessage()).contains("SSL hostname verification failed")) {
+      return new UnverifiedServerException(
+          "its certificate does not name the host; issue one that does, or set ssl_mode: VERIFY_CA in the file of --mysql");
+    }
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return new UnverifiedServerException(
+            "its certificate fails the check against the ca_file: " + cause.getMessage());
+      }
+    }
+    return failure;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.MysqlSslMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,12 +40,16 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
 
   private MysqlLogin readLogin() throws SQLException {
     Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(directory.path());
+    Path modeFile = ClusterDirectory.getMysqlSslModeFile(directory.path());
     try {
       return new MysqlLogin(
           getSources().user(),
           Files.readString(ClusterDirectory.getMysqlPasswordFile(directory.path())),
-          Files.exists(authorityFile) ? Files.readString(authorityFile) : null);
-    } catch (IOException e) {
+          Files.exists(authorityFile) ? Files.readString(authorityFile) : null,
+          Files.exists(modeFile)
+              ? MysqlSslMode.parse(Files.readString(modeFile))
+              : MysqlSslMode.VERIFY_IDENTITY);
+    } catch (IOException | IllegalArgumentException e) {
       throw new SQLException("cannot read the credentials for MySQL: " + e, e);
     }
   }

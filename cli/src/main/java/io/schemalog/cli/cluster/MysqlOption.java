@@ -102,7 +102,9 @@ final class MysqlOption {
 
   private static Check checkServer(MysqlFile.Content mysql, Address address) {
     String database = mysql.sources().database();
-    MysqlLogin login = new MysqlLogin(mysql.sources().user(), mysql.password(), mysql.authority());
+    MysqlLogin login =
+        new MysqlLogin(
+            mysql.sources().user(), mysql.password(), mysql.authority(), mysql.sslMode());
     try (MysqlSession session = new MysqlSession(login.createConnector(address, SERVER_TIMEOUT))) {
       List<String> problems = ServerRequirements.findProblems(session, database);
       if (problems.isEmpty()
@@ -116,7 +118,10 @@ final class MysqlOption {
     } catch (SQLException e) {
       // Only an error from a server has a positive number.
       return new Check(
-          address, null, e.getErrorCode() > 0, List.of(TopologyMonitor.describeFailure(e)));
+          address,
+          null,
+          e.getErrorCode() > 0 || e instanceof MysqlLogin.UnverifiedServerException,
+          List.of(TopologyMonitor.describeFailure(e)));
     }
   }
 }

@@ -101,6 +101,11 @@ public final class ClusterDirectory {
     return directory.resolve("mysql-ca.pem");
   }
 
+  /** Holds a {@link MysqlSslMode}. Without the file, everything is verified. */
+  public static Path getMysqlSslModeFile(Path directory) {
+    return directory.resolve("mysql-ssl-mode");
+  }
+
   private static ClusterConfig readConfig(Path directory) throws IOException {
     Path file = getClusterFile(directory);
     return ClusterFile.parse(file.toString(), Files.readAllBytes(file));

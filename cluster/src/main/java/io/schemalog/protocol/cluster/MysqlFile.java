@@ -1,17 +1,24 @@
 package io.schemalog.protocol.cluster;
 
 import static io.schemalog.protocol.cluster.YamlDocument.getText;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.Node;
@@ -23,12 +30,16 @@ public final class MysqlFile {
    *
    * @param authority the PEM certificates that have signed the servers', or null if there are none
    */
-  public record Content(MysqlSources sources, String password, @Nullable String authority) {
+  public record Content(
+      MysqlSources sources, String password, @Nullable String authority, MysqlSslMode sslMode) {
     @Override
     public String toString() {
       return sources.toString();
     }
   }
+
+  private static final Pattern CERTIFICATE =
+      Pattern.compile("(?s)-----BEGIN CERTIFICATE-----.*?(-----END CERTIFICATE-----|\\z)");
 
   private final YamlDocument document;
   private final Map<String, String> values = new HashMap<>();
@@ -68,11 +79,40 @@ public final class MysqlFile {
 
   private Content parseFile(Node root, Path file) {
     MysqlSources sources =
-        parseSources(root, List.of("database", "user", "password_file", "ca_file", "shards"));
+        parseSources(
+            root, List.of("database", "user", "password_file", "ca_file", "ssl_mode", "shards"));
     // Spaces can be part of a password; an editor's byte order mark and line ending cannot.
-    String password = readNamedFile(file, "password_file").replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
+    String password =
+        readNamedFile(file, "password_file", UTF_8).replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
     return new Content(
-        sources, password, values.containsKey("ca_file") ? readNamedFile(file, "ca_file") : null);
+        sources,
+        password,
+        values.containsKey("ca_file") ? readAuthority(file) : null,
+        values.containsKey("ssl_mode")
+            ? MysqlSslMode.parse(getValue("ssl_mode"))
+            : MysqlSslMode.VERIFY_IDENTITY);
+  }
+
+  /** Returns only the certificates. The driver takes text that starts otherwise for a file name. */
+  private String readAuthority(Path file) {
+    String certificates =
+        CERTIFICATE
+            .matcher(readNamedFile(file, "ca_file", ISO_8859_1))
+            .results()
+            .map(match -> match.group() + "\n")
+            .collect(Collectors.joining());
+    String name = "the ca_file " + file.resolveSibling(getValue("ca_file"));
+    try {
+      if (CertificateFactory.getInstance("X.509")
+          .generateCertificates(new ByteArrayInputStream(certificates.getBytes(ISO_8859_1)))
+          .isEmpty()) {
+        throw new IllegalArgumentException(name + " has no PEM certificate");
+      }
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(
+          name + " has an invalid certificate: " + e.getMessage(), e);
+    }
+    return certificates;
   }
 
   private MysqlSources parseSources(Node node, List<String> keys) {
@@ -122,10 +162,10 @@ public final class MysqlFile {
     return requireNonNull(values.get(key));
   }
 
-  private String readNamedFile(Path file, String key) {
+  private String readNamedFile(Path file, String key, Charset charset) {
     Path named = file.resolveSibling(getValue(key));
     try {
-      return Files.readString(named);
+      return Files.readString(named, charset);
     } catch (IOException e) {
       throw new IllegalArgumentException("cannot read the " + key + " " + named + ": " + e, e);
     }

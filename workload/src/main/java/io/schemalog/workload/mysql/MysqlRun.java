@@ -13,6 +13,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ControlRequest;
@@ -99,7 +100,8 @@ public final class MysqlRun implements AutoCloseable {
         ClusterInitializer.create(
             directory.resolve("cluster"),
             FreePorts.createLayout(shardCount, ROUTER_COUNT, Settings.DEFAULTS),
-            new MysqlFile.Content(sources, ReplicaSet.PASSWORD, null));
+            new MysqlFile.Content(
+                sources, ReplicaSet.PASSWORD, null, MysqlSslMode.VERIFY_IDENTITY));
     nodes = new LocalCluster(cluster);
     getNodes().startAll();
     getNodes().waitUntilServing(TIMEOUT);

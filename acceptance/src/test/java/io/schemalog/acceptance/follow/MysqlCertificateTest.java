@@ -1,0 +1,57 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** MySQL's generated certificates have an authority, and name no host. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlCertificateTest extends FollowedShardFixture {
+  @Test
+  void certificateIsVerifiedUnlessSslModeOptsOut() throws Exception {
+    shard.startCluster();
+    String authority =
+        Files.readString(
+            shard.cluster.resolveSibling("mysql-" + primary.getPort() + "/data/ca.pem"));
+    Files.writeString(
+        shard.cluster.resolveSibling("ca.pem"),
+        ("\uFEFF# MySQL's authority\n" + authority + "# The end\n").replace("\n", "\r\n"));
+
+    // 127.1 is 127.0.0.1, in a spelling that does not count as loopback.
+    assertRefused(runClusterUp("127.1", ""), "cannot be verified without a ca_file");
+    assertRefused(runClusterUp("127.0.0.1", "ca_file: ca.pem"), "does not name the host");
+    assertRefused(runClusterUp("127.0.0.1", "ca_file: mysql.secret"), "has no PEM certificate");
+    assertRefused(
+        runClusterUp(
+            "127.0.0.1", "ssl_mode: VERIFY_CA\nca_file: mysql-template/data/client-cert.pem"),
+        "fails the check against the ca_file");
+
+    for (String options : List.of("ca_file: ca.pem\nssl_mode: verify_ca", "ssl_mode: REQUIRED")) {
+      shard.run("cluster", "down").requireSuccess();
+      runClusterUp("127.1", options).requireSuccess();
+      shard.execute("INSERT item (id) SELECT COUNT(*) FROM item");
+      shard.waitUntilSaved();
+    }
+  }
+
+  private CommandResult runClusterUp(String host, String options) throws IOException {
+    Path file =
+        Files.writeString(
+            shard.cluster.resolveSibling("tls.yaml"),
+            Files.readString(shard.cluster.resolveSibling("mysql.yaml")).replace("127.0.0.1", host)
+                + options);
+    return shard.run("cluster", "up", "--mysql", file.toString());
+  }
+
+  private static void assertRefused(CommandResult result, String expectedCause) {
+    assertThat(result.exitStatus()).isNotZero();
+    assertThat(result.errors()).contains(expectedCause);
+  }
+}
