@@ -51,7 +51,7 @@ final class SelectedRowEncoder {
     ByteWriter writer = new ByteWriter();
     int columnNumber = 0;
     for (ColumnType type : definition.columnTypes()) {
-      byte[] text = result.getBytes(++columnNumber);
+      byte[] text = readText(result, ++columnNumber, type);
       if (text == null) {
         RowCodec.writeNull(writer);
       } else if (text.length == 0 && type.family() == TypeKind.Family.JSON) {
@@ -63,12 +63,24 @@ final class SelectedRowEncoder {
     return writer.finish();
   }
 
-  /** Every result is a string, so the driver interprets none. MySQL shows a FLOAT with 6 digits. */
+  private static byte @Nullable [] readText(ResultSet result, int columnNumber, ColumnType type)
+      throws SQLException {
+    if (type.family() != TypeKind.Family.FLOAT && type.family() != TypeKind.Family.DOUBLE) {
+      return result.getBytes(columnNumber);
+    }
+    String text = result.getString(columnNumber);
+    return text == null ? null : text.getBytes(US_ASCII);
+  }
+
+  /**
+   * Results are strings, so the driver interprets none. But MySQL shows a FLOAT with 6 digits, and
+   * cuts a DOUBLE to 22 characters in a string.
+   */
   private static String formatExpression(Column column) {
     String name = SqlText.quoteIdentifier(column.name());
     return switch (column.type().family()) {
       case STRING, BYTES -> name;
-      case FLOAT, DOUBLE -> "CONCAT(CAST(" + name + " AS DOUBLE))";
+      case FLOAT, DOUBLE -> "CAST(" + name + " AS DOUBLE)";
       case BIT, YEAR -> "CONCAT(" + name + " + 0)";
       case INTEGER, DECIMAL, DATE, TIME, DATETIME, ENUM, SET, JSON -> "CONCAT(" + name + ")";
     };

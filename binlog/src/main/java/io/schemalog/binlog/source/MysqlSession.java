@@ -17,7 +17,7 @@ public final class MysqlSession implements AutoCloseable {
       SET NAMES utf8mb4, SESSION sql_mode = '', time_zone = '+00:00', autocommit = 1,
         sql_quote_show_create = 1, show_gipk_in_create_table_and_information_schema = 1,
         sql_select_limit = 18446744073709551615, sql_big_selects = 1, max_execution_time = 0,
-        transaction_isolation = 'REPEATABLE-READ'\
+        sql_buffer_result = 0, transaction_isolation = 'REPEATABLE-READ'\
       """;
 
   private final Connection connection;
