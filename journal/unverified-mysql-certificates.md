@@ -9,4 +9,7 @@ comment broke every connection, and `cluster up` only warned.
 a new key in `cluster.yaml`. The system's authorities are not a default: name their bundle as `ca_file`. Only a file's certificates are stored, and a
 refused certificate fails `cluster up` before it changes anything.
 
+A wrong guess: that the driver rejects a foreign authority in the handshake. It defers that until after the authentication, so `StrictTlsPlugin`
+replaces its trust manager.
+
 **Test.** `MysqlCertificateTest`. **Cost.** A changed default: a cluster that relied on the old one waits until its `ssl_mode` is set.

@@ -52,6 +52,7 @@ public record MysqlLogin(
       properties.setProperty(
           "sslMode", sslMode == MysqlSslMode.VERIFY_CA ? "verify-ca" : "verify-full");
       properties.setProperty("serverSslCert", authority);
+      properties.setProperty("tlsSocketType", StrictTlsPlugin.TYPE);
     }
     String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
     return () -> {
