@@ -53,7 +53,9 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     TableDefinition definition = router.findDefinition(query.getTableName());
     if (definition == null) {
       failAfterRefresh(
-          RoutingErrors.createNoSuchTable(context.settings().database(), query.getTableName()));
+          context.qualifyAbsenceError(
+              RoutingErrors.createNoSuchTable(
+                  context.settings().database(), query.getTableName())));
       return;
     }
     Route route;
@@ -295,8 +297,10 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private void explainFailure(CallOutcome.Unplannable failure) {
     PendingChanges changes = new PendingChanges(router, failure);
     if (viewsRefreshed || context.settings().shardCount() == 1 || changes.hasFirstArrival()) {
+      SqlException error =
+          failure.isNameNew() ? context.qualifyAbsenceError(failure.error()) : failure.error();
       changes.findRetryableError(
-          retryable -> finish(new Outcome.Failed(retryable != null ? retryable : failure.error())));
+          retryable -> finish(new Outcome.Failed(retryable != null ? retryable : error)));
     } else {
       refreshViews(() -> explainFailure(failure));
     }

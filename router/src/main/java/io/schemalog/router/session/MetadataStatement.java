@@ -1,5 +1,7 @@
 package io.schemalog.router.session;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.router.metadata.MetadataQuery;
@@ -48,7 +50,11 @@ record MetadataStatement(
     BiConsumer<MetadataResult, @Nullable Throwable> reply =
         (result, failure) -> {
           if (failure != null) {
-            connection.sendError(RoutingErrors.toSqlException(failure));
+            SqlException error = RoutingErrors.toSqlException(failure);
+            connection.sendError(
+                error.error() == SqlError.NO_SUCH_TABLE && !target.isOneShard()
+                    ? routing.qualifyAbsenceError(error)
+                    : error);
             return;
           }
           int rowCount = (int) Math.min(result.rowCount(), maxRowCount);

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A real router and tracker over two shards of {@link ScriptedQueryServer}s, in simulated time. */
 final class RoutingFixture {
@@ -47,11 +48,17 @@ final class RoutingFixture {
   }
 
   RoutingFixture(Settings clusterSettings) {
+    this(clusterSettings, _ -> {});
+  }
+
+  /** {@code setUp} receives the primary of shard 1 before the router starts. */
+  RoutingFixture(Settings clusterSettings, Consumer<ScriptedQueryServer> setUp) {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       NodeName.serversOf(shard)
           .forEach(name -> servers.put(name, new ScriptedQueryServer(loop, name)));
       applySilently(shard, "CREATE TABLE item (id INT PRIMARY KEY, a INT)");
     }
+    setUp.accept(getServer(1, 0));
     servers.values().forEach(server -> server.publisher.start());
     SchemaSubscriber tracker = new SchemaSubscriber(loop, SHARD_COUNT);
     tracker.start();

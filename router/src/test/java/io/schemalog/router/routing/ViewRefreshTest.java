@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +96,23 @@ class ViewRefreshTest {
 
     assertThat(errors).singleElement().isNull();
     assertThat(foundTable).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT id FROM extra, -1, NO_PRIMARY",
+    "SELECT id FROM extra, 0, NO_PRIMARY",
+    "SELECT b FROM item, 0, NO_PRIMARY",
+    "SELECT a FROM item, 0, UNKNOWN_COLUMN"
+  })
+  void deniesOnlyARemovedNameWhileAShardHasNoView(String sql, int shard, SqlError expected) {
+    RoutingFixture partial =
+        new RoutingFixture(Settings.DEFAULTS, primary -> primary.role = ServerRole.RECOVERING);
+    partial.apply(0, "ALTER TABLE item DROP a");
+    var outcome = partial.execute(new Target(shard, false), sql);
+    partial.loop.runFor(Duration.ofSeconds(1));
+
+    assertFailed(outcome, expected);
   }
 
   @Test
