@@ -12,4 +12,5 @@
 - **Rejected or guessed wrongly:** Building the timeline in the background would make each checkpoint and history query depend on
   unfinished work.
 - **Test:** `BackgroundPruningTest`; `RolloutArchiveTest.pruningManyChangesTakesSeveralEntries`.
-- **Cost:** A large pruning takes one commit for each 256 changes. No format changes.
+- **Cost:** A large pruning takes one commit for each 256 changes. No format changes. In one run of each
+  scenario on four cores, the longest write then took 0.02 s and 0.11 s.

@@ -2,6 +2,7 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.protocol.control.ControlRequest;
@@ -14,6 +15,24 @@ import org.junit.jupiter.api.Test;
 class RolloutArchiveTest {
   private final ServerFixture server =
       ServerFixture.startPrimary("CREATE TABLE item (id INT PRIMARY KEY)");
+
+  @Test
+  void pruningManyChangesTakesSeveralEntries() {
+    for (int number = 0; number < 600; number++) {
+      server.await(
+          server.submitChange(
+              server.resolveDdl("ALTER TABLE item COMMENT '" + number + "'", "r1"), 1));
+    }
+    LogPosition floor = server.state.getAppliedPosition();
+
+    assertThat(server.call(new ControlRequest.Prune(floor)))
+        .isInstanceOf(ControlResponse.Done.class);
+
+    assertThat(server.log.lastIndex() - floor.index()).isEqualTo(3);
+    assertThat(server.state.getPruneFloor()).isEqualTo(floor);
+    assertThat(server.state.getHistory().oldestIndex()).isEqualTo(floor.index());
+    assertThat(server.state.getRolloutArchive().getChanges()).hasSize(600);
+  }
 
   @Test
   void prunedChangesSurviveCheckpointUntilTheirRolloutIsReleased() throws IOException {

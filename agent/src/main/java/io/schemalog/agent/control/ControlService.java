@@ -280,10 +280,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   private void prune(LogPosition through, Consumer<ControlResponse> responder) {
     switch (HistoryQueries.capture(context.state()).findRefusal(through, context.log().reader())) {
       case null ->
-          write(
-              responder,
-              primary ->
-                  primary.propose(new LogRecord.PruneFloor(through), respondWhenDone(responder)));
+          write(responder, primary -> primary.raisePruneFloor(through, respondWhenDone(responder)));
       case ControlResponse.PositionPruned _ -> responder.accept(new Done());
       case ControlResponse refusal -> responder.accept(refusal);
     }
