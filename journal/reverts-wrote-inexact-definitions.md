@@ -10,6 +10,8 @@ a cascade that MyISAM had ignored, no implicit `ON UPDATE`, and 77 for 1977. The
 | `SHOW CREATE TABLE` has `?` for what utf8mb3 lacks | A rename is undone by `RENAME COLUMN`. `InexactText` refuses to write such text, and what 0.4.0 is known to have misspelled. |
 | Settings that the log omits | `UnloggedSettings` asks the server. |
 
+Reading found the same mistake in migration files: `HIGH_NOT_PRECEDENCE` counted as harmless. A `NOT` under it is refused.
+
 What failed: reading the true labels through a recursive CTE, whose column is not an `ENUM`. Taking all text from the server was not built,
 since a lagging shard would get another spelling than the others.
 

@@ -97,6 +97,15 @@ final class MysqlScriptAnalysisTest {
   }
 
   @Test
+  void negationThatDependsOnTheFilesModeIsRefused() {
+    String alter = "SET sql_mode = 'HIGH_NOT_PRECEDENCE'; ALTER TABLE p ADD x INT ";
+
+    assertThat(listBreakingNotes(alter + "NOT NULL DEFAULT 0")).isEmpty();
+    assertThatThrownBy(() -> listBreakingNotes(alter + "AS (NOT id BETWEEN 1 AND 5)"))
+        .hasMessageContaining("remove the mode HIGH_NOT_PRECEDENCE");
+  }
+
+  @Test
   void dumpThatCreatesAChildBeforeItsParentIsRefused() {
     String dump =
         """

@@ -23,7 +23,7 @@ final class SeededExpressionTest {
       List.of(
           """
           a; b; s; d; t.a; end; lcase; _x; `q``\\'`; 1; 2.5; NULL; TRUE; 'x'; 'it''s' '\\\\'; N'x'; x''; b'1'; \
-          _utf8mb4 0x41; DATE '2020-01-02'; j->>'$.a'; GET_FORMAT(DATE, 'ISO'); LENGTH('é')\
+          _utf8mb4 0x41; DATE '2020-01-02'; j->>'$.a'; GET_FORMAT(DATE, 'ISO'); LENGTH('é'); ! !a; !!a\
           """
               .split("; "));
 

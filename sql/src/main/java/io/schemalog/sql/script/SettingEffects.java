@@ -26,7 +26,7 @@ final class SettingEffects {
   private static final Set<String> HARMLESS_MODES =
       Set.of(
           ("ANSI ANSI_QUOTES NO_BACKSLASH_ESCAPES REAL_AS_FLOAT ALLOW_INVALID_DATES IGNORE_SPACE"
-                  + " ERROR_FOR_DIVISION_BY_ZERO HIGH_NOT_PRECEDENCE NO_AUTO_CREATE_USER"
+                  + " ERROR_FOR_DIVISION_BY_ZERO NO_AUTO_CREATE_USER"
                   + " NO_AUTO_VALUE_ON_ZERO NO_DIR_IN_CREATE NO_ENGINE_SUBSTITUTION NO_ZERO_DATE"
                   + " NO_UNSIGNED_SUBTRACTION NO_ZERO_IN_DATE ONLY_FULL_GROUP_BY PIPES_AS_CONCAT"
                   + " STRICT_ALL_TABLES STRICT_TRANS_TABLES TRADITIONAL")
@@ -137,6 +137,7 @@ final class SettingEffects {
           switch (mode) {
             case "TIME_TRUNCATE_FRACTIONAL" -> convertsRows() || anyDefault(".*[:\\d]\\d\\.\\d+.*");
             case "PAD_CHAR_TO_FULL_LENGTH" -> convertsRows();
+            case "HIGH_NOT_PRECEDENCE" -> hasNegation();
             default -> !mode.isEmpty() && !HARMLESS_MODES.contains(mode);
           };
       if (hasEffect) {
@@ -190,6 +191,23 @@ final class SettingEffects {
       }
     }
     return clause;
+  }
+
+  /** Returns whether a NOT may be the prefix operator. */
+  private boolean hasNegation() {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(index ->
+            tokens.get(index - 1).matches("NOT")
+                && !containsAny(
+                    tokens.subList(index, index + 1),
+                    "NULL",
+                    "EXISTS",
+                    "ENFORCED",
+                    "IN",
+                    "LIKE",
+                    "BETWEEN",
+                    "REGEXP",
+                    "RLIKE"));
   }
 
   private boolean isCreateTable() {

@@ -211,8 +211,10 @@ public final class ExpressionText {
               && (isIntroducer(previous) || isTemporalPrefix(previous));
       if (token.kind() == Token.Kind.SYMBOL) {
         boolean isInfix = followsOperand && !"(),.".contains(token.value());
-        boolean isList = token.matches("(") && previous.matches("IN");
-        text.append(isInfix ? " " + token.value() + " " : (isList ? " " : "") + token.value());
+        boolean needsSpace =
+            (token.matches("(") && previous.matches("IN"))
+                || (index > 0 && token.matches("!") && previous.matches("!"));
+        text.append(isInfix ? " " + token.value() + " " : (needsSpace ? " " : "") + token.value());
       } else {
         boolean isCall = index + 1 < tokens.size() && tokens.get(index + 1).matches("(");
         text.append(followsOperand && !continuesLiteral ? " " : "");

@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
  */
 final class ExpressionTokens {
   private static final Token NO_TOKEN = new Token(Kind.END, "", 0, 0);
-  private static final Pattern OPERATOR = Pattern.compile("<=>?|>=|<>|!=|<<|>>|->>?|&&|\\|\\|");
+  private static final Pattern OPERATOR = Pattern.compile("<=>?|>=|<>|![=!]|<<|>>|->>?|&&|\\|\\|");
   private static final Pattern INTERVAL_UNIT =
       Pattern.compile(
           "(SQL_TSI_)?(_?(MICROSECOND|SECOND|MINUTE|HOUR|DAY|WEEK|MONTH|QUARTER|YEAR)){1,2}");
@@ -216,7 +216,10 @@ final class ExpressionTokens {
       Token next = written.removeFirst();
       token = new Token(Kind.SYMBOL, token.value() + next.value(), token.start(), next.end());
     }
-    if (token.matches("&&") || (token.matches("||") && !dialect.pipesAsConcat())) {
+    if (token.matches("!!")) {
+      // MySQL reads this as one negation.
+      token = copyToken(token, Kind.SYMBOL, "!");
+    } else if (token.matches("&&") || (token.matches("||") && !dialect.pipesAsConcat())) {
       token = copyToken(token, Kind.WORD, token.matches("&&") ? "AND" : "OR");
     }
     switch (token.value()) {
