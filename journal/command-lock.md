@@ -16,6 +16,8 @@ Every command that writes the directory, or starts or stops its processes, holds
 machine needs one `replace` for each server, and systemd starts its units together. A rolling restart holds that lock only while it stops and starts: it may be
 waiting for the operator's `cluster start`. A second lock excludes other restarts, which could stop two servers of one shard.
 
+A second tester (a model) found that a lock file which root had created kept the service user out. The file is now writable by whoever can enter its private directory.
+
 ## Test
 
 `BackupTargetTest.commandWaitsForTheLockOfItsDirectory`.

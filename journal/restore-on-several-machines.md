@@ -24,6 +24,15 @@ tolerates, and must not end its peers.
 
 A node counts as running if its address accepts a connection. That covers routers, paused processes, and other secrets or certificates.
 
+## What a second tester found
+
+An independent tester (a model) broke the first version twice.
+
+- Generations that stay equal no longer fenced an old disk from before the second restore. If it had pruned past the restored log's end, it took every entry for one that it
+  had pruned, served discarded rows, and acknowledged a write that was then lost. A follower now exits if the leader has a higher term at an index that it has pruned.
+  `prunedDiskFromBeforeARestoreDoesNotRejoin` shows it.
+- Servers of 0.4.0 leave the marker, which stopped their shard after the upgrade. A marker behind its own log is deleted (`BackupTargetTest`).
+
 ## Test
 
 `SeveralMachinesTest`: `unrestoredServerExitsAndCanBeRebuilt`, `machinesAgreeWhateverDataTheyHadAndHoweverOftenTheyAreRestored` and `restoreIsRefusedWhileANodeRunsThatCompletesNoHandshake`.

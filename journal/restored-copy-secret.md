@@ -12,7 +12,8 @@ The copy had the original's addresses, cluster id and admin secret. With TLS its
 
 ## Fix
 
-Such a copy gets a new admin secret. Refusing while the original runs would have missed an original that starts again later. A stream reader of the copy can
+A copy without TLS gets a new admin secret. At first only one on the same ports did, until a second tester (a model) restored two copies to one `--base-port`.
+ Refusing while the original runs would have missed an original that starts again later. A stream reader of the copy can
 still read the original, since consumers keep their secret.
 
 ## Test

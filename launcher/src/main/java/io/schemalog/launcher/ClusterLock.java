@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /**
  * Excludes other commands from a cluster directory until it is closed or its process exits. A
@@ -20,7 +21,13 @@ public final class ClusterLock implements AutoCloseable {
     }
     try {
       Path file = PrivateFiles.createDirectories(directory.resolve("run")).resolve(fileName);
+      boolean isNew = Files.notExists(file);
       channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (isNew) {
+        // The directory is private, and its owner must be able to lock a file that root has
+        // created.
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw-rw-"));
+      }
       if (channel.tryLock() == null) {
         System.err.println("Waiting: another command holds " + file);
         var _ = channel.lock();

@@ -12,16 +12,20 @@ import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -170,6 +174,47 @@ final class BackupTargetTest {
               copy);
       assertThat(original.queryRows("orders", "SHOW TABLES")).containsExactly("item");
       assertThat(drop.errors()).contains("different ADMIN secret");
+    }
+  }
+
+  @Test
+  void lockFileCanBeOpenedByTheDirectorysOwnerWhoeverCreatedIt() throws IOException {
+    Path run = restoreElsewhere(root.resolve("plain"), "owner").resolve("run");
+    assertThat(Files.getPosixFilePermissions(run))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    assertThat(Files.getPosixFilePermissions(run.resolve("command.lock")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-rw-rw-"));
+  }
+
+  @Test
+  void twoCopiesOnOtherPortsHaveDifferentAdminSecrets() {
+    assertThat(
+            Stream.of("first", "second")
+                .map(name ->
+                    ClusterDirectory.open(restoreElsewhere(root.resolve("plain"), name))
+                        .getSecret(Credential.ADMIN)))
+        .doesNotHaveDuplicates();
+  }
+
+  /** A server of release 0.4.0 leaves the marker in its directory. */
+  @Test
+  void restoreMarkerBehindItsOwnLogIsIgnored() throws Exception {
+    Path directory = restoreElsewhere(root.resolve("plain"), "marked");
+    List<Path> markers;
+    try (Stream<Path> files = Files.walk(directory)) {
+      markers =
+          files.filter(file -> file.getFileName().toString().startsWith("restored-")).toList();
+    }
+    assertThat(markers).hasSize(3);
+    try (TestCluster cluster = startCluster(directory)) {
+      cluster.execute("orders", "INSERT INTO item VALUES (2)");
+      cluster.getNodes().killAll();
+      for (Path marker : markers) {
+        Files.createFile(marker);
+      }
+      cluster.getNodes().startAll();
+      cluster.waitUntilServing();
+      assertThat(cluster.queryRows("orders", "SELECT id FROM item")).containsExactly("1", "2");
     }
   }
 

@@ -112,6 +112,40 @@ final class SeveralMachinesTest {
     assertThat(machines.getNodes("new").findProcess(LAST_SERVER)).isPresent();
   }
 
+  @Test
+  void prunedDiskFromBeforeARestoreDoesNotRejoin() throws Exception {
+    String last = HOSTS.getLast();
+    restoreAndStartAll();
+    for (int id = 10; id < 30; id++) {
+      machines.execute("INSERT INTO item VALUES (" + id + ")");
+    }
+    // A new term begins a segment, so that the earlier ones can be deleted.
+    machines.killAll();
+    machines.startAndWait();
+    machines.execute("DELETE FROM item");
+    String position =
+        machines.runCommand(last, "backup " + root.resolve("later")).requireSuccess().strip();
+    machines.runCommand(last, "prune --through " + position).requireSuccess();
+    DataFiles data = new DataFiles(machines.getPath(last).resolve("data/shard0-c"));
+    waitUntil(
+        "the earlier segments are deleted",
+        () ->
+            data.listSegments().stream()
+                .noneMatch(file -> file.getFileName().toString().startsWith("0".repeat(17))));
+    machines.killAll();
+    data.copyTo(root.resolve("old"));
+
+    restoreAndStartAll();
+    LocalCluster nodes = machines.getNodes(last);
+    nodes.killAll();
+    data.deleteAll();
+    FileTrees.copy(root.resolve("old"), data.directory());
+    nodes.start(LAST_SERVER);
+    waitUntil("the server exits", () -> nodes.findProcess(LAST_SERVER).isEmpty());
+    assertThat(nodes.getLogFile(LAST_SERVER)).content().contains("from before a restore");
+    assertHasRowsOfBackup();
+  }
+
   private void restoreAndStartAll() {
     machines.killAll();
     HOSTS.forEach(host -> runRestore(host).requireSuccess());

@@ -107,8 +107,8 @@ public final class RestoreCommand implements Runnable {
         secrets.put(credential, source.getSecret(credential));
       }
     }
-    if (shift == 0 && !config.usesTls()) {
-      // Only this secret keeps the new directory's commands from reaching the original's nodes.
+    if (!config.usesTls()) {
+      // Only this secret keeps the new directory's commands from the original or another copy.
       secrets.remove(Credential.ADMIN);
     }
     ClusterInitializer.createWithoutData(cluster.getPath(), config, secrets);

@@ -50,6 +50,11 @@ final class Consensus implements RaftHost, Peers {
     this.memberFile = memberFile;
     this.log = log;
     this.checkpointer = checkpointer;
+    RestoreMarker marker = memberFile.findRestoreMarker();
+    if (marker != null && marker.isBehind(log.lastIndex(), log.lastTerm())) {
+      // Release 0.4.0 has continued the restored log, and does not know the marker.
+      memberFile.deleteRestoreMarker();
+    }
     raft = createRaftNode();
   }
 

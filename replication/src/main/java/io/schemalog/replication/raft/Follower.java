@@ -40,6 +40,7 @@ final class Follower {
   }
 
   void onAppend(Append append) {
+    requireSameHistory(append.previousIndex(), append.previousTerm());
     leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
     context.leaderAppliedIndex = Math.max(context.leaderAppliedIndex, append.appliedIndex());
     if (recoveryIndex == UNKNOWN && append.recipientIncarnation() == context.incarnation) {
@@ -108,6 +109,7 @@ final class Follower {
   }
 
   private boolean storeEntry(LogEntry entry) {
+    requireSameHistory(entry.index(), entry.term());
     if (entry.index() <= log.lastIndex()) {
       if (entry.index() <= log.baseIndex() || log.getTerm(entry.index()) == entry.term()) {
         return true;
@@ -121,10 +123,26 @@ final class Follower {
     return true;
   }
 
+  /**
+   * Pruned entries cannot be compared, but terms never decrease along a log. A restore continues in
+   * a higher term than the entries that it discards, which an old disk may still have.
+   */
+  private void requireSameHistory(long index, long term) {
+    long baseIndex = log.baseIndex();
+    if ((index < baseIndex && term > log.getTerm(baseIndex))
+        || (index == baseIndex && term != log.getTerm(baseIndex))) {
+      requireUncommitted(index);
+    }
+  }
+
   private void requireUncommitted(long index) {
     if (index <= context.commitIndex) {
       throw new IllegalStateException(
-          "the leader of term " + context.term + " contradicts committed entry " + index);
+          "the leader of term "
+              + context.term
+              + " contradicts committed entry "
+              + index
+              + "; if this data directory is from before a restore, move it aside");
     }
   }
 }
