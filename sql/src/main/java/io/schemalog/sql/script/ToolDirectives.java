@@ -63,6 +63,7 @@ final class ToolDirectives {
   private boolean hasUpHeading;
 
   private boolean isLiquibase;
+  private boolean isPlay;
   private boolean substitutesVariables;
   private String delimiter = ";";
 
@@ -114,7 +115,9 @@ final class ToolDirectives {
     return all;
   }
 
-  private void appendLine(String text, StringBuilder output) {
+  private void appendLine(String written, StringBuilder output) {
+    // Play splits at every single semicolon, also inside a literal, so it has this escape.
+    String text = isPlay ? written.replace(";;", ";") : written;
     output.append(line++ == 0 ? "" : "\n");
     String stripped = text.strip();
     boolean resemblesComment = stripped.startsWith("--") || stripped.startsWith("#");
@@ -154,6 +157,8 @@ final class ToolDirectives {
   private String translateComment(String text, String content) {
     if (matches(UP, content) || (isInDownSection && hasUpHeading && matches(UP_HEADING, content))) {
       isInDownSection = false;
+      isPlay |= content.equalsIgnoreCase("!ups");
+      substitutesVariables |= isPlay;
       return delimiter;
     } else if (isInDownSection) {
       return "";

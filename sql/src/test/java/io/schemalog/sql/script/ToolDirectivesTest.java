@@ -71,6 +71,7 @@ class ToolDirectivesTest {
         "--liquibase formatted sql\n--changeset ann:1 ignore:\"true\"\nUP;",
         "--liquibase formatted sql\n--changeset ann:1 dbms:all,!mysql\nUP;",
         "--liquibase formatted sql\n--ignoreLines:1\nUP;",
+        "-- !Ups\nALTER TABLE t COMMENT '${owner}';",
         "-- +goose ENVSUB ON\nALTER TABLE t COMMENT '${OWNER}';"
       })
   void refusesByLineWhatOnlyTheToolCanDecide(String file) {
@@ -104,6 +105,13 @@ class ToolDirectivesTest {
     String rest = "'NO_BACKSLASH_ESCAPES';\nALTER TABLE t COMMENT 'C:\\';\n-- +goose Down\nDOWN;";
     assertThat(parse("SET sql_mode = " + rest).requireOnlyTableDdl()).hasSize(1);
     assertThatThrownBy(() -> parse("SET sql_mode =\n" + rest)).hasMessageStartingWith("line 4: ");
+  }
+
+  @Test
+  void unescapesSemicolonsOnlyInAPlayEvolution() {
+    String sql = "ALTER TABLE t COMMENT 'a;; b'";
+    assertThat(parse(sql).getTableDdl().getFirst().sql()).isEqualTo(sql);
+    assertThat(parse("-- !Ups\n" + sql).getTableDdl().getFirst().sql()).endsWith("'a; b'");
   }
 
   private static MigrationScript parse(String file) {
