@@ -86,7 +86,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
           printsRepair
               ? printRepair(control, followed, survey, intended, rules, rolloutIds)
               : printDifferences(survey, intended)
-                  || printTableSwaps(control, survey, intended, rules);
+                  || printTableSwaps(control, followed, survey, intended, rules);
       List<Integer> silentShards =
           IntStream.range(0, config.shardCount())
               .filter(shard -> !survey.tablesByShard().containsKey(shard))
@@ -157,6 +157,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
   /** Returns whether equal definitions may hide a swap of tables, which only histories show. */
   private static boolean printTableSwaps(
       ControlClient control,
+      @Nullable FollowedShards followed,
       ClusterSurvey survey,
       @Nullable IntendedSchema intended,
       DdlRules rules) {
@@ -170,7 +171,10 @@ final class SchemaDiffCommand implements Callable<Integer> {
         });
     RepairScript script =
         new RepairPlanner(
-                ShardHistories.read(control, tablesByShard).shards(), intended, rules, true)
+                ShardHistories.read(control, followed, tablesByShard).shards(),
+                intended,
+                rules,
+                true)
             .planRepair(Map.of());
     if (!script.isEmpty()) {
       System.out.println(
@@ -187,7 +191,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
       @Nullable IntendedSchema intended,
       DdlRules rules,
       Map<String, String> earlierRolloutIds) {
-    ShardHistories histories = ShardHistories.read(control, survey.tablesByShard());
+    ShardHistories histories = ShardHistories.read(control, followed, survey.tablesByShard());
     Map<String, String> exclusions = new HashMap<>();
     histories
         .changedTables()

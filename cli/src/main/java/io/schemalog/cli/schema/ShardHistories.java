@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The surveyed tables of each shard, with their origins.
@@ -31,7 +32,9 @@ record ShardHistories(
 
   /** Reads all tables' changes, since a swap of two similar tables shows in no definition. */
   static ShardHistories read(
-      ControlClient control, Map<Integer, Map<String, TableDefinition>> tablesByShard) {
+      ControlClient control,
+      @Nullable FollowedShards followed,
+      Map<Integer, Map<String, TableDefinition>> tablesByShard) {
     ShardHistories histories =
         new ShardHistories(new ConcurrentSkipListMap<>(), ConcurrentHashMap.newKeySet());
     Map<TableOrigins, TableOrigins> distinctOrigins = new ConcurrentHashMap<>();
@@ -40,7 +43,9 @@ record ShardHistories(
         MAX_CONCURRENT_READS,
         shard -> {
           Map<String, TableDefinition> tables = requireNonNull(tablesByShard.get(shard));
-          TableOrigins origins = histories.readOrigins(control, shard, tables);
+          long attachedIndex =
+              followed == null ? 0 : requireNonNull(followed.statuses().get(shard)).attachedIndex();
+          TableOrigins origins = histories.readOrigins(control, shard, attachedIndex, tables);
           histories.shards.put(
               shard,
               new RepairPlanner.Shard(
@@ -49,8 +54,9 @@ record ShardHistories(
     return histories;
   }
 
+  /** The history lacks what MySQL executed just before the entry at {@code attachedIndex}. */
   private TableOrigins readOrigins(
-      ControlClient control, int shard, Map<String, TableDefinition> tables) {
+      ControlClient control, int shard, long attachedIndex, Map<String, TableDefinition> tables) {
     TableOrigins.Builder builder = new TableOrigins.Builder();
     Map<String, HistoryItem> lastItems = new HashMap<>();
     List<HistoryItem> change = new ArrayList<>();
@@ -62,13 +68,13 @@ record ShardHistories(
             null,
             item -> {
               if (!change.isEmpty() && !change.getFirst().position().equals(item.position())) {
-                moveChange(change, builder);
+                moveChange(change, builder, attachedIndex, item.position().index());
               }
               change.add(item);
               lastItems.put(item.table(), item);
             });
     if (!change.isEmpty()) {
-      moveChange(change, builder);
+      moveChange(change, builder, attachedIndex, Long.MAX_VALUE);
     }
     lastItems.forEach((table, item) -> {
       TableDefinition surveyed = tables.get(table);
@@ -79,11 +85,15 @@ record ShardHistories(
     return builder.build();
   }
 
-  private static void moveChange(List<HistoryItem> change, TableOrigins.Builder builder) {
+  private static void moveChange(
+      List<HistoryItem> change, TableOrigins.Builder builder, long attachedIndex, long nextIndex) {
     Set<String> changed = new HashSet<>();
     Set<String> removed = new HashSet<>();
     change.forEach(item -> (item.fingerprint() == null ? removed : changed).add(item.table()));
     builder.addChange(change.getFirst().ddl(), change.getFirst().rolloutId(), changed, removed);
+    if (change.getFirst().position().index() < attachedIndex && attachedIndex <= nextIndex) {
+      builder.addGap();
+    }
     change.clear();
   }
 }

@@ -7,6 +7,7 @@ import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
 import io.schemalog.sql.drift.RepairPlanner.Shard;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -74,13 +75,19 @@ final class DefinitionRepair {
     results.addAll(majorityDefinitions);
     // The majority may agree in names only, which another shard's definition can reveal.
     majorityDefinitions.forEach(definition -> matchColumns(definition, false));
-    TableOrigins.Origin origin = majority.getFirst().origins().getOrigin(table);
+    TableOrigins.Origin origin =
+        majority.stream()
+            .map(shard -> shard.origins().getOrigin(table))
+            .min(Comparator.comparing(TableOrigins.Origin::hasGap))
+            .orElseThrow();
     shards.forEach((number, shard) ->
         repairShard(
             number,
             shard,
             majorityDefinitions.iterator().next(),
-            shard.origins().getOrigin(table).hasCommonPast(origin)));
+            !origin.hasGap()
+                && !shard.origins().getOrigin(table).hasGap()
+                && shard.origins().getOrigin(table).hasCommonPast(origin)));
   }
 
   private void repairShard(

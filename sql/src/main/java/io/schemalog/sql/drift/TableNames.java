@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** Decides which name each table should have, within a group of names that renames connect. */
 final class TableNames {
   /** The shards whose tables have equal origins and definitions, of which {@code first} is one. */
-  private record Layout(Shard first, List<Integer> shards) {}
+  private record Layout(Shard first, List<Integer> shards) {
+    boolean hasGap() {
+      return first.tables().keySet().stream()
+          .anyMatch(name -> first.origins().getOrigin(name).hasGap());
+    }
+  }
 
   private TableNames() {}
 
@@ -58,7 +63,32 @@ final class TableNames {
         checkAgreement(first, second, namesByShard);
       }
     }
+    checkGaps(layouts, namesByShard, schema != null);
     return namesByShard;
+  }
+
+  /**
+   * A rename needs the whole history of its shard and, without a file, of one that is as intended.
+   */
+  private static void checkGaps(
+      List<Layout> layouts, Map<Integer, Map<String, String>> namesByShard, boolean hasFile) {
+    boolean hasReference = hasFile;
+    List<Layout> renamed = new ArrayList<>();
+    for (Layout layout : layouts) {
+      Map<String, String> names = requireNonNull(namesByShard.get(layout.shards().getFirst()));
+      if (layout.first().tables().keySet().stream()
+          .allMatch(name -> name.equals(names.get(name)))) {
+        hasReference |= !layout.hasGap();
+      } else {
+        renamed.add(layout);
+      }
+    }
+    for (Layout layout : renamed) {
+      if (layout.hasGap() || !hasReference) {
+        throw new UnrepairableException(
+            "a resynchronization may have skipped a rename, so the history does not show which table each name means");
+      }
+    }
   }
 
   /**

@@ -3,17 +3,21 @@ package io.schemalog.sql.drift;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +38,12 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
    * @param names its known names, oldest first
    * @param creation null if the history no longer has it
    * @param rolloutEvents the statements of rollouts that changed it, oldest first
+   * @param hasGap whether later statements may be missing, such as a swap with an equal table
    */
-  record Origin(List<String> names, @Nullable Event creation, List<Event> rolloutEvents) {
+  record Origin(
+      List<String> names, @Nullable Event creation, List<Event> rolloutEvents, boolean hasGap) {
     static Origin ofUnknown(String name) {
-      return new Origin(List.of(name), null, List.of());
+      return new Origin(List.of(name), null, List.of(), false);
     }
 
     boolean hasCommonPast(Origin other) {
@@ -126,7 +132,9 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
         Set<String> changedTables,
         Set<String> removedTables) {
       Map<String, String> sources =
-          changedTables.size() + removedTables.size() > 1 ? findRenameSources(ddl) : Map.of();
+          changedTables.size() + removedTables.size() > 1
+              ? findRenameSources(ddl, changedTables, removedTables)
+              : Map.of();
       Map<String, Origin> updated = new HashMap<>();
       for (String table : changedTables) {
         String source = sources.getOrDefault(table, table);
@@ -143,9 +151,8 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
             new Origin(
                 source.equals(table) ? origin.names() : append(origin.names(), table),
                 isCreation ? event : origin.creation(),
-                rolloutId == null
-                    ? origin.rolloutEvents()
-                    : append(origin.rolloutEvents(), event)));
+                rolloutId == null ? origin.rolloutEvents() : append(origin.rolloutEvents(), event),
+                origin.hasGap()));
       }
       for (String table : removedTables) {
         Origin origin = origins.remove(table);
@@ -156,12 +163,19 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
       origins.putAll(updated);
     }
 
+    /** Records that any statements may have run here, as before a resynchronization. */
+    public void addGap() {
+      origins.replaceAll((_, origin) ->
+          new Origin(origin.names(), origin.creation(), origin.rolloutEvents(), true));
+    }
+
     public TableOrigins build() {
       return new TableOrigins(Map.copyOf(origins), List.copyOf(dropped));
     }
 
     /** Returns the name that each table had before {@code ddl}, by its name afterwards. */
-    private static Map<String, String> findRenameSources(String ddl) {
+    private static Map<String, String> findRenameSources(
+        String ddl, Set<String> changedTables, Set<String> removedTables) {
       List<DdlStatement.RenameTables.Step> steps = new ArrayList<>();
       for (DdlStatement statement : parseStatements(ddl)) {
         if (statement instanceof DdlStatement.RenameTables rename) {
@@ -170,10 +184,25 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
           steps.add(new DdlStatement.RenameTables.Step(alter.table(), alter.newName()));
         }
       }
+      Map<String, String> sources = followSteps(steps, TableName::name);
+      Set<String> stored = new HashSet<>(changedTables);
+      stored.addAll(removedTables);
+      // With MySQL's lower_case_table_names, the history has other spellings than the statement.
+      boolean foldsNames =
+          !(stored.containsAll(sources.keySet()) && stored.containsAll(sources.values()))
+              && stored.stream().allMatch(name -> name.equals(name.toLowerCase(Locale.ROOT)));
+      return foldsNames
+          ? followSteps(steps, table -> table.name().toLowerCase(Locale.ROOT))
+          : sources;
+    }
+
+    private static Map<String, String> followSteps(
+        List<DdlStatement.RenameTables.Step> steps, Function<TableName, String> spelling) {
       Map<String, String> sources = new HashMap<>();
       for (DdlStatement.RenameTables.Step step : steps) {
-        String source = sources.remove(step.from().name());
-        sources.put(step.to().name(), source == null ? step.from().name() : source);
+        String from = spelling.apply(step.from());
+        String source = sources.remove(from);
+        sources.put(spelling.apply(step.to()), source == null ? from : source);
       }
       return sources;
     }

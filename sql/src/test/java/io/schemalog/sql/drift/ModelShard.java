@@ -36,6 +36,7 @@ final class ModelShard {
   private final Map<Storage, String> meanings = new HashMap<>();
   private SchemaHistory history = SchemaHistory.empty(0);
   private long evictedIndex;
+  private boolean endsWithGap;
 
   Map<String, TableVersion> getTables() {
     return history.getVersionsAt(history.knownIndex());
@@ -116,6 +117,11 @@ final class ModelShard {
     evictedIndex = history.knownIndex();
   }
 
+  /** Makes {@link #describe} report a resynchronization after the last change. */
+  void resynchronize() {
+    endsWithGap = true;
+  }
+
   /** Returns what {@code schema diff --repair} reads from the shard. */
   RepairPlanner.Shard describe() {
     TableOrigins.Builder builder = new TableOrigins.Builder();
@@ -126,6 +132,9 @@ final class ModelShard {
         (table.after() == null ? removed : changed).add(table.name());
       }
       builder.addChange(change.ddl(), change.rolloutId(), changed, removed);
+    }
+    if (endsWithGap) {
+      builder.addGap();
     }
     return new RepairPlanner.Shard(new TreeMap<>(getDefinitions()), builder.build());
   }

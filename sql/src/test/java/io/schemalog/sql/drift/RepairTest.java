@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,34 @@ class RepairTest {
     assertThat(planRepair(null, false))
         .contains("`orders:0`", "RENAME TABLE", "`t` TO `u`")
         .doesNotContain("orders:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RENAME TABLE t TO x, u TO t, x TO u",
+        SWAP + "; ALTER TABLE t MODIFY a INT AFTER id"
+      })
+  void swapThatAResynchronizationMayHaveSkippedIsNotRepaired(String script) {
+    cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE u LIKE t");
+    cluster.rollOut(List.of(0, 1), script.split(";", -1));
+    cluster.shards.getLast().resynchronize();
+    assertThat(planRepair(null, false)).contains("not repaired").doesNotContain("RENAME", "ALTER");
+  }
+
+  @Test
+  void resynchronizedMajorityUndoesNoSwap() {
+    cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE u LIKE t");
+    cluster.rollOut(List.of(0), "RENAME TABLE t TO x, u TO t, x TO u");
+    cluster.shards.subList(1, 3).forEach(ModelShard::resynchronize);
+    assertThat(planRepair(null, false)).contains("not repaired").doesNotContain("RENAME");
+  }
+
+  @Test
+  void renameIsFollowedIfTheHistoryHasFoldedNames() {
+    TableOrigins.Builder builder = new TableOrigins.Builder();
+    builder.addChange("RENAME TABLE T TO x, U TO T, x TO U", null, Set.of("t", "u"), Set.of());
+    assertThat(builder.build().getOrigin("t").names()).containsExactly("u", "t");
   }
 
   @Test
