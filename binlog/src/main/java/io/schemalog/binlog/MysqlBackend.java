@@ -17,6 +17,7 @@ import io.schemalog.binlog.snapshot.ReplicaSnapshot;
 import io.schemalog.binlog.snapshot.SnapshotOpener;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.monitoring.MetricRegistry;
@@ -117,6 +118,11 @@ final class MysqlBackend implements ShardBackend {
   public boolean isChangePending(String changeId) {
     return applied.attempts().open().stream()
         .anyMatch(attempt -> attempt.changeId().equals(changeId));
+  }
+
+  @Override
+  public @Nullable SqlException findUnknownOutcome(String changeId) {
+    return applied.attempts().findUnknownOutcome(changeId);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.identity.ColumnAlignment;
@@ -8,6 +9,7 @@ import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.breaking.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
@@ -59,6 +61,10 @@ final class RevertCheck {
             plan.getInspectionConcurrency(),
             progress -> {
               int shard = progress.shard();
+              if (context.followsMysql()) {
+                check.addUnknownOutcomes(
+                    context, shard, plan.getScript(shard).listChangeIds(rollout.id()));
+              }
               ControlResponse.RolloutChanges history =
                   ShardRevert.fetchChanges(context, shard, rollout.id());
               if (predatesArchive
@@ -103,6 +109,21 @@ final class RevertCheck {
   /** Returns the data that the revert cannot bring back, or that it discards. */
   List<String> listNotes() {
     return List.copyOf(notes);
+  }
+
+  /** A statement that a resynchronization has skipped is in no history, so it cannot be undone. */
+  private void addUnknownOutcomes(RolloutContext context, int shard, List<String> changeIds) {
+    ControlRequest request = new ControlRequest.GetChangeStatus(changeIds);
+    for (ChangeOutcome outcome :
+        context
+            .control()
+            .callPrimary(shard, request, ControlResponse.ChangeOutcomes.class)
+            .outcomes()) {
+      if (outcome instanceof ChangeOutcome.Rejected(SqlException error)) {
+        addShard(
+            shard, new Revert(List.of(), List.of(), List.of(String.valueOf(error.getMessage()))));
+      }
+    }
   }
 
   private static boolean lacksStatement(

@@ -12,6 +12,8 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Path;
@@ -136,6 +138,36 @@ final class MysqlRolloutSafetyTest {
       shard.execute("DELETE FROM narrow", "INSERT INTO narrow SELECT * FROM narrow_rows");
     }
     shard.run("rollout", "revert", id, "--wait").requireSuccess();
+  }
+
+  @Test
+  void statementThatAResynchronizationSkipsIsNeitherSavedNorReverted() throws Exception {
+    shard.waitUntilSaved();
+    long attachedIndex = shard.getStatus().attachedIndex();
+    for (LocalMysql replica : shard.mysql.getReplicas()) {
+      replica.execute("STOP REPLICA SQL_THREAD");
+    }
+    String id =
+        shard
+            .run("rollout", "start", "--sql", "CREATE TABLE skipped (n INT)")
+            .requireSuccess()
+            .strip();
+    shard.waitForStatus(status -> status.pendingDdl() != null);
+    try (NettyEventLoop loop =
+        NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
+      new ControlClient(loop).callPrimary(0, new ControlRequest.Resynchronize(attachedIndex));
+    }
+    shard.waitForStatus(
+        status -> status.state() == SourceStatus.State.ATTACHING && status.pendingDdl() == null);
+    for (LocalMysql replica : shard.mysql.getReplicas()) {
+      replica.execute("START REPLICA SQL_THREAD");
+    }
+
+    waitUntil(() -> !showRollout(id).contains(id + " running"));
+    assertThat(showRollout(id)).contains(id + " failed", "its outcome is unknown");
+    CommandResult revert = shard.run("rollout", "revert", id);
+    assertThat(revert.errors()).contains("cannot revert", "its outcome is unknown");
+    assertThat(revert.exitStatus()).isOne();
   }
 
   private void killLeader() {

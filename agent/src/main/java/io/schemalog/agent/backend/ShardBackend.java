@@ -77,6 +77,13 @@ public interface ShardBackend {
   /** Returns whether {@link #executeChanges} may still log the change in this term. */
   boolean isChangePending(String changeId);
 
+  /**
+   * Returns an error if an external database may have made the change, although the log lacks it.
+   */
+  default @Nullable SqlException findUnknownOutcome(String changeId) {
+    return null;
+  }
+
   /** Returns why an external database may still save a change of a fenced rollout, or null. */
   default @Nullable String findPendingReason(String rolloutId) {
     return null;

@@ -222,9 +222,11 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     if (position != null) {
       return new ChangeOutcome.Saved(position);
     }
-    return backend.isChangePending(changeId)
-        ? new ChangeOutcome.Pending()
-        : new ChangeOutcome.Absent();
+    if (backend.isChangePending(changeId)) {
+      return new ChangeOutcome.Pending();
+    }
+    SqlException error = backend.findUnknownOutcome(changeId);
+    return error == null ? new ChangeOutcome.Absent() : new ChangeOutcome.Rejected(error);
   }
 
   private ControlResponse describeFence(String rolloutId) {

@@ -8,7 +8,6 @@ import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.RolloutArchive;
@@ -67,14 +66,11 @@ record AttemptLog(AgentContext context, PrimaryTerm term, Supplier<AppliedSource
 
   private Optional<ChangeOutcome> findRefusal(SchemaChange change, long epoch) {
     long fenceEpoch = term.getFenceEpoch(requireNonNull(change.rolloutId()));
+    SqlException unknownOutcome = applied.get().attempts().findUnknownOutcome(change.changeId());
     if (fenceEpoch > epoch) {
       return Optional.of(new ChangeOutcome.Fenced(fenceEpoch));
-    } else if (applied.get().attempts().unknownChangeIds().contains(change.changeId())) {
-      return Optional.of(
-          new ChangeOutcome.Rejected(
-              new SqlException(
-                  SqlError.ROLLOUT_STOPPED,
-                  "the shard was resynchronized after the statement was sent, so its outcome is unknown; cancel the rollout, and see 'schema diff'")));
+    } else if (unknownOutcome != null) {
+      return Optional.of(new ChangeOutcome.Rejected(unknownOutcome));
     }
     return context.state().getHistory().check(change) instanceof ChangeCheck.Conflict(String table)
         ? Optional.of(new ChangeOutcome.Stale(table))

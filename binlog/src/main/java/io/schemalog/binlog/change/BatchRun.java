@@ -247,13 +247,20 @@ final class BatchRun {
     }
   }
 
-  /** A statement that the log lacks had no effect, unless a failover may have lost it. */
+  /**
+   * A statement that the log lacks had no effect, unless a failover or a resynchronization may have
+   * lost it.
+   */
   private void recordOutcomes(String primaryUuid) throws InterruptedException {
     for (SchemaChange change : changes) {
       Optional<ChangeOutcome> saved = log.findSaved(change);
       String server = executingServers.remove(change.changeId());
+      SqlException unknownOutcome =
+          log.applied().get().attempts().findUnknownOutcome(change.changeId());
       if (saved.isPresent()) {
         outcomes.put(change.changeId(), saved.get());
+      } else if (unknownOutcome != null) {
+        outcomes.put(change.changeId(), new ChangeOutcome.Rejected(unknownOutcome));
       } else if (primaryUuid.equals(server)) {
         outcomes.put(change.changeId(), new ChangeOutcome.NoEffect());
       } else if (server != null) {

@@ -3,6 +3,8 @@ package io.schemalog.binlog.source;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.change.Gtid;
@@ -41,6 +43,15 @@ public record Attempts(List<StatementAttempt> open, List<String> unknownChangeId
 
   public List<StatementAttempt> listOpen(String rolloutId) {
     return open.stream().filter(attempt -> attempt.rolloutId().equals(rolloutId)).toList();
+  }
+
+  /** Returns an error if a resynchronization may have skipped the change. */
+  public @Nullable SqlException findUnknownOutcome(String changeId) {
+    return unknownChangeIds.contains(changeId)
+        ? new SqlException(
+            SqlError.ROLLOUT_STOPPED,
+            "the shard was resynchronized after the statement was sent, so its outcome is unknown; cancel the rollout, and see 'schema diff'")
+        : null;
   }
 
   /** Returns the attempt that has executed {@code event}. A replica logs all three values too. */

@@ -65,7 +65,10 @@ public sealed interface ChangeOutcome {
   /** {@code table} changed after the change was resolved, so it must be resolved again. */
   record Stale(String table) implements ChangeOutcome {}
 
-  /** A row or a limit violates the change. It left nothing behind. */
+  /**
+   * A row or a limit violates the change, which left nothing behind. From MySQL, also as a status,
+   * it can mean that a resynchronization has made its outcome unknown.
+   */
   record Rejected(SqlException error) implements ChangeOutcome {}
 
   /** The rollout has a newer {@code epoch} than the request's. */
