@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** What operators and sessions can do to rollouts. Every method blocks. */
 final class RolloutCommands {
@@ -157,26 +158,42 @@ final class RolloutCommands {
               case QUEUED, RUNNING -> RolloutStatus.PAUSING;
               case PAUSING, PAUSED, FAILED -> rollout.status();
               case CANCELLING, CANCELLED, REJECTED, DONE -> throw createRefusal("pause", rollout);
-            });
+            },
+        /* alwaysBeginsEpoch= */ true);
     return controller.waitUntil(id, status -> status != RolloutStatus.PAUSING);
   }
 
   Rollout resume(RouterRequest.ResumeRollout request) {
     String id = request.id();
     store.requireNotReverted(id);
+    Function<Rollout, RolloutStatus> transition =
+        rollout -> getResumedStatus(rollout, request.observedEpoch());
     if (request.duration() == null && request.maxReplicaLag() == null) {
-      return controller.changeStatus(id, RolloutCommands::getResumedStatus);
+      return controller.changeStatus(id, transition);
     }
     return controller.changePace(
         id,
-        RolloutCommands::getResumedStatus,
+        transition,
         pace ->
             new RolloutPace(
                 Objects.requireNonNullElse(request.duration(), pace.duration()),
                 request.maxReplicaLag() != null ? request.maxReplicaLag() : pace.maxReplicaLag()));
   }
 
-  private static RolloutStatus getResumedStatus(Rollout rollout) {
+  /** Throws if {@code rollout} may have been paused after a command observed its epoch. */
+  private static void requireNoLaterPause(Rollout rollout, long observedEpoch) {
+    if (observedEpoch != 0
+        && observedEpoch != rollout.epoch()
+        && Set.of(RolloutStatus.PAUSING, RolloutStatus.PAUSED, RolloutStatus.FAILED)
+            .contains(rollout.status())) {
+      throw new RolloutException(
+          "rollout %s was stopped after this command was given, and stays %s"
+              .formatted(rollout.id(), rollout.status().getLabel()));
+    }
+  }
+
+  private static RolloutStatus getResumedStatus(Rollout rollout, long observedEpoch) {
+    requireNoLaterPause(rollout, observedEpoch);
     return switch (rollout.status()) {
       case PAUSING, PAUSED, FAILED ->
           rollout.started() ? RolloutStatus.RUNNING : RolloutStatus.QUEUED;
@@ -224,14 +241,18 @@ final class RolloutCommands {
   /**
    * Pauses the rollout; the revert cancels it once it is queued, so that no other starts between.
    */
-  RouterResponse.Rollouts revert(String id, Duration duration, boolean allowBreaking) {
+  RouterResponse.Rollouts revert(
+      String id, Duration duration, boolean allowBreaking, long observedEpoch) {
     RolloutPlan plan = loadRevertiblePlan(id);
     controller.changeStatus(
         id,
-        rollout ->
-            rollout.status() == RolloutStatus.QUEUED || rollout.status() == RolloutStatus.RUNNING
-                ? RolloutStatus.PAUSING
-                : rollout.status());
+        rollout -> {
+          requireNoLaterPause(rollout, observedEpoch);
+          return rollout.status() == RolloutStatus.QUEUED
+                  || rollout.status() == RolloutStatus.RUNNING
+              ? RolloutStatus.PAUSING
+              : rollout.status();
+        });
     Rollout stopped = controller.waitUntil(id, status -> !status.needsDriver());
     fenceShards(stopped);
     RevertCheck check = checkRevert(stopped, plan, allowBreaking);

@@ -163,15 +163,22 @@ final class RolloutController {
    * @param transition gives the next status from the current state; the same one changes nothing
    */
   Rollout changeStatus(String id, Function<Rollout, RolloutStatus> transition) {
+    return changeStatus(id, transition, /* alwaysBeginsEpoch= */ false);
+  }
+
+  /** With {@code alwaysBeginsEpoch}, the same status also supersedes earlier commands. */
+  Rollout changeStatus(
+      String id, Function<Rollout, RolloutStatus> transition, boolean alwaysBeginsEpoch) {
     RolloutPlan plan = loadPlan(id);
     while (true) {
       RolloutStore.Stored stored = store.get(id);
       Rollout rollout = stored.rollout();
       RolloutStatus status = transition.apply(rollout);
-      if (status == rollout.status()) {
+      if (status == rollout.status() && !alwaysBeginsEpoch) {
         return rollout;
       }
-      Optional<Rollout> updated = takeOver(stored, rollout.withStatus(status, null), plan);
+      Rollout next = status == rollout.status() ? rollout : rollout.withStatus(status, null);
+      Optional<Rollout> updated = takeOver(stored, next, plan);
       if (updated.isPresent()) {
         return updated.get();
       }

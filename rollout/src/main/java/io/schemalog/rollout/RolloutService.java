@@ -174,7 +174,8 @@ public final class RolloutService implements SchemaChangeService {
         case RouterRequest.ResumeRollout resume -> describe(commands.resume(resume));
         case RouterRequest.CancelRollout cancel -> describe(commands.cancel(cancel.id()));
         case RouterRequest.RevertRollout revert ->
-            commands.revert(revert.id(), revert.duration(), revert.allowBreaking());
+            commands.revert(
+                revert.id(), revert.duration(), revert.allowBreaking(), revert.observedEpoch());
         case RouterRequest.CompleteRollout complete ->
             commands.complete(complete.id(), complete.dryRun(), complete.mayQueue());
         case RouterRequest.PreviewRevert preview ->

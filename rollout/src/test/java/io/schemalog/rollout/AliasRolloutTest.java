@@ -123,12 +123,12 @@ class AliasRolloutTest {
       String id = startRename(router, RENAME, Duration.ZERO, 0);
       cluster.waitUntilStopped(id);
       String completion = waitUntilDone(router.commands().complete(id, false, true));
-      assertThatThrownBy(() -> router.commands().revert(id, Duration.ZERO, false))
+      assertThatThrownBy(() -> router.commands().revert(id, Duration.ZERO, false, 0))
           .hasMessageContaining("because of rollout " + completion);
 
-      waitUntilDone(router.commands().revert(completion, Duration.ZERO, false));
+      waitUntilDone(router.commands().revert(completion, Duration.ZERO, false, 0));
       assertThat(listNames("blue")).containsOnly("c (b)");
-      waitUntilDone(router.commands().revert(id, Duration.ZERO, false));
+      waitUntilDone(router.commands().revert(id, Duration.ZERO, false, 0));
 
       assertThat(cluster.shards)
           .extracting(shard -> shard.getTables().get("blue").fingerprint())
@@ -143,7 +143,7 @@ class AliasRolloutTest {
       String id = startRename(router, RENAME, Duration.ZERO, 1);
       cluster.waitUntilStopped(id);
 
-      RouterResponse.Rollouts revert = router.commands().revert(id, Duration.ZERO, false);
+      RouterResponse.Rollouts revert = router.commands().revert(id, Duration.ZERO, false, 0);
       waitUntilDone(revert);
 
       assertThat(revert.notes()).containsExactly("the name c of column blue.b stops working");

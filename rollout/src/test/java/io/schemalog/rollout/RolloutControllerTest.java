@@ -94,7 +94,7 @@ class RolloutControllerTest {
     cluster.run(() -> {
       Router router = cluster.startRouter();
       cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
-      router.commands().revert("r1", Duration.ofMinutes(1), false);
+      router.commands().revert("r1", Duration.ofMinutes(1), false, 0);
       SimulatedShard last = cluster.shards.getLast();
       last.execute("ALTER TABLE blue RENAME COLUMN b TO note, RENAME COLUMN note TO b");
 
@@ -106,7 +106,7 @@ class RolloutControllerTest {
       assertThatThrownBy(() -> router.commands().previewRevert("r1", false))
           .hasMessageContaining("shard 2: column note");
       last.execute("ALTER TABLE blue RENAME COLUMN b TO note, RENAME COLUMN note TO b");
-      router.commands().revert("r1", Duration.ZERO, false);
+      router.commands().revert("r1", Duration.ZERO, false, 0);
 
       assertThat(cluster.waitUntilStopped("r3")).isEqualTo(RolloutStatus.DONE);
       assertThat(cluster.shards)
@@ -152,7 +152,7 @@ class RolloutControllerTest {
     cluster.run(() -> {
       Router router = cluster.startRouter();
       cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
-      router.commands().revert("r1", Duration.ofDays(1), false);
+      router.commands().revert("r1", Duration.ofDays(1), false, 0);
       router.commands().pause("r2");
       for (int count = 0; count < 260; count++) {
         router.commands().runStatement("ALTER TABLE green COMMENT '" + count + "'", () -> false);
@@ -186,10 +186,11 @@ class RolloutControllerTest {
             }
           };
 
-      assertThatThrownBy(() -> router.commands().revert("r1", Duration.ZERO, false))
+      assertThatThrownBy(() -> router.commands().revert("r1", Duration.ZERO, false, 0))
           .hasMessageContaining("r1 was resumed");
 
-      String id = router.commands().revert("r1", Duration.ZERO, false).rollouts().getFirst().id();
+      String id =
+          router.commands().revert("r1", Duration.ZERO, false, 0).rollouts().getFirst().id();
       assertThat(cluster.waitUntilStopped(id)).isEqualTo(RolloutStatus.DONE);
       assertThat(cluster.shards)
           .extracting(shard -> shard.getTables().get("blue").definition().toString())
@@ -211,6 +212,26 @@ class RolloutControllerTest {
 
       assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
       assertThat(cluster.shards.getLast().listSavedIds("r1")).containsExactly("r1.0", "r1.1");
+    });
+  }
+
+  @Test
+  void pauseOfPausedRolloutInvalidatesEarlierCommands() {
+    cluster.run(() -> {
+      Router router = cluster.startRouter();
+      RolloutCommands commands = router.commands();
+      cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 1));
+      long earlierEpoch = cluster.getRollout("r1").epoch();
+
+      long epoch = commands.pause("r1").epoch();
+
+      assertThatThrownBy(() ->
+              commands.resume(new RouterRequest.ResumeRollout("r1", null, null, earlierEpoch)))
+          .hasMessageContaining("stays paused");
+      assertThatThrownBy(() -> commands.revert("r1", Duration.ZERO, false, earlierEpoch))
+          .hasMessageContaining("stays paused");
+      commands.resume(new RouterRequest.ResumeRollout("r1", null, null, epoch));
+      assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
     });
   }
 

@@ -74,7 +74,7 @@ public final class RolloutClient {
     try {
       return request instanceof RouterRequest.StartRollout
           ? callWithFailover(router, request, COMMAND_TIMEOUT)
-          : awaitRollouts(rpc.call(router, request, COMMAND_TIMEOUT));
+          : awaitRollouts(rpc.call(router, addObservedEpoch(router, request), COMMAND_TIMEOUT));
     } catch (UncheckedIOException e) {
       throw new RolloutException(
           e.getMessage() + "; 'rollout list' shows whether the command took effect");
@@ -110,6 +110,32 @@ public final class RolloutClient {
       }
       Futures.sleep(POLL_INTERVAL);
     }
+  }
+
+  /** A request can wait in its router for any time, and outlast this client. */
+  private RouterRequest addObservedEpoch(NodeName router, RouterRequest request) {
+    return switch (request) {
+      case RouterRequest.ResumeRollout resume ->
+          new RouterRequest.ResumeRollout(
+              resume.id(),
+              resume.duration(),
+              resume.maxReplicaLag(),
+              fetchEpoch(router, resume.id()));
+      case RouterRequest.RevertRollout revert ->
+          new RouterRequest.RevertRollout(
+              revert.id(),
+              revert.duration(),
+              revert.allowBreaking(),
+              fetchEpoch(router, revert.id()));
+      default -> request;
+    };
+  }
+
+  private long fetchEpoch(NodeName router, String id) {
+    return awaitRollouts(rpc.call(router, new RouterRequest.GetRollout(id), COMMAND_TIMEOUT))
+        .rollouts()
+        .getFirst()
+        .epoch();
   }
 
   /** Any router may show or stop a rollout. */

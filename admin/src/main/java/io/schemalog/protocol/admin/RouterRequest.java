@@ -165,20 +165,32 @@ public sealed interface RouterRequest {
   /** Answered once no further shard can save the change. */
   record PauseRollout(String id) implements RouterRequest {}
 
-  /** Also replaces those parts of the {@link RolloutPace} that are not null. */
-  record ResumeRollout(String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag)
+  /**
+   * Also replaces those parts of the {@link RolloutPace} that are not null.
+   *
+   * @param observedEpoch the rollout's epoch when the command was given, so that a later pause
+   *     invalidates it; 0 if that is unknown, as before revision 2
+   */
+  record ResumeRollout(
+      String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag, long observedEpoch)
       implements RouterRequest {
+    public ResumeRollout(String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag) {
+      this(id, duration, maxReplicaLag, 0);
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       RolloutPace.encodeOptional(duration, writer);
       RolloutPace.encodeOptional(maxReplicaLag, writer);
+      writer.writeVarLong(observedEpoch);
     }
 
     private static ResumeRollout decode(ByteReader reader) {
       return new ResumeRollout(
           reader.readString(),
           RolloutPace.decodeOptional(reader),
-          RolloutPace.decodeOptional(reader));
+          RolloutPace.decodeOptional(reader),
+          reader.remaining() == 0 ? 0 : reader.readVarLong());
     }
   }
 
@@ -225,18 +237,27 @@ public sealed interface RouterRequest {
    * Cancels the rollout, and gets a new one that undoes what it has saved.
    *
    * @param allowBreaking whether it may discard or round stored values
+   * @param observedEpoch as in {@link ResumeRollout}
    */
-  record RevertRollout(String id, Duration duration, boolean allowBreaking)
+  record RevertRollout(String id, Duration duration, boolean allowBreaking, long observedEpoch)
       implements RouterRequest {
+    public RevertRollout(String id, Duration duration, boolean allowBreaking) {
+      this(id, duration, allowBreaking, 0);
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       writer.writeVarLong(duration.toMillis());
       writer.writeBoolean(allowBreaking);
+      writer.writeVarLong(observedEpoch);
     }
 
     private static RevertRollout decode(ByteReader reader) {
       return new RevertRollout(
-          reader.readString(), Duration.ofMillis(reader.readVarLong()), reader.readBoolean());
+          reader.readString(),
+          Duration.ofMillis(reader.readVarLong()),
+          reader.readBoolean(),
+          reader.remaining() == 0 ? 0 : reader.readVarLong());
     }
   }
 }
