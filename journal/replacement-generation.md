@@ -14,14 +14,16 @@ The command added 1 to the generation in its own `cluster.yaml`.
 ## Fix
 
 It asks both peers, which have stored the generation of every process that took part. Refusing when a peer is silent would have been simpler, but a lost
-shard must be replaceable before its restore. So the generation is then at least the minutes since 2026. Only an equal generation is dangerous: a lower one
-is fenced itself. Seconds would overflow the number in which 0.4.0 compares two replicas' generations.
+shard must be replaceable before its restore. So the generation is also at least the seconds since 2026. Only an equal generation is dangerous: a lower one
+is fenced itself.
 
-Left: two commands for one server, in different directories, choose the same generation if neither replacement has reached a peer yet.
+The first version used the clock, in minutes, only if a peer was silent. A second tester (a model) lost a write with it: a replacement that failed to start had reached no peer,
+so the next got its generation. Two commands for one server on two machines within one second still would. Seconds overflow the number by which 0.4.0 compares two
+replicas' generations; its reads worked with such a number.
 
 ## Test
 
-`SeveralMachinesTest.replacementFromAnOutdatedClusterFileFencesTheRunningServer`, with answering and with paused peers.
+`SeveralMachinesTest.replacementFromAnOutdatedClusterFileFencesTheRunningServer`, with answering and with paused peers, and `replacementDiffersFromOneThatNeverStarted`.
 
 ## Cost
 

@@ -10,11 +10,15 @@ import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +148,25 @@ final class SeveralMachinesTest {
     waitUntil("the server exits", () -> nodes.findProcess(LAST_SERVER).isEmpty());
     assertThat(nodes.getLogFile(LAST_SERVER)).content().contains("from before a restore");
     assertHasRowsOfBackup();
+  }
+
+  @Test
+  void replacementDiffersFromOneThatNeverStarted() throws IOException {
+    List<Integer> generations = new ArrayList<>();
+    for (String machine : List.of("failed", "new")) {
+      machines.copyTemplate(machine);
+      Path data = machines.getPath(machine).resolve("data");
+      FileTrees.delete(data);
+      Files.writeString(data, "not a directory");
+      CommandResult result =
+          machines.runCommand(
+              machine, "cluster replace shard0-c --address 127.0.0.4:" + FreePorts.reservePorts(2));
+      assertThat(result.errors()).contains("exited");
+      generations.add(
+          machines.getNodes(machine).getDirectory().config().getNode(LAST_SERVER).generation());
+      Futures.sleep(Duration.ofSeconds(1));
+    }
+    assertThat(generations.getLast()).isGreaterThan(generations.getFirst());
   }
 
   private void restoreAndStartAll() {

@@ -16,7 +16,9 @@ import java.util.List;
 
 /**
  * Gives a replacement a generation that no process has had. The local cluster file may be outdated,
- * whereas both peers have stored the generation of every process that took part in their shard.
+ * whereas both peers have stored the generation of every process that took part in their shard. The
+ * clock separates it from replacements that no answering peer has heard of. If the clock is behind,
+ * the lower generation is fenced.
  */
 final class ReplacementConfig {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -28,23 +30,20 @@ final class ReplacementConfig {
   static ClusterConfig create(NettyEventLoop loop, NodeName server, Address address) {
     ClusterConfig config = loop.getDirectory().config();
     var rpc = new RpcClient<>(loop, BackupRequest.PROTOCOL);
-    int minimumGeneration = 0;
+
     for (NodeName peer : NodeName.serversOf(server.shard())) {
       if (peer.equals(server)) {
         continue;
       }
       List<Integer> generations = fetchGenerations(rpc, peer);
-      if (generations.isEmpty()) {
-        // Exceeds what the silent peer knows, unless this clock is behind; then the peer fences it.
-        minimumGeneration =
-            Math.toIntExact(Duration.between(GENERATION_EPOCH, Instant.now()).toMinutes());
-      }
       for (int member = 0; member < generations.size(); member++) {
         NodeConfig node = config.getNode(NodeName.server(server.shard(), member));
         int generation = Math.max(node.generation(), generations.get(member));
         config = config.withNode(new NodeConfig(node.name(), node.address(), generation));
       }
     }
+    int minimumGeneration =
+        Math.toIntExact(Duration.between(GENERATION_EPOCH, Instant.now()).toSeconds());
     int generation = Math.max(config.getNode(server).generation() + 1, minimumGeneration);
     return config.withNode(new NodeConfig(server, address, generation));
   }
