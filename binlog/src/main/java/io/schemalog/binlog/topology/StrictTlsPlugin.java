@@ -2,15 +2,14 @@ package io.schemalog.binlog.topology;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.protocol.cluster.CachingTrustManager;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.sql.SQLException;
+import java.util.List;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.HostAddress;
 import org.mariadb.jdbc.export.ExceptionFactory;
@@ -33,19 +32,15 @@ public final class StrictTlsPlugin extends DefaultTlsSocketPlugin {
       Configuration configuration, ExceptionFactory exceptions, HostAddress host)
       throws SQLException {
     try {
-      KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
-      authorities.load(null, null);
-      for (Certificate certificate :
+      List<X509Certificate> authorities =
           CertificateFactory.getInstance("X.509")
               .generateCertificates(
-                  new ByteArrayInputStream(configuration.serverSslCert().getBytes(UTF_8)))) {
-        authorities.setCertificateEntry("authority" + authorities.size(), certificate);
-      }
-      TrustManagerFactory factory =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(authorities);
-      return factory.getTrustManagers();
-    } catch (GeneralSecurityException | IOException failure) {
+                  new ByteArrayInputStream(configuration.serverSslCert().getBytes(UTF_8)))
+              .stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      return new TrustManager[] {CachingTrustManager.createValidator(authorities)};
+    } catch (CertificateException failure) {
       throw new SQLException("cannot load the certificates of the ca_file: " + failure, failure);
     }
   }

@@ -18,11 +18,16 @@ import javax.net.ssl.X509TrustManager;
  * valid one. All nodes share one chain, whose validation is a fifth of a new JVM's handshake time.
  * Checks no host name. Thread-safe.
  */
-final class CachingTrustManager extends X509ExtendedTrustManager {
+public final class CachingTrustManager extends X509ExtendedTrustManager {
   private final X509TrustManager validator;
   private volatile List<X509Certificate> validatedChain = List.of();
 
   CachingTrustManager(List<X509Certificate> authorities) {
+    validator = createValidator(authorities);
+  }
+
+  /** Returns the JDK's trust manager for {@code authorities}. */
+  public static X509TrustManager createValidator(List<X509Certificate> authorities) {
     try {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
@@ -31,7 +36,7 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
       }
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
       factory.init(store);
-      validator = (X509TrustManager) factory.getTrustManagers()[0];
+      return (X509TrustManager) factory.getTrustManagers()[0];
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot create a trust manager: " + e, e);
     }
