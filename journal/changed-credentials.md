@@ -15,6 +15,8 @@ After `cluster stop` and `cluster start`, a packed server still accepted a revok
 
 A secret is read for each handshake of the node protocol, so old and restarted processes agree. A packed server's start loads the certificate again.
 
+A second tester (a model) started one packed server between the copies of `node.pem` and `node.key`, which made its whole process unreachable. Loading now verifies that the key belongs to the certificate.
+
 ## Test
 
 `CredentialChangeTest`.

@@ -26,12 +26,14 @@ A node counts as running if its address accepts a connection. That covers router
 
 ## What a second tester found
 
-An independent tester (a model) broke the first version twice.
+An independent tester (a model) broke the first version three times.
 
 - Generations that stay equal no longer fenced an old disk from before the second restore. If it had pruned past the restored log's end, it took every entry for one that it
   had pruned, served discarded rows, and acknowledged a write that was then lost. A follower now exits if the leader has a higher term at an index that it has pruned.
   `prunedDiskFromBeforeARestoreDoesNotRejoin` shows it.
 - Servers of 0.4.0 leave the marker, which stopped their shard after the upgrade. A marker behind its own log is deleted (`BackupTargetTest`).
+- One disk that returned to the moment before the first start stopped its shard, which we had accepted as a cost. A marked server now votes if both peers have entries of
+  a term after its restore. To undo a restore, two of three machines must then be missed while the third one's clock is before their last restore.
 
 ## Test
 
@@ -39,5 +41,4 @@ An independent tester (a model) broke the first version twice.
 
 ## Cost
 
-One new file and one new replication message. If a disk is rolled back to the moment between a restore and the first start, and no two other servers run, the shard
-waits until that directory is moved aside; the log says so. `restore` is also refused if another program listens at a node's address.
+One new file and one new replication message. `restore` is also refused if another program listens at a node's address.

@@ -218,6 +218,22 @@ final class BackupTargetTest {
     }
   }
 
+  @Test
+  void diskFromBeforeTheFirstStartOfARestoreCatchesUp() throws Exception {
+    Path directory = restoreElsewhere(root.resolve("plain"), "rolled-back");
+    DataFiles data = new DataFiles(directory.resolve("data/shard0-a"));
+    data.copyTo(directory.resolve("old"));
+    try (TestCluster cluster = startCluster(directory)) {
+      cluster.execute("orders", "INSERT INTO item VALUES (2)");
+      cluster.getNodes().killAll();
+      data.deleteAll();
+      Files.move(directory.resolve("old"), data.directory());
+      cluster.getNodes().startAll();
+      cluster.waitUntilServing();
+      assertThat(cluster.queryRows("orders", "SELECT id FROM item")).containsExactly("1", "2");
+    }
+  }
+
   private static Path restoreElsewhere(Path source, String name) {
     Path target = root.resolve(name);
     runSchemalog(

@@ -19,6 +19,7 @@ import io.schemalog.replication.storage.CheckpointStore;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.RestoreMarker;
 import io.schemalog.replication.storage.SegmentLog;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,10 @@ final class Consensus implements RaftHost, Peers {
   private final MemberFile memberFile;
   private final SegmentLog log;
   private final Checkpointer checkpointer;
+
+  /** The peers whose logs have entries from after the restore of this one. */
+  private final BitSet laterPeers = new BitSet();
+
   private RaftNode raft;
   private boolean replayLimited;
 
@@ -193,8 +198,8 @@ final class Consensus implements RaftHost, Peers {
   }
 
   /**
-   * All members recover after a restore, so no election is won without this one. Only the choice
-   * between stopping the candidate and waiting depends on the clock of the restore.
+   * All members recover after a restore, so no election is won without this one. A single peer with
+   * later entries is refused whatever the clock of the restore was.
    */
   @Override
   public boolean admitCandidate(int candidate, long incarnation, VoteRequest request) {
@@ -202,9 +207,11 @@ final class Consensus implements RaftHost, Peers {
     if (marker == null || !marker.isBehind(request.lastIndex(), request.lastTerm())) {
       return true;
     }
-    LOG.warn(
-        "Member {} has entries after the restored backup, so the shard waits. Restore the same backup there; or, if this directory is an old copy, move it aside",
-        candidate);
+    laterPeers.set(candidate, request.lastTerm() >= marker.startTerm());
+    if (laterPeers.cardinality() == MEMBER_COUNT - 1) {
+      return true; // Both peers have continued after the restore, so this disk is an old copy.
+    }
+    LOG.warn("Member {} has entries after the restored backup, and gets no vote", candidate);
     if (request.lastTerm() < marker.startTerm()) {
       send(candidate, new NotRestored(incarnation));
     }
