@@ -15,6 +15,7 @@ import io.schemalog.cli.schema.HistoryCommand;
 import io.schemalog.cli.schema.PruneCommand;
 import io.schemalog.cli.schema.RolloutCommand;
 import io.schemalog.cli.schema.SchemaCommand;
+import io.schemalog.cli.stream.StandardOutputSink;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.cluster.Address;
@@ -23,6 +24,7 @@ import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.HandshakeException;
 import io.schemalog.protocol.transport.TransportPreloader;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -62,11 +64,16 @@ public final class Main {
 
   private Main() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     if (arguments.length > 0 && arguments[0].equals("stream")) {
       TransportPreloader.start();
     }
     int exitStatus = createCommandLine(arguments).execute(arguments);
+    // A reader such as head may close its pipe once it has enough.
+    if (exitStatus == 0 && System.out.checkError() && !StandardOutputSink.isPipe()) {
+      System.err.println("schemalog: cannot write to standard output");
+      exitStatus = ExitStatus.FAILURE;
+    }
     TransportPreloader.awaitNetty();
     System.exit(exitStatus);
   }

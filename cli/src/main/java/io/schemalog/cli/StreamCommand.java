@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -153,24 +154,29 @@ final class StreamCommand implements Callable<Integer> {
     String shardsDescription = describeShards(start);
     CheckpointFile file = checkpointFile == null ? null : new CheckpointFile(checkpointFile, start);
     String database = ClusterDirectory.open(cluster.getPath()).config().getDatabase();
+    Consumer<ChangeEvent.ChangePassed> reportPassed =
+        passed ->
+            System.err.println(
+                "change " + passed.changeId() + " has passed on " + shardsDescription);
     EventSink sink =
         command != null && file != null
-            ? new CommandSink(command, file, reader, database)
+            ? new CommandSink(command, file, reader, database, reportPassed)
             : new StandardOutputSink(file, database);
     CatchUpReporter reporter = new CatchUpReporter();
     int threadCount = Runtime.getRuntime().availableProcessors();
-    boolean isComplete = false;
+    EventSink.Outcome outcome = EventSink.Outcome.FAILED;
     try {
       do {
-        for (ChangeEvent.ChangePassed passed :
-            reader.pollInParallel(POLL_TIMEOUT, threadCount, batch -> writeBatch(batch, sink))) {
-          System.err.println("change " + passed.changeId() + " has passed on " + shardsDescription);
+        List<ChangeEvent.ChangePassed> passed =
+            reader.pollInParallel(POLL_TIMEOUT, threadCount, batch -> writeBatch(batch, sink));
+        if (command == null) {
+          passed.forEach(reportPassed);
         }
         reporter.reportIfDue(reader);
       } while (!reader.isFinished() && !stop.isRequested() && sink.afterPoll(reader));
-      isComplete = !stop.isRequested();
+      outcome = stop.isRequested() ? EventSink.Outcome.STOPPED : EventSink.Outcome.ENDED;
     } finally {
-      sink.finish(reader, isComplete);
+      sink.finish(reader, outcome);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.schemalog.examples;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
@@ -41,13 +43,18 @@ final class SnapshotRequiredException extends RuntimeException {
     }
   }
 
-  /** Throws unless the rows of {@code table} keep their primary keys. */
+  /** Throws unless the rows of {@code table} keep their primary keys, as text too. */
   static void checkKeysAreKept(ChangedTable table) {
     List<String> keyColumns = listKeyColumns(table.before());
     if (!keyColumns.equals(listKeyColumns(table.after()))) {
       throw new SnapshotRequiredException(table.name() + " has another primary key");
     }
     checkValuesAreKept(table, keyColumns);
+    for (String name : keyColumns) {
+      if (getScale(table.before(), name) != getScale(table.after(), name)) {
+        throw new SnapshotRequiredException(table.name() + "." + name + " has another scale");
+      }
+    }
   }
 
   private static List<String> listKeyColumns(@Nullable TableDefinition definition) {
@@ -56,6 +63,10 @@ final class SnapshotRequiredException extends RuntimeException {
         : definition.primaryKeyOrdinals().stream()
             .map(ordinal -> definition.columns().get(ordinal).name())
             .toList();
+  }
+
+  private static int getScale(@Nullable TableDefinition definition, String column) {
+    return requireNonNull(requireNonNull(definition).findColumn(column)).type().scale();
   }
 
   private static boolean keepsValues(ColumnType source, ColumnType target) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class AcknowledgementTracker {
       List<String> passedChangeIds,
       @Nullable String rolloutId) {}
 
+  private final Consumer<ChangeEvent> passedListener;
   private final ConsumedState polled;
   private final ConsumedState acknowledged;
   private final Deque<Mark> marks = new ArrayDeque<>();
@@ -40,6 +42,15 @@ public final class AcknowledgementTracker {
 
   /** {@code reader} must not have been polled yet. */
   public AcknowledgementTracker(ChangeStreamReader reader) {
+    this(reader, _ -> {});
+  }
+
+  /**
+   * {@code passedListener} gets each {@link ChangeEvent.ChangePassed} that the checkpoint covers.
+   */
+  public AcknowledgementTracker(
+      ChangeStreamReader reader, Consumer<ChangeEvent.ChangePassed> passedListener) {
+    this.passedListener = event -> passedListener.accept((ChangeEvent.ChangePassed) event);
     polled = reader.consumed;
     acknowledged = new ConsumedState(reader.getCheckpoint());
   }
@@ -89,7 +100,7 @@ public final class AcknowledgementTracker {
     while (!marks.isEmpty() && marks.element().eventCount() <= acknowledgedCount) {
       Mark mark = marks.remove();
       acknowledged.advance(
-          mark.shard(), mark.next(), mark.passedChangeIds(), mark.rolloutId(), _ -> {});
+          mark.shard(), mark.next(), mark.passedChangeIds(), mark.rolloutId(), passedListener);
     }
   }
 

@@ -71,7 +71,9 @@ public final class Row {
             || (type.family() == TypeKind.Family.STRING && type.findCollator() == null))) {
       return text;
     }
-    return ValueCoercion.coerce(value, column);
+    Object coerced = ValueCoercion.coerce(value, column);
+    // Parsing validates a document, but turns the decimals that MySQL can store in it into doubles.
+    return type.family() == TypeKind.Family.JSON && value instanceof String ? value : coerced;
   }
 
   public TableDefinition definition() {

@@ -128,6 +128,18 @@ class StreamExamplesTest {
           "INSERT INTO shadow VALUES (3, NULL, 'melon')",
           "RENAME TABLE product TO old, shadow TO product");
       waitForAnswer(search, "melon", "3");
+
+      cluster.execute(
+          "orders",
+          "DROP TABLE product",
+          "CREATE TABLE product (id INT, size DECIMAL(4,1), title TEXT, PRIMARY KEY (id, size))",
+          "INSERT INTO product VALUES (4, 1.5, 'melon')");
+      waitForAnswer(search, "melon", "4/1.5");
+      cluster.execute(
+          "orders",
+          "ALTER TABLE product MODIFY size DECIMAL(5,2) NOT NULL",
+          "UPDATE product SET title = 'ripe melon' WHERE id = 4");
+      waitForAnswer(search, "melon", "4/1.50");
     } finally {
       search.destroyForcibly();
     }

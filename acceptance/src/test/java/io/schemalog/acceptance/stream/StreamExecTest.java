@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the checkpoint of the {@code stream} command covers, for each destination. */
 class StreamExecTest {
@@ -222,6 +224,48 @@ class StreamExecTest {
       }
       cluster.execute("orders", statements.toArray(String[]::new));
     }
+  }
+
+  @Test
+  void reportsAChangeAsPassedOnlyOnceItIsConfirmed() throws Exception {
+    cluster.execute("orders", "CREATE TABLE passed (id INT PRIMARY KEY)");
+    List<String> command =
+        cluster.createCommand(
+            "stream",
+            "--from=earliest",
+            "--until=now",
+            "--tables=passed",
+            "--checkpoint=" + getCheckpointFile());
+
+    assertThat(CommandResult.run(append(command, "--exec=cat > /dev/null; true")).errors())
+        .doesNotContain("has passed");
+    assertThat(CommandResult.run(append(command, "--exec=wc -l")).errors())
+        .containsOnlyOnce("has passed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"echo 15, 0", "echo 15; kill $$, 0", "echo 15; exit 7, 1", "echo 14, 1"})
+  void reportsAFailedCommandAfterSigterm(String ending, int expectedStatus) throws Exception {
+    Path buffer = Files.createFile(directory.resolve("buffer"));
+    List<String> command = createFeedCommand("--exec=cat > '" + buffer + "'; " + ending);
+    command.remove("--until=now");
+    Process process = new ProcessBuilder(command).start();
+    try {
+      TestCluster.waitUntil(
+          "the command has all lines", () -> Files.readAllLines(buffer).size() == 15);
+    } finally {
+      process.destroy();
+    }
+    assertThat(process.waitFor()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void writesACheckpointThroughItsSymbolicLink() throws Exception {
+    Files.createSymbolicLink(getCheckpointFile(), Path.of("target.json"));
+    CommandResult.run(createFeedCommand("--exec=wc -l")).requireSuccess();
+
+    assertThat(getCheckpointFile()).isSymbolicLink();
+    assertThat(Checkpoint.readIfExists(directory.resolve("target.json"))).isNotNull();
   }
 
   private Path getCheckpointFile() {

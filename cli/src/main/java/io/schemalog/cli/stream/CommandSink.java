@@ -1,11 +1,19 @@
 package io.schemalog.cli.stream;
 
+import io.schemalog.router.routing.Outcome;
 import io.schemalog.stream.AcknowledgementTracker;
+import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.json.JsonEventWriter;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,17 +24,29 @@ import org.jspecify.annotations.Nullable;
 public final class CommandSink implements EventSink {
   private static final Pattern COUNT = Pattern.compile("[0-9]{1,18}");
 
+  /** A terminal or service manager sends its SIGINT or SIGTERM to the command too. */
+  private static final Set<Integer> STOP_STATUSES = Set.of(0, 130, 143);
+
   private final Process process;
   private final JsonEventWriter writer;
   private final AcknowledgementTracker tracker;
+  private final BlockingQueue<ChangeEvent.ChangePassed> confirmedChanges =
+      new LinkedBlockingQueue<>();
   private final Thread countReader;
   private final Thread checkpointSaver;
   private volatile @Nullable IOException failure;
   private volatile boolean hasClosedInput;
 
-  /** Starts {@code command} in a shell. {@code reader} must not have been polled yet. */
+  /**
+   * Starts {@code command} in a shell. {@code reader} must not have been polled yet. {@code
+   * passedListener} gets each change once the saved checkpoint has passed it.
+   */
   public CommandSink(
-      String command, CheckpointFile checkpointFile, ChangeStreamReader reader, String database)
+      String command,
+      CheckpointFile checkpointFile,
+      ChangeStreamReader reader,
+      String database,
+      Consumer<ChangeEvent.ChangePassed> passedListener)
       throws IOException {
     process =
         new ProcessBuilder("sh", "-c", command)
@@ -34,13 +54,13 @@ public final class CommandSink implements EventSink {
             .start();
     PipeCapacity.enlargeLater(process.toHandle(), 0);
     writer = new JsonEventWriter(process.getOutputStream(), database);
-    tracker = new AcknowledgementTracker(reader);
+    tracker = new AcknowledgementTracker(reader, confirmedChanges::add);
     countReader = Thread.ofPlatform().daemon().name("count-reader").start(this::readCounts);
     checkpointSaver =
         Thread.ofPlatform()
             .daemon()
             .name("checkpoint-saver")
-            .start(() -> saveCheckpoints(checkpointFile));
+            .start(() -> saveCheckpoints(checkpointFile, passedListener));
   }
 
   @Override
@@ -59,7 +79,7 @@ public final class CommandSink implements EventSink {
   }
 
   @Override
-  public void finish(ChangeStreamReader reader, boolean isComplete)
+  public void finish(ChangeStreamReader reader, Outcome outcome)
       throws IOException, InterruptedException {
     try {
       process.getOutputStream().close();
@@ -72,7 +92,13 @@ public final class CommandSink implements EventSink {
       throw failure;
     }
     long missingCount = tracker.getUnacknowledgedCount();
-    if (isComplete && (exitStatus != 0 || missingCount > 0 || !reader.isFinished())) {
+    boolean hasFailed =
+        switch (outcome) {
+          case ENDED -> exitStatus != 0 || missingCount > 0 || !reader.isFinished();
+          case STOPPED -> !STOP_STATUSES.contains(exitStatus) || missingCount > 0;
+          case FAILED -> false;
+        };
+    if (hasFailed) {
       throw new IOException(
           "the --exec command exited with status %d and has not confirmed %d of the lines; the next run continues after the confirmed ones"
               .formatted(exitStatus, missingCount));
@@ -111,12 +137,16 @@ public final class CommandSink implements EventSink {
     }
   }
 
-  private void saveCheckpoints(CheckpointFile checkpointFile) {
+  private void saveCheckpoints(
+      CheckpointFile checkpointFile, Consumer<ChangeEvent.ChangePassed> passedListener) {
     try {
       boolean isLast;
       do {
         isLast = countReader.join(CheckpointFile.SAVE_INTERVAL);
+        List<ChangeEvent.ChangePassed> covered = new ArrayList<>();
+        confirmedChanges.drainTo(covered);
         checkpointFile.save(tracker.getCheckpoint());
+        covered.forEach(passedListener);
       } while (!isLast);
     } catch (IOException | InterruptedException e) {
       failure = new IOException("cannot save the checkpoint: " + e, e);

@@ -12,11 +12,16 @@ public interface EventSink {
   /** Called between two polls of {@code reader}. Returns false if the sink takes no more events. */
   boolean afterPoll(ChangeStreamReader reader) throws IOException;
 
-  /**
-   * Saves the last checkpoint, also after a failure.
-   *
-   * @param isComplete whether it is a failure that an event which was written is not confirmed
-   */
-  void finish(ChangeStreamReader reader, boolean isComplete)
-      throws IOException, InterruptedException;
+  /** Why no more events follow. */
+  enum Outcome {
+    /** The reader has finished, or the sink takes no more. */
+    ENDED,
+    /** By SIGTERM or SIGINT. */
+    STOPPED,
+    /** The caller is reporting a failure of its own. */
+    FAILED
+  }
+
+  /** Saves the last checkpoint, also after a failure. */
+  void finish(ChangeStreamReader reader, Outcome outcome) throws IOException, InterruptedException;
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.router.routing.Outcome;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.EventBatch;
@@ -73,7 +74,7 @@ public final class StandardOutputSink implements EventSink {
   }
 
   @Override
-  public void finish(ChangeStreamReader reader, boolean isComplete) throws IOException {
+  public void finish(ChangeStreamReader reader, Outcome outcome) throws IOException {
     if (!hasFailed) {
       saveCheckpoint(reader);
     }

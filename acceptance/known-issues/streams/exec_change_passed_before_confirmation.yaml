@@ -1,3 +1,0 @@
-issue: 'With `--exec`, "has passed" can precede the confirmations, and a command that fails after SIGTERM gives status 0.'
-failure: 'actual: [1-9]'
-racy: true

@@ -1,2 +1,0 @@
-issue: '`Row.of` rounds decimals in JSON values.'
-failure: 'actual: .*1234567890\.1234567\}'
