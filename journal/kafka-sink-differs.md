@@ -20,6 +20,19 @@ The connector copied Debezium's format for one database, and left everything tha
 
 A re-added column needs the memory of its drop. Only the column's name is stored, not its table: a needless snapshot is cheaper than 5,000 entries in every offset.
 
+## What a second tester found
+
+An independent tester (a model) found ten faults in the first version. `DdlEffectsTest` and `MysqlKafkaTest` show the fixed ones.
+
+| Fault | Fix |
+|---|---|
+| The sink fills a new column with the default of its first record, which a later statement may have changed, and it drops backslashes. | Such a change, or such a default, sends the rows again. |
+| A cut-over can drop duplicates, replace NULL, or reuse a column's name, even in the key. | Unique keys, nullability and the copy's renames are compared. |
+| Deleting the offsets silently added the shard to the keys. | Refused until the property is explicit. |
+| A snapshot that could not start stalled the shard; one that was refused failed every restart. | Changes wait 2 s, doubling after each snapshot that came too late. Accepting or deselecting the table ends it. |
+| A table that was selected again kept its deleted rows. | The same glob fails the task. Another glob for the same table is not recognized. |
+| Offsets of 0.4.0 do not say which globs are new. The JDBC sink never widens a column. | Not fixed. |
+
 ## Test
 
 `KafkaDdlTest`, `MysqlKafkaTest.rowsOfTwoShardsWithOneKeyAreBothMirroredAndAZeroDateIsNull` and `ColumnSchemaTest`.

@@ -136,6 +136,11 @@ final class ConnectorSettings extends AbstractConfig {
     super(DEFINITION, properties, false);
   }
 
+  /** Returns whether two shards can have rows with the same primary key. */
+  static boolean canShareKeys(ClusterConfig cluster) {
+    return cluster.findMysql() != null && cluster.shardCount() > 1;
+  }
+
   ClusterDirectory openDirectory() {
     return openDirectory(getString(CLUSTER_DIRECTORY));
   }
@@ -149,7 +154,7 @@ final class ConnectorSettings extends AbstractConfig {
     boolean hasShardInKey =
         Objects.requireNonNullElse(
             getBoolean(KEY_INCLUDES_SHARD),
-            stored.isEmpty() ? isMysql && cluster.shardCount() > 1 : stored.contains(true));
+            stored.isEmpty() ? canShareKeys(cluster) : stored.contains(true));
     if (stored.contains(!hasShardInKey)) {
       throw new ConfigException(
           KEY_INCLUDES_SHARD,

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
 
@@ -48,6 +49,19 @@ public final class SchemalogSourceConnector extends SourceConnector {
   @Override
   public ExactlyOnceSupport exactlyOnceSupport(Map<String, String> connectorProperties) {
     return ExactlyOnceSupport.SUPPORTED;
+  }
+
+  /** Only the offsets record whether the topics' keys include the shard. */
+  @Override
+  public boolean alterOffsets(
+      Map<String, String> connectorProperties, Map<Map<String, ?>, Map<String, ?>> offsets) {
+    ConnectorSettings settings = new ConnectorSettings(connectorProperties);
+    if (settings.getBoolean(ConnectorSettings.KEY_INCLUDES_SHARD) == null
+        && ConnectorSettings.canShareKeys(settings.openDirectory().config())) {
+      throw new ConnectException(
+          "Set key.includes.shard first: true if the offsets have shard_in_key=true, and otherwise false");
+    }
+    return true;
   }
 
   @Override

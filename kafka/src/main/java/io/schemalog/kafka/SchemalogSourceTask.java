@@ -80,7 +80,8 @@ public final class SchemalogSourceTask extends SourceTask {
                 shard,
                 () -> settings.createReaderOptions(shards.size()),
                 stored,
-                topics.withGlobs(settings.getList(ConnectorSettings.TABLES)),
+                topics.withGlobs(
+                    settings.getList(ConnectorSettings.TABLES), options.acceptsDdlChange()),
                 Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL))));
       }
     } catch (StreamRefusedException e) {

@@ -3,6 +3,7 @@ package io.schemalog.acceptance.follow;
 import static io.schemalog.acceptance.kafka.ConnectCluster.createSinkRequest;
 import static io.schemalog.acceptance.kafka.ConnectCluster.createSourceRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
@@ -107,6 +108,48 @@ final class MysqlKafkaTest {
                   target,
                   "SELECT id, due FROM merged ORDER BY due"))
           .hasSize(2);
+
+      connect.callApi("PUT", "/connectors/source/stop");
+      FollowedShard.waitUntil(
+          () -> connect.callApi("GET", "/connectors/source/status").get("tasks").isEmpty());
+      assertThatThrownBy(() -> connect.callApi("DELETE", "/connectors/source/offsets"))
+          .hasMessageContaining("Set key.includes.shard first");
+    }
+  }
+
+  @Test
+  void changesContinueWhileARefreshCannotStart(@TempDir Path directory) throws Exception {
+    try (var connect = new ConnectCluster(directory.resolve("kafka"));
+        var shard = new FollowedShard(Files.createDirectory(directory.resolve("shard")));
+        Connection source = connectToDatabase(shard, "shop");
+        Connection target = connectToDatabase(shard, "mirror")) {
+      shard.execute("CREATE TABLE invoice (id INT PRIMARY KEY)", "INSERT invoice VALUES (1)");
+      shard.startCluster();
+      connect.createConnector(createSourceRequest(shard.cluster), Map.of());
+      connect.createConnector(
+          createSinkRequest(target),
+          Map.of("topics", "market.shop.invoice", "collection.name.format", "copy"));
+      String ids = "SELECT id FROM %s ORDER BY id";
+      connect.waitUntilMirrored(source, ids.formatted("invoice"), target, ids.formatted("copy"));
+
+      setReplicaRetries(shard, 0); // A snapshot needs at least 10.
+      shard.execute("ALTER TABLE invoice ADD severity INT DEFAULT 1");
+      for (int id = 2; id <= 3; id++) {
+        shard.execute("INSERT invoice VALUES (" + id + ", 5)");
+        assertThat(
+                connect.waitUntilMirrored(
+                    source, ids.formatted("invoice"), target, ids.formatted("copy")))
+            .hasSize(id);
+      }
+      setReplicaRetries(shard, 10);
+      assertThat(connect.waitUntilMirrored(source, QUERY, target, "SELECT * FROM copy ORDER BY id"))
+          .contains("1|1");
+    }
+  }
+
+  private static void setReplicaRetries(FollowedShard shard, int count) throws SQLException {
+    for (var replica : shard.mysql.getReplicas()) {
+      replica.execute("SET GLOBAL replica_transaction_retries = " + count);
     }
   }
 

@@ -12,8 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +21,12 @@ import org.jspecify.annotations.Nullable;
  * new values are sent again. Rows that vanish or change their key cannot be, so the task fails.
  */
 record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, TableSchema> schemas) {
-  /** The copies that gh-ost and pt-online-schema-change create and drop in every migration. */
-  private static final Pattern MIGRATION_TABLE = Pattern.compile("_+(.+)_(gho|new|ghc|del|old)");
-
   /** Returns the state after {@code change}, or throws {@link ConnectException}. */
   TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState initial) {
     TopicState state = initial;
     long index = change.position().index();
     for (ChangeEvent.ChangedTable table : change.tables()) {
-      boolean isTemporary = MIGRATION_TABLE.matcher(table.name()).matches();
+      boolean isTemporary = CutOver.isToolTable(table.name());
       TableDefinition before = table.before();
       TableDefinition after = table.after();
       if (after != null) {
@@ -47,8 +43,13 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
             state.withRemoval(
                 table.name(), new TopicState.Removal(index, digestKey(table.name(), before)));
       } else if (before != null && after != null) {
-        for (Column column : listRemovedColumns(before, after)) {
+        for (Column column : subtractColumns(before, after)) {
           state = state.withRemoval(getRemovalName(column), new TopicState.Removal(index, ""));
+        }
+        for (Column column : subtractColumns(after, before)) {
+          if (!column.nullable() && isFilledBySink(column)) {
+            state = state.withRemoval(getAdditionName(column), new TopicState.Removal(index, ""));
+          }
         }
       }
     }
@@ -67,8 +68,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
         before == null
             ? removal == null || removal.keyDigest().equals(digestKey(name, after))
             : schemas.apply(name, before).hasSameKeys(schemas.apply(name, after))
-                && (!name.equals(table.rowSource())
-                    || listKeyIds(before).equals(listKeyIds(after)));
+                && keepsKeyColumns(table, before, after);
     if (!keepsKeys && !options.acceptsKeyChange().test(name)) {
       throw new ConnectException(
           ("The statement at position %s changes the record keys of table %s, so a sink could apply a row's changes out of order: %s."
@@ -85,23 +85,32 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
       TopicState state) {
     TableDefinition before = table.before();
     boolean isAltered = table.name().equals(table.rowSource());
-    Matcher source = MIGRATION_TABLE.matcher(Objects.requireNonNullElse(table.rowSource(), ""));
     boolean isCutOver =
-        source.matches()
-            && source.group(1).equals(table.name())
-            && source.group(2).matches("gho|new");
+        CutOver.isCutOver(table) && (before == null || !new CutOver(before, after).mayDropRows());
     if (before != null && (isAltered || isCutOver)) {
-      // Only ids show a rename, and those of a copy are unrelated.
-      boolean mayRename = isCutOver && !listRemovedColumns(before, after).isEmpty();
+      Predicate<String> isRemembered =
+          name -> state.findRemoval(name, change.position().index()) != null;
       return after.columns().stream()
           .anyMatch(column -> {
             Column old = findColumn(before, column.name());
-            return old != null
-                ? (isAltered && old.id() != column.id()) || !keepsValues(old, column)
-                : mayRename
-                    || (isAltered && before.findColumnById(column.id()) != null)
-                    || state.findRemoval(getRemovalName(column), change.position().index()) != null
-                    || !isFilledBySink(column);
+            if (isAltered
+                ? isRenamedOrReplaced(before, column)
+                : new CutOver(before, after).isRenamed(column)) {
+              return true;
+            }
+            if (old == null) {
+              return isRemembered.test(getRemovalName(column))
+                  || !isFilledBySink(column)
+                  || (isCutOver && !subtractColumns(before, after).isEmpty());
+            }
+            // A sink adds a column with the default of the first record that has it.
+            boolean changesDefault =
+                old.nullable() != column.nullable()
+                    || !old.defaultValue().equals(column.defaultValue())
+                    || isFilledBySink(old) != isFilledBySink(column);
+            return !keepsValues(old, column)
+                || (changesDefault && isRemembered.test(getAdditionName(column)))
+                || (isCutOver && old.nullable() && !column.nullable());
           });
     }
     if ((before != null || reusesName) && !isCutOver) {
@@ -113,13 +122,33 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     return table.rowSource() != null;
   }
 
-  private static boolean keepsValues(Column old, Column column) {
+  private static boolean keepsKeyColumns(
+      ChangeEvent.ChangedTable table, TableDefinition before, TableDefinition after) {
+    return table.name().equals(table.rowSource())
+        ? listKeyIds(before).equals(listKeyIds(after))
+        : !CutOver.isCutOver(table)
+            || after.primaryKeyOrdinals().stream()
+                .map(after.columns()::get)
+                .noneMatch(new CutOver(before, after)::isRenamed);
+  }
+
+  private static boolean isRenamedOrReplaced(TableDefinition before, Column column) {
+    return !Objects.equals(findColumn(before, column.name()), before.findColumnById(column.id()));
+  }
+
+  /** The text of a SET value follows the order of the labels. */
+  static boolean keepsValues(Column old, Column column) {
     return (old.type().equals(column.type())
-            || TypeConversion.isWidening(old.type(), column.type()))
+            || (old.type().kind() == TypeKind.SET
+                ? TypeConversion.preservesEncoding(old.type(), column.type())
+                : TypeConversion.isWidening(old.type(), column.type())))
         && Objects.equals(old.generation(), column.generation());
   }
 
-  /** A sink that adds a column gives its rows NULL, or an integer or short text default. */
+  /**
+   * A sink that adds a column gives its rows NULL, or an integer or short text default that needs
+   * no escaping.
+   */
   private static boolean isFilledBySink(Column column) {
     if (column.generation() != null || column.autoIncrement()) {
       return false;
@@ -128,7 +157,8 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     return column.nullable()
         ? column.defaultValue().equals(ColumnDefault.NULL)
             || column.defaultValue().equals(ColumnDefault.NONE)
-        : column.defaultValue() instanceof ColumnDefault.Literal
+        : column.defaultValue() instanceof ColumnDefault.Literal literal
+            && literal.value().toString().matches("[\\w .,:/@+-]*")
             && (type.kind() == TypeKind.CHAR
                 || type.kind() == TypeKind.VARCHAR
                 || (type.family() == TypeKind.Family.INTEGER
@@ -140,9 +170,14 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     return "\0" + column.name().toLowerCase(Locale.ROOT);
   }
 
-  private static List<Column> listRemovedColumns(TableDefinition before, TableDefinition after) {
-    return before.columns().stream()
-        .filter(column -> findColumn(after, column.name()) == null)
+  private static String getAdditionName(Column column) {
+    return getRemovalName(column) + "\0added";
+  }
+
+  /** Returns the columns of {@code table} whose names {@code other} lacks. */
+  private static List<Column> subtractColumns(TableDefinition table, TableDefinition other) {
+    return table.columns().stream()
+        .filter(column -> findColumn(other, column.name()) == null)
         .toList();
   }
 

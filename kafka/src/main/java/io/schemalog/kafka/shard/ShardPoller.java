@@ -135,6 +135,9 @@ public final class ShardPoller implements AutoCloseable {
       throws StreamRefusedException, InterruptedException {
     long snapshotIndex = running.pollSnapshotIndex(deliveredIndex);
     if (snapshotIndex == TableRefresh.NOT_STARTED) {
+      if (running.isOverdue()) {
+        pollThrough(Long.MAX_VALUE, listener);
+      }
       return;
     }
     pollThrough(snapshotIndex, listener);

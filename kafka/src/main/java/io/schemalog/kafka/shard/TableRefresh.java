@@ -1,6 +1,7 @@
 package io.schemalog.kafka.shard;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
  */
 final class TableRefresh implements AutoCloseable {
   static final long NOT_STARTED = -1;
+  private static final long MAX_START_TIMEOUT_SECONDS = 32;
 
   private final EventLoop loop;
   private final ClusterConfig cluster;
@@ -27,6 +29,8 @@ final class TableRefresh implements AutoCloseable {
   private final Queue<ChangeEvent> events = new ArrayDeque<>();
   private ChangeStreamReader reader;
   private long snapshotIndex = NOT_STARTED;
+  private Duration startTimeout = Duration.ofSeconds(2);
+  private Deadline startDeadline = Deadline.after(startTimeout);
 
   TableRefresh(
       EventLoop loop,
@@ -44,6 +48,11 @@ final class TableRefresh implements AutoCloseable {
     reader = ChangeStreamReader.open(loop, cluster, this.options);
   }
 
+  /** Returns whether the shard's changes should stop waiting for the snapshot to start. */
+  boolean isOverdue() {
+    return startDeadline.hasPassed();
+  }
+
   List<String> getGlobs() {
     return globs;
   }
@@ -58,7 +67,10 @@ final class TableRefresh implements AutoCloseable {
     if (events.peek() instanceof ChangeEvent.SnapshotStarted) {
       snapshotIndex = events.remove().position().index();
       if (snapshotIndex < minimumIndex) {
-        // The server lags behind the one that supplied the changes.
+        // Later changes have been delivered, so they wait longer for the next attempt.
+        startTimeout =
+            Duration.ofSeconds(Math.min(2 * startTimeout.toSeconds(), MAX_START_TIMEOUT_SECONDS));
+        startDeadline = Deadline.after(startTimeout);
         snapshotIndex = NOT_STARTED;
         events.clear();
         reader.close();

@@ -3,6 +3,7 @@ package io.schemalog.kafka.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.Fingerprint;
+import io.schemalog.protocol.stream.TableFilter;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasShardInKey whether record keys include the shard
  * @param globDigests identify the globs of the property tables; empty in an offset of release 0.4.0
  * @param staleGlobs select the tables whose rows must be sent again
- * @param removals the latest {@link Removal}s of table and column names, encoded, oldest first
+ * @param removals the latest {@link Removal}s of table names, column names and globs, encoded,
+ *     oldest first
  */
 public record TopicState(
     boolean hasShardInKey,
@@ -41,18 +43,44 @@ public record TopicState(
     return Fingerprint.digest(text.getBytes(UTF_8)).toString().substring(0, DIGEST_LENGTH);
   }
 
-  /** Returns the state for the selection {@code globs}, whose additions have no rows in Kafka. */
-  public TopicState withGlobs(List<String> globs) {
+  /**
+   * Returns the state for the selection {@code globs}, whose additions have no rows in Kafka.
+   *
+   * @param isAccepted whether the sinks of a table or glob themselves keep its existing rows
+   *     current
+   * @throws IllegalArgumentException if a glob returns, since its deletes meanwhile are unknown
+   */
+  public TopicState withGlobs(List<String> globs, Predicate<String> isAccepted) {
+    List<String> digests = globs.stream().map(TopicState::computeDigest).toList();
     Set<String> known = Set.copyOf(globDigests);
-    return new TopicState(
+    String all = computeDigest("*");
+    List<String> added =
+        known.isEmpty() || known.contains(all)
+            ? List.of()
+            : globs.stream()
+                .filter(glob -> !known.contains(computeDigest(glob)) && !isAccepted.test(glob))
+                .toList();
+    for (String glob : added) {
+      if (Stream.of(all, computeDigest(glob)).anyMatch(digest -> findRemoval(digest, 1) != null)) {
+        throw new IllegalArgumentException(
+            "tables selects '%s' again, so its sinks may have rows that were deleted meanwhile. Mirror it under a new topic.prefix, or add it to accept.ddl.changes"
+                .formatted(glob));
+      }
+    }
+    TableFilter selection = new TableFilter(globs);
+    TopicState state =
+        new TopicState(
             hasShardInKey,
-            globs.stream().map(TopicState::computeDigest).toList(),
-            staleGlobs,
-            removals)
-        .withStaleGlobs(
-            known.isEmpty() || known.contains(computeDigest("*"))
-                ? List.of()
-                : globs.stream().filter(glob -> !known.contains(computeDigest(glob))).toList());
+            digests,
+            staleGlobs.stream()
+                .filter(glob -> selection.matches(glob) && !isAccepted.test(glob))
+                .toList(),
+            removals);
+    for (String digest :
+        globDigests.stream().filter(Predicate.not(Set.copyOf(digests)::contains)).toList()) {
+      state = state.withRemoval(digest, new Removal(0, ""));
+    }
+    return state.withStaleGlobs(added);
   }
 
   public TopicState withStaleGlobs(List<String> added) {
