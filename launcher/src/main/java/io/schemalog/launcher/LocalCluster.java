@@ -171,6 +171,14 @@ public final class LocalCluster {
 
   /** Makes the next start of the stopped {@code node} use a new process, as a new address needs. */
   public void detachFromProcess(NodeName node) {
+    Optional<ProcessHandle> process = runFiles.findHostProcess(node);
+    if (directory.config().servers().stream()
+        .map(NodeConfig::name)
+        .noneMatch(
+            other -> !other.equals(node) && process.equals(runFiles.findHostProcess(other)))) {
+      // Without its last pid file, no command would find the process.
+      stopProcess(node);
+    }
     runFiles.deletePidFile(node);
   }
 

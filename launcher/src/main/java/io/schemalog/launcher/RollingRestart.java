@@ -12,6 +12,7 @@ import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -109,6 +110,8 @@ public final class RollingRestart {
             + nodes.getFirst()
             + (nodes.size() > 1 ? " and " + (nodes.size() - 1) + " more" : ""));
     try (var _ = ClusterLock.lockDirectory(local.getDirectory().path())) {
+      // Another command may have stopped them since the last step.
+      local.requireRunning(nodes);
       Futures.forEachConcurrently(
           processes, processes.size(), process -> local.stopProcess(process.getFirst()));
       local.startNodes(nodes, _ -> {});
@@ -119,19 +122,33 @@ public final class RollingRestart {
   private Optional<String> findShardProblem(List<NodeName> restarted) {
     local.requireRunning(restarted);
     for (NodeName server : restarted) {
-      List<NodeName> members = NodeName.serversOf(server.shard());
-      Map<NodeName, ControlResponse.Status> statuses = servers.getStatuses(members);
-      for (NodeName member : members) {
-        ControlResponse.Status status = statuses.get(member);
-        if (status == null || status.role() == ServerRole.RECOVERING) {
-          return Optional.of(member + (status == null ? " does not answer" : " is recovering"));
-        }
-      }
-      if (statuses.values().stream().noneMatch(status -> status.role() == ServerRole.PRIMARY)) {
-        return Optional.of("shard " + server.shard() + " has no primary");
+      Optional<String> problem =
+          findShardProblem(server.shard(), servers.getStatuses(NodeName.serversOf(server.shard())));
+      if (problem.isPresent()) {
+        return problem;
       }
     }
     return Optional.empty();
+  }
+
+  static Optional<String> findShardProblem(
+      int shard, Map<NodeName, ControlResponse.Status> statuses) {
+    Optional<ControlResponse.Status> primary =
+        statuses.values().stream()
+            .filter(status -> status.role() == ServerRole.PRIMARY)
+            .max(Comparator.comparingLong(ControlResponse.Status::term));
+    for (NodeName member : NodeName.serversOf(shard)) {
+      ControlResponse.Status status = statuses.get(member);
+      if (status == null || status.role() == ServerRole.RECOVERING) {
+        return Optional.of(member + (status == null ? " does not answer" : " is recovering"));
+      }
+      if (primary.isPresent()
+          && (status.term() != primary.get().term()
+              || status.primaryMember() != primary.get().primaryMember())) {
+        return Optional.of(member + " does not reach its primary");
+      }
+    }
+    return primary.isEmpty() ? Optional.of("shard " + shard + " has no primary") : Optional.empty();
   }
 
   private Optional<String> findRouterProblem(NodeName router) {

@@ -5,6 +5,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +78,8 @@ public final class ChangeStreamReader implements AutoCloseable {
 
   /**
    * Opens a reader with threads of its own, without waiting for any server. {@code
-   * clusterDirectory} needs only the cluster file, the stream secret and, with TLS, the authority's
-   * certificate.
+   * clusterDirectory} needs only the cluster file, the stream or admin secret and, with TLS, the
+   * authority's certificate.
    *
    * @throws ForeignPositionException if the checkpoint is from another cluster
    */
@@ -89,9 +91,14 @@ public final class ChangeStreamReader implements AutoCloseable {
         Math.min(
             Math.ceilDiv(start.shards().size(), MIN_SHARDS_PER_LOOP),
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+    Credential credential =
+        Stream.of(Credential.STREAM, Credential.ADMIN)
+            .filter(held -> Files.exists(ClusterDirectory.getSecretFile(clusterDirectory, held)))
+            .findFirst()
+            .orElse(Credential.STREAM);
     List<NettyEventLoop> loops = new ArrayList<>();
     while (loops.size() < loopCount) {
-      loops.add(NettyEventLoop.start(directory, Credential.STREAM, "stream-reader"));
+      loops.add(NettyEventLoop.start(directory, credential, "stream-reader"));
     }
     ChangeStreamReader reader = new ChangeStreamReader(loops, start, options);
     DeliveryQueue failures = new DeliveryQueue(reader.readyQueues);

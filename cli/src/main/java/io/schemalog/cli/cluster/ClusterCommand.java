@@ -97,6 +97,7 @@ public final class ClusterCommand {
     List<NodeName> nodes;
     LocalCluster local;
     try (var _ = cluster.lock()) {
+      requirePortsFree(cluster.open(), host);
       ClusterDirectory directory =
           isNew ? cluster.open() : mysql.applyTo(updateSettings(cluster.open(), layout));
       nodes = selectNodes(directory.config(), host);
@@ -205,6 +206,13 @@ public final class ClusterCommand {
     try (var _ = cluster.lock()) {
       System.out.println("Stopped " + new LocalCluster(cluster.open()).stopAll() + " processes.");
     }
+  }
+
+  private static void requirePortsFree(ClusterDirectory directory, @Nullable String host) {
+    LocalCluster local = new LocalCluster(directory);
+    selectNodes(directory.config(), host).stream()
+        .filter(node -> !local.isHosted(node))
+        .forEach(node -> NodePorts.requireFree(directory.config().getNode(node)));
   }
 
   /** Writes nothing if a port is busy, so that the command can be repeated with other ports. */
