@@ -200,6 +200,6 @@ final class ShardMember {
     }
     return context.log().leader() == ReplicatedLog.NO_MEMBER
         ? Optional.of("the server knows of no primary")
-        : Optional.empty();
+        : replica.findStall();
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.stream;
 
+import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.stream.LogMark;
@@ -124,6 +125,13 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       silentTicks = 0;
       rejectingServers.clear();
     }
+  }
+
+  /** A server is not silent while the bytes of a large message arrive. */
+  @Override
+  public boolean admitLargeMessage(int length, ByteReader prefix) {
+    silentTicks = 0;
+    return true;
   }
 
   @Override

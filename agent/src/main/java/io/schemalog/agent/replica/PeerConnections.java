@@ -1,6 +1,7 @@
 package io.schemalog.agent.replica;
 
 import io.schemalog.agent.fault.FaultHooks;
+import io.schemalog.codec.ByteReader;
 import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Backoff;
@@ -133,6 +134,12 @@ final class PeerConnections {
       }
     }
 
+    /** The peer's answers wait behind its large message, so that counts as one, and gets one. */
+    void onPartialMessage() {
+      awaitingAnswer = false;
+      member.onPartialMessage(name.member());
+    }
+
     void onClosed(Connection<Envelope> connection) {
       if (!connections.isEmpty() && connections.getLast().equals(connection)) {
         OptimizerScheduler.pauseForFailover();
@@ -154,6 +161,8 @@ final class PeerConnections {
   private final class Handler implements ConnectionHandler<Envelope> {
     private final @Nullable Peer dialedPeer;
     private @Nullable Peer identifiedPeer;
+    private boolean receivingLargeMessage;
+    private long progressNanos;
 
     Handler(@Nullable Peer dialedPeer) {
       this.dialedPeer = dialedPeer;
@@ -168,8 +177,26 @@ final class PeerConnections {
       }
     }
 
+    /** Reports progress once per ping interval, while one message takes longer than that. */
+    @Override
+    public boolean admitLargeMessage(int length, ByteReader prefix) {
+      long nowNanos = loop.nanoTime();
+      if (!receivingLargeMessage) {
+        receivingLargeMessage = true;
+        progressNanos = nowNanos;
+      } else if (identifiedPeer != null
+          && !FaultHooks.INSTANCE.dropsIncomingReplication()
+          && nowNanos - progressNanos
+              >= TimeUnit.MILLISECONDS.toNanos(config.settings().pingIntervalMillis())) {
+        progressNanos = nowNanos;
+        identifiedPeer.onPartialMessage();
+      }
+      return true;
+    }
+
     @Override
     public void onMessage(Connection<Envelope> connection, Envelope envelope) {
+      receivingLargeMessage = false;
       if (FaultHooks.INSTANCE.dropsIncomingReplication()) {
         return;
       }

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -41,6 +42,8 @@ public final class ReplicaHost {
 
   /** These servers store no rows, so replaying 16 MiB costs less than encoding a long history. */
   private static final int MYSQL_CHECKPOINT_INTERVAL_BYTES = 128 << 20;
+
+  private static final long MAX_STALL_MILLIS = 5000;
 
   private final EventLoop loop;
   private final Executor syncExecutor;
@@ -95,6 +98,18 @@ public final class ReplicaHost {
 
   public RpcProtocol.Handler<BackupRequest, BackupResponse> createBackupService() {
     return new BackupService(member, loop, backgroundExecutor);
+  }
+
+  /** Describes why the log makes no progress although its members answer, as with a hung disk. */
+  public Optional<String> findStall() {
+    if (member.getCommitStallMillis() > MAX_STALL_MILLIS) {
+      return Optional.of(
+          "no write has been committed for " + member.getCommitStallMillis() / 1000 + " s");
+    }
+    return member.getSyncStallMillis() > MAX_STALL_MILLIS
+        ? Optional.of(
+            "the disk has not finished a sync for " + member.getSyncStallMillis() / 1000 + " s")
+        : Optional.empty();
   }
 
   public ReplicatedLog log() {

@@ -33,6 +33,9 @@ final class ShardCopy implements AutoCloseable {
   private final LogCopy files;
   private NodeName source;
 
+  /** Multiplies the timeouts. It grows when a source that may only be busy has cost a download. */
+  private int timeoutFactor = 1;
+
   ShardCopy(RpcClient<BackupRequest, BackupResponse> rpc, NodeName source, Path directory) {
     this.rpc = rpc;
     this.source = source;
@@ -80,6 +83,9 @@ final class ShardCopy implements AutoCloseable {
             "the checkpoint of shard %d changed during each of %d downloads"
                 .formatted(source.shard(), MAX_CHECKPOINT_ATTEMPTS));
       }
+      if (range.offset() < offset) {
+        timeoutFactor++;
+      }
       files.writeCheckpointBytes(range.offset(), range.bytes(), range.fileSize());
       checkpointIndex = range.checkpointIndex();
       offset = (range.offset() + range.bytes().length) % range.fileSize();
@@ -92,11 +98,13 @@ final class ShardCopy implements AutoCloseable {
   }
 
   private <R extends BackupResponse> R call(BackupRequest request, Class<R> responseType) {
-    Deadline deadline = Deadline.after(SHARD_TIMEOUT);
+    Duration shardTimeout = SHARD_TIMEOUT.multipliedBy(timeoutFactor);
+    Deadline deadline = Deadline.after(shardTimeout);
     while (true) {
       String problem;
       try {
-        BackupResponse response = Futures.await(rpc.call(source, request, CALL_TIMEOUT));
+        BackupResponse response =
+            Futures.await(rpc.call(source, request, CALL_TIMEOUT.multipliedBy(timeoutFactor)));
         if (!(response instanceof BackupResponse.Unavailable(String reason))) {
           return responseType.cast(response);
         }
@@ -108,7 +116,7 @@ final class ShardCopy implements AutoCloseable {
         throw new CommandException(
             ExitStatus.FAILURE,
             "no server of shard %d supplied its data within %s (%s)"
-                .formatted(source.shard(), Durations.format(SHARD_TIMEOUT), problem));
+                .formatted(source.shard(), Durations.format(shardTimeout), problem));
       }
       source = NodeName.server(source.shard(), (source.member() + 1) % NodeName.MEMBER_COUNT);
       Futures.sleep(RETRY_DELAY);

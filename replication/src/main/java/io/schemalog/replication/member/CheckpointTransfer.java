@@ -6,7 +6,7 @@ import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
-import io.schemalog.replication.storage.CheckpointStore;
+import io.schemalog.replication.message.PeerMessage.Hello;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,13 +14,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Downloads a checkpoint from either peer, and serves their downloads. Owned by the event loop. The
- * receiver pulls one chunk at a time, so the sender keeps no state and neither side queues.
+ * receiver pulls one chunk at a time, so neither side queues.
  */
 final class CheckpointTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointTransfer.class);
 
   /** Unanswered requests after which the download starts over with the other peer. */
-  private static final int MAX_ATTEMPT_COUNT = 6;
+  private static final int INITIAL_ATTEMPT_LIMIT = 6;
+
+  /** A file that no downloader has read for one to two of these intervals is closed. */
+  private static final long UPLOAD_EXPIRY_MILLIS = 60_000;
 
   private final MemberRuntime runtime;
   private final Peers peers;
@@ -33,6 +36,8 @@ final class CheckpointTransfer {
   private long checkpointIndex;
   private long offset;
   private int attemptCount;
+  private long attemptLimit = INITIAL_ATTEMPT_LIMIT;
+  private long uploadExpiryMillis = MemberRuntime.NO_DEADLINE;
   private long deadlineMillis;
   private boolean storing;
 
@@ -44,8 +49,25 @@ final class CheckpointTransfer {
     this.settings = settings;
   }
 
-  /** Requests the next chunk if a checkpoint is missing, and returns when to retry. */
+  /** Does what is due, and returns the next deadline. */
   long advance(int leaderMember) {
+    if (runtime.nowMillis() >= uploadExpiryMillis) {
+      uploadExpiryMillis = MemberRuntime.NO_DEADLINE;
+      checkpointer.accessStore(
+          store -> store.getUploads().closeIdle() ? this::scheduleUploadExpiry : () -> {});
+    }
+    return Math.min(uploadExpiryMillis, advanceDownload(leaderMember));
+  }
+
+  /** The chunk may be the message that is still arriving from {@code peer}, or wait behind it. */
+  void postponeRetry(int peer) {
+    if (peer == source && attemptCount > 0) {
+      deadlineMillis = runtime.nowMillis() + settings.heartbeatMillis();
+    }
+  }
+
+  /** Requests the next chunk if a checkpoint is missing, and returns when to retry. */
+  private long advanceDownload(int leaderMember) {
     if (leaderMember != NO_MEMBER && leaderMember != leader) {
       formerLeader = leader;
       leader = leaderMember;
@@ -53,6 +75,7 @@ final class CheckpointTransfer {
     long missingIndex = checkpointer.getMissingIndex();
     if (missingIndex == 0) {
       source = NO_MEMBER;
+      attemptLimit = INITIAL_ATTEMPT_LIMIT;
     }
     if (missingIndex == 0 || storing) {
       return MemberRuntime.NO_DEADLINE;
@@ -64,7 +87,11 @@ final class CheckpointTransfer {
       startDownload(follower == formerLeader ? peers.getNextPeer(follower) : follower);
     }
     if (runtime.nowMillis() >= deadlineMillis) {
-      if (attemptCount == MAX_ATTEMPT_COUNT) {
+      if (attemptCount >= (offset == 0 ? INITIAL_ATTEMPT_LIMIT : attemptLimit)) {
+        if (offset > 0) {
+          // The source may only be busy, as with its next checkpoint, and the other will be too.
+          attemptLimit *= 2;
+        }
         startDownload(peers.getNextPeer(source));
       }
       attemptCount++;
@@ -77,9 +104,11 @@ final class CheckpointTransfer {
   void onChunk(int sender, CheckpointChunk chunk) {
     boolean expected =
         chunk.checkpointIndex() == checkpointIndex ? chunk.offset() == offset : chunk.offset() == 0;
-    if (sender != source || storing || !expected) {
+    // A first chunk is accepted however late it comes, from either peer.
+    if (source == NO_MEMBER || (sender != source && offset > 0) || storing || !expected) {
       return;
     }
+    source = sender;
     storing = true;
     checkpointIndex = chunk.checkpointIndex();
     offset = chunk.offset() + chunk.bytes().length;
@@ -96,6 +125,8 @@ final class CheckpointTransfer {
   /** Stays silent until it has a checkpoint that is late enough; the receiver asks again. */
   void onRequest(int sender, CheckpointRequest request) {
     if (serving[sender]) {
+      // Keeps the sender from closing the connection on which the chunk will follow.
+      peers.send(sender, new Hello());
       return;
     }
     serving[sender] = true;
@@ -115,22 +146,16 @@ final class CheckpointTransfer {
   void serveRequest(CheckpointRequest request, Consumer<@Nullable CheckpointChunk> receiver) {
     checkpointer.requestCheckpoint(request.minimumIndex());
     checkpointer.accessStore(store -> {
-      CheckpointChunk chunk = readChunk(store, request);
-      return () -> receiver.accept(chunk);
+      CheckpointChunk chunk = store.readChunk(request, settings.batchBytes());
+      return () -> {
+        scheduleUploadExpiry();
+        receiver.accept(chunk);
+      };
     });
   }
 
-  private @Nullable CheckpointChunk readChunk(CheckpointStore store, CheckpointRequest request) {
-    CheckpointStore.Description description = store.current();
-    long start = description.index() == request.checkpointIndex() ? request.offset() : 0;
-    if (description.index() < request.minimumIndex() || (start == 0 && !store.verify())) {
-      return null;
-    }
-    return new CheckpointChunk(
-        description.index(),
-        description.fileSize(),
-        start,
-        store.readChunk(start, settings.batchBytes()));
+  private void scheduleUploadExpiry() {
+    uploadExpiryMillis = Math.min(uploadExpiryMillis, runtime.nowMillis() + UPLOAD_EXPIRY_MILLIS);
   }
 
   private void onChunkStored(int sender, boolean complete) {

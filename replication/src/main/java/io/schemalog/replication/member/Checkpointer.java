@@ -98,6 +98,10 @@ final class Checkpointer {
     });
   }
 
+  void close() {
+    runtime.environment.backgroundExecutor().execute(store.getUploads()::closeAll);
+  }
+
   void advance(StateMachine stateMachine, long commitIndex) {
     if (busy) {
       return;

@@ -73,6 +73,13 @@ final class LogBackfill {
     return deadlineMillis;
   }
 
+  /** The reply may be the message that is still arriving from {@code peer}, or wait behind it. */
+  void postponeRetry(int peer) {
+    if (peer == source && unansweredCount > 0) {
+      deadlineMillis = runtime.nowMillis() + settings.electionTimeoutMillis();
+    }
+  }
+
   /** Sends nothing if this member lacks the entries too. */
   void onRequest(int sender, BackfillRequest request) {
     if (!log.holdsEntry(request.lastIndex(), request.term())) {

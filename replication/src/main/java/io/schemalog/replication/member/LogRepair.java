@@ -73,6 +73,13 @@ final class LogRepair {
     return deadlineMillis;
   }
 
+  /** The reply may be the message that is still arriving, or wait behind it. */
+  void postponeRetry() {
+    if (deadlineMillis > runtime.nowMillis()) {
+      deadlineMillis = runtime.nowMillis() + settings.heartbeatMillis();
+    }
+  }
+
   void onRequest(int sender, RepairRequest peerRequest) {
     long index = peerRequest.index();
     boolean held = log.holdsEntry(index, peerRequest.term());

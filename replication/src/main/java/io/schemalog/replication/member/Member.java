@@ -48,6 +48,8 @@ public final class Member implements ReplicatedLog {
   private final Scrubber scrubber;
   private final PrimaryRequests requests;
   private final LogTailReader tailReader;
+  private final ProgressTimer syncProgress = new ProgressTimer();
+  private final ProgressTimer commitProgress = new ProgressTimer();
   private @Nullable StateMachine stateMachine;
   private Role role = Role.RECOVERING;
   private long term;
@@ -93,6 +95,7 @@ public final class Member implements ReplicatedLog {
     runtime.stop();
     role = Role.RECOVERING;
     backfill.close();
+    checkpointer.close();
     log.close();
   }
 
@@ -121,6 +124,27 @@ public final class Member implements ReplicatedLog {
 
   public void onPeerConnected(int peer) {
     runtime.handleInput(() -> consensus.raft().onPeerConnected(peer));
+  }
+
+  /** Reports that more bytes of a message from {@code peer} have arrived, but not yet its end. */
+  public void onPartialMessage(int peer) {
+    runtime.handleInput(() -> {
+      consensus.send(peer, new Hello());
+      consensus.raft().onPartialMessage(peer);
+      transfer.postponeRetry(peer);
+      backfill.postponeRetry(peer);
+      repair.postponeRetry();
+    });
+  }
+
+  /** Returns for how long written entries have waited without any sync ending. */
+  public long getSyncStallMillis() {
+    return syncProgress.getStallMillis(runtime.nowMillis());
+  }
+
+  /** Returns for how long this primary's entries have waited without any being committed. */
+  public long getCommitStallMillis() {
+    return commitProgress.getStallMillis(runtime.nowMillis());
   }
 
   public void onPeerDisconnected(int peer) {
@@ -303,6 +327,9 @@ public final class Member implements ReplicatedLog {
     updateRole(stateMachine);
     log.evictThrough(Math.min(applier.appliedIndex(), raft.sentIndex()));
     checkpointer.advance(stateMachine, raft.commitIndex());
+    syncProgress.update(log.durableIndex(), log.lastIndex(), runtime.nowMillis());
+    commitProgress.update(
+        raft.commitIndex(), raft.asLeader() == null ? 0 : log.lastIndex(), runtime.nowMillis());
     deadlineMillis = Math.min(deadlineMillis, requests.advance(raft, applier.appliedIndex()));
     deadlineMillis = Math.min(deadlineMillis, transfer.advance(raft.leaderMember()));
     deadlineMillis = Math.min(deadlineMillis, repair.advance());

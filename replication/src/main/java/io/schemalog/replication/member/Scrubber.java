@@ -19,6 +19,9 @@ final class Scrubber {
   private long deadlineMillis;
   private long nextIndex;
 
+  /** Where the current pass ends. The end of the log may move faster than the pass. */
+  private long lastIndex;
+
   Scrubber(
       MemberRuntime runtime,
       LogReader reader,
@@ -35,9 +38,13 @@ final class Scrubber {
   long advance() {
     if (runtime.nowMillis() >= deadlineMillis) {
       deadlineMillis = MemberRuntime.NO_DEADLINE;
+      if (nextIndex == 0) {
+        lastIndex = reader.readableIndex();
+      }
+      long throughIndex = lastIndex;
       LogCursor cursor = reader.openCursor(Math.max(nextIndex, reader.baseIndex() + 1));
       checkpointer.accessStore(store -> {
-        if (!readSlice(cursor)) {
+        if (!readSlice(cursor, throughIndex)) {
           return () -> scheduleSlice(cursor.nextIndex(), settings.heartbeatMillis());
         }
         store.verify();
@@ -47,13 +54,12 @@ final class Scrubber {
     return deadlineMillis;
   }
 
-  /** Returns whether the cursor has reached the end of the log. */
-  private boolean readSlice(LogCursor cursor) {
-    long lastIndex = reader.readableIndex();
+  /** Returns whether the cursor has passed {@code throughIndex}. */
+  private boolean readSlice(LogCursor cursor, long throughIndex) {
     try {
       for (int batch = 0; batch < BATCHES_PER_SLICE; batch++) {
         long firstIndex = cursor.nextIndex();
-        cursor.scan(lastIndex, settings.batchBytes(), (_, _, _, _) -> {});
+        cursor.scan(throughIndex, settings.batchBytes(), (_, _, _, _) -> {});
         if (cursor.nextIndex() == firstIndex) {
           return true;
         }

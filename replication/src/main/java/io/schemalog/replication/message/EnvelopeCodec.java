@@ -11,6 +11,7 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
+import io.schemalog.replication.message.PeerMessage.ApplyLagNotice;
 import io.schemalog.replication.message.PeerMessage.BackfillReply;
 import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
@@ -188,6 +189,7 @@ final class EnvelopeCodec implements Codec<Envelope> {
                 writeEntries(reply.entries(), writer);
               },
               EnvelopeCodec::readBackfillReply)
+          .add(55, ApplyLagNotice.class, (_, _) -> {}, _ -> new ApplyLagNotice())
           .build();
 
   @Override

@@ -20,6 +20,7 @@ public sealed interface PeerMessage {
     return this instanceof NotRestored
             || this instanceof BackfillRequest
             || this instanceof BackfillReply
+            || this instanceof ApplyLagNotice
         ? 2
         : 0;
   }
@@ -40,6 +41,9 @@ public sealed interface PeerMessage {
 
   /** Precedes a leader's pause, or an {@link Append} whose transfer may look like silence. */
   record DelayNotice() implements RaftMessage {}
+
+  /** Tells the leader, once per heartbeat interval, that the sender has a backlog to apply. */
+  record ApplyLagNotice() implements RaftMessage {}
 
   /** Asks for a vote in {@code term}. A pre-vote changes no member's term. */
   record VoteRequest(long term, boolean preVote, long lastIndex, long lastTerm)
@@ -96,7 +100,7 @@ public sealed interface PeerMessage {
 
   /**
    * Asks for a chunk of a checkpoint whose index is at least {@code minimumIndex}. The reply starts
-   * at {@code offset} if the recipient's checkpoint is {@code checkpointIndex}, and otherwise at 0.
+   * at {@code offset} if the recipient still has {@code checkpointIndex}, and otherwise at 0.
    */
   record CheckpointRequest(long minimumIndex, long checkpointIndex, long offset)
       implements PeerMessage {}

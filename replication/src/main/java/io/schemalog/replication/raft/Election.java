@@ -35,8 +35,8 @@ final class Election {
 
   private static final int FAST_ATTEMPTS_PER_TIMEOUT = 30;
 
-  /** Doublings of the timeout after terms without a leader, as on an overloaded machine. */
-  private static final int MAX_BACKOFF_EXPONENT = 2;
+  /** Doublings of the interval between pre-votes, which bounds the wait after a partition. */
+  private static final int MAX_RETRY_EXPONENT = 2;
 
   private final RaftContext context;
   private final RandomGenerator random;
@@ -45,7 +45,6 @@ final class Election {
   private int firstGranter = NO_MEMBER;
   private long deadlineMillis;
   private int remainingFastAttempts;
-  private int leaderlessTermCount;
   private boolean liveLeader;
 
   Election(RaftContext context, RandomGenerator random) {
@@ -64,7 +63,6 @@ final class Election {
   void onLeaderContact() {
     phase = Phase.IDLE;
     liveLeader = true;
-    leaderlessTermCount = 0;
   }
 
   /** Forgets the old term's vote. A member that had no leader keeps its running timer. */
@@ -72,7 +70,6 @@ final class Election {
     phase = Phase.IDLE;
     votedFor = NO_MEMBER;
     liveLeader = false;
-    leaderlessTermCount = hadLeader ? 0 : leaderlessTermCount + 1;
     if (hadLeader) {
       restartTimer();
     }
@@ -99,7 +96,9 @@ final class Election {
       remainingFastAttempts--;
       deadlineMillis = drawFastDeadline();
     } else {
-      restartTimer();
+      restartTimer(
+          (long) context.settings.electionTimeoutMillis()
+              << Math.min(context.getBackoffExponent(), MAX_RETRY_EXPONENT));
     }
     if (context.log.lastIndex() > 0 || context.host.mayCreateLog()) {
       requestVotes(Phase.PRE_VOTE);
@@ -186,8 +185,9 @@ final class Election {
       return true;
     }
     if (phase == Phase.VOTE && (!eligible || candidate > context.self)) {
-      // A split vote. Exactly one of the two candidates retries early.
-      deadlineMillis = Math.min(deadlineMillis, drawFastDeadline());
+      // A split vote. Exactly one of the two candidates retries early, but not before the third
+      // member can have saved the term and voted.
+      deadlineMillis = Math.min(deadlineMillis, drawFastDeadline() + 3 * context.termSaveMillis);
     }
     return false;
   }
@@ -218,11 +218,12 @@ final class Election {
   }
 
   private void restartTimer() {
-    int timeout =
-        context.settings.electionTimeoutMillis()
-            << Math.clamp(leaderlessTermCount - 1, 0, MAX_BACKOFF_EXPONENT);
+    restartTimer(context.getTermStartTimeoutMillis());
+  }
+
+  private void restartTimer(long timeout) {
     remainingFastAttempts = 0;
-    deadlineMillis = context.nowMillis() + timeout + random.nextInt(timeout / 2);
+    deadlineMillis = context.nowMillis() + timeout + random.nextLong(timeout / 2);
   }
 
   private long drawFastDeadline() {

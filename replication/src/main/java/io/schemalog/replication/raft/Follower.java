@@ -4,6 +4,7 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
+import io.schemalog.replication.message.PeerMessage.ApplyLagNotice;
 
 /**
  * Copies the log of one term's leader.
@@ -24,6 +25,7 @@ final class Follower {
   private long leaderCommitIndex;
   private long recoveryIndex = UNKNOWN;
   private boolean replyDue;
+  private long nextLagNoticeMillis = Long.MIN_VALUE;
 
   Follower(RaftContext context, int leaderMember) {
     this.context = context;
@@ -68,8 +70,17 @@ final class Follower {
     readRound = Math.max(readRound, append.readRound());
   }
 
+  /** Makes the next {@link #advance} reply, once the log is known to match the leader's. */
+  void repeatReply() {
+    replyDue |= matchIndex > 0;
+  }
+
   /** Sends one reply for all appends and syncs since the last call. */
   void advance() {
+    if (context.applyLag.isLagging() && context.nowMillis() >= nextLagNoticeMillis) {
+      nextLagNoticeMillis = context.nowMillis() + context.settings.heartbeatMillis();
+      context.host.send(leaderMember, new ApplyLagNotice());
+    }
     long durableIndex = Math.min(matchIndex, log.durableIndex());
     if (context.recovering
         && durableIndex >= recoveryIndex

@@ -36,6 +36,9 @@ final class FollowerProgress {
   long sentReadRound;
   int silentHeartbeatCount;
 
+  /** Until when the follower's last report of a backlog of unapplied entries holds. */
+  long applyLagEndMillis = Long.MIN_VALUE;
+
   FollowerProgress(long nextIndex, boolean pipelining) {
     this.nextIndex = nextIndex;
     this.pipelining = pipelining;

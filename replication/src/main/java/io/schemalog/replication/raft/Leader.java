@@ -41,6 +41,7 @@ public final class Leader {
   private final FollowerProgress[] followers = new FollowerProgress[MEMBER_COUNT];
   private final long firstIndex;
   private final HedgeTimer hedgeTimer;
+  private final boolean electedByTransfer;
   private long heartbeatDeadlineMillis;
   private long lastReplyMillis;
   private int activePeer;
@@ -53,8 +54,10 @@ public final class Leader {
   private int transferTarget = NO_MEMBER;
   private boolean transferring;
   private boolean timeoutNowSent;
+  private long backlogDeadlineMillis = NO_DEADLINE;
 
-  Leader(RaftContext context) {
+  Leader(RaftContext context, boolean electedByTransfer) {
+    this.electedByTransfer = electedByTransfer;
     this.context = context;
     this.log = context.log;
     activePeer = context.peers[0];
@@ -143,11 +146,17 @@ public final class Leader {
         follower.silentHeartbeatCount++;
       }
       updateFollower(peer, nowMillis, heartbeatDue);
-      hasQuorum |= follower.silentHeartbeatCount <= MAX_SILENT_HEARTBEAT_COUNT;
+      hasQuorum |= follower.silentHeartbeatCount <= getSilentHeartbeatLimit();
     }
     sendReadRound(nowMillis);
     continueTransfer();
     return hasQuorum;
+  }
+
+  private long getSilentHeartbeatLimit() {
+    return context.commitIndex >= firstIndex
+        ? MAX_SILENT_HEARTBEAT_COUNT
+        : 1 + context.getTermStartTimeoutMillis() / context.settings.heartbeatMillis();
   }
 
   long sentIndex() {
@@ -185,6 +194,11 @@ public final class Leader {
       confirmedReadRound = followers[peer].acknowledgedRound;
       lastConfirmingPeer = peer;
     }
+  }
+
+  void onApplyLagNotice(int peer) {
+    followers[peer].applyLagEndMillis =
+        context.nowMillis() + context.settings.electionTimeoutMillis();
   }
 
   void onRejected(int peer, AppendRejected reply) {
@@ -321,15 +335,48 @@ public final class Leader {
             entries));
   }
 
+  /**
+   * Returns whether this leader's own backlog keeps it from serving, and its followers have had
+   * time to report theirs. A leader that its predecessor chose keeps its role.
+   */
+  private boolean hasBacklogTimedOut() {
+    if (electedByTransfer
+        || context.appliedIndex >= firstIndex
+        || context.commitIndex < firstIndex
+        || !context.applyLag.isLagging()) {
+      return false;
+    }
+    backlogDeadlineMillis =
+        Math.min(
+            backlogDeadlineMillis, context.nowMillis() + 3L * context.settings.heartbeatMillis());
+    return context.nowMillis() >= backlogDeadlineMillis;
+  }
+
+  /** Returns whether {@code peer} answers, has recovered, and reports no backlog. */
+  private boolean canServeAtOnce(int peer) {
+    FollowerProgress follower = followers[peer];
+    return follower.silentHeartbeatCount <= 1
+        && follower.acknowledgedIndex >= Math.max(firstIndex, log.baseIndex())
+        && context.nowMillis() >= follower.applyLagEndMillis;
+  }
+
+  private boolean isAcceptableSuccessor(int peer) {
+    if (transferring && transferTarget != NO_MEMBER) {
+      return transferTarget == peer;
+    }
+    return (transferring && !canServeAtOnce(activePeer) && !canServeAtOnce(standbyPeer))
+        ? followers[peer].silentHeartbeatCount <= 1
+        : canServeAtOnce(peer);
+  }
+
   private void continueTransfer() {
-    if (!transferring || timeoutNowSent || context.commitIndex < log.lastIndex()) {
+    if (!(transferring || hasBacklogTimedOut())
+        || timeoutNowSent
+        || context.commitIndex < log.lastIndex()) {
       return;
     }
     for (int peer : context.peers) {
-      FollowerProgress follower = followers[peer];
-      boolean acceptable =
-          transferTarget == NO_MEMBER ? follower.silentHeartbeatCount <= 1 : transferTarget == peer;
-      if (acceptable && follower.acknowledgedIndex == log.lastIndex()) {
+      if (isAcceptableSuccessor(peer) && followers[peer].acknowledgedIndex == log.lastIndex()) {
         timeoutNowSent = true;
         context.host.send(peer, new TimeoutNow(context.term));
         return;

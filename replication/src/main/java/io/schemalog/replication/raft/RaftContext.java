@@ -6,18 +6,28 @@ import io.schemalog.replication.ReplicationSettings;
 
 /** The state that all roles of one {@link RaftNode} share. */
 final class RaftContext {
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
   final int self;
   final int[] peers;
   final long incarnation;
   final ReplicationSettings settings;
   final RaftLog log;
   final RaftHost host;
+  final ApplyLag applyLag;
 
   /** The incarnation in each peer's most recently received message. */
   final long[] peerIncarnations = new long[MEMBER_COUNT];
 
   long term;
   long commitIndex;
+  long appliedIndex;
+
+  /** The consecutive terms that have ended before this member saw a commit in them. */
+  int failedTermCount;
+
+  /** How long the last {@link RaftHost#saveTerm} took. */
+  long termSaveMillis;
 
   /** The highest index that a leader is known to have applied, which every later read reflects. */
   long leaderAppliedIndex;
@@ -33,6 +43,24 @@ final class RaftContext {
     this.settings = settings;
     this.log = log;
     this.host = host;
+    applyLag = new ApplyLag(settings.electionTimeoutMillis());
+  }
+
+  boolean hasCommittedInTerm() {
+    return log.getTerm(commitIndex) == term;
+  }
+
+  /** Returns how often the election timeout is doubled, after terms that have failed. */
+  int getBackoffExponent() {
+    return Math.clamp(failedTermCount - 1, 0, MAX_BACKOFF_EXPONENT);
+  }
+
+  /**
+   * Returns how long a peer may be silent between a vote and the term's first commit. It saves the
+   * term and starts a segment meanwhile, and answers nothing during those syncs.
+   */
+  long getTermStartTimeoutMillis() {
+    return ((long) settings.electionTimeoutMillis() << getBackoffExponent()) + 3 * termSaveMillis;
   }
 
   long nowMillis() {

@@ -8,6 +8,7 @@ import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
+import io.schemalog.replication.message.PeerMessage.ApplyLagNotice;
 import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * everything it may have acknowledged: see {@link Follower} and {@link Election}.
  */
 public final class RaftNode {
+  /** A longer save is taken for a pause of the process, which predicts nothing. */
+  private static final long MAX_TERM_SAVE_MILLIS = 10_000;
+
   private final RaftContext context;
   private final Election election;
   private final FailureDetector detector;
@@ -47,6 +51,9 @@ public final class RaftNode {
 
   private @Nullable Leader leader;
   private long lastLeaderContactMillis;
+
+  /** The last term in which a leader asked this node to campaign. */
+  private long transferTerm = NO_TERM;
 
   /**
    * Creates a recovering node.
@@ -109,6 +116,8 @@ public final class RaftNode {
   }
 
   public void onApplied(long index) {
+    context.appliedIndex = index;
+    context.applyLag.update(index, context.commitIndex, context.nowMillis());
     if (leader != null) {
       context.leaderAppliedIndex = Math.max(context.leaderAppliedIndex, index);
     }
@@ -120,7 +129,10 @@ public final class RaftNode {
   }
 
   public long millisWithoutLeader() {
-    return leaderMember() == NO_MEMBER ? context.nowMillis() - lastLeaderContactMillis : 0;
+    long silenceMillis = context.nowMillis() - lastLeaderContactMillis;
+    // During a long transfer the leader is live, but its commit index is unknown.
+    boolean outdated = leader == null && silenceMillis > context.settings.electionTimeoutMillis();
+    return leaderMember() == NO_MEMBER || outdated ? silenceMillis : 0;
   }
 
   /**
@@ -153,6 +165,11 @@ public final class RaftNode {
         }
       }
       case DelayNotice _ -> detector.expectDelay(context.nowMillis());
+      case ApplyLagNotice _ -> {
+        if (leader != null) {
+          leader.onApplyLagNotice(sender);
+        }
+      }
       case VoteRequest request -> onVoteRequest(sender, incarnation, request);
       case VoteReply reply -> {
         adoptTerm(reply.term());
@@ -171,6 +188,7 @@ public final class RaftNode {
       }
       case TimeoutNow request -> {
         if (adoptTerm(request.term()) && follower != null) {
+          transferTerm = context.term + 1;
           onElectionOutcome(Election.Outcome.PRE_VOTE_WON);
         }
       }
@@ -183,6 +201,14 @@ public final class RaftNode {
       probeDeadlineMillis = context.nowMillis();
     } else if (leader != null) {
       leader.sendHeartbeat(peer);
+    }
+  }
+
+  /** Treats the bytes of the leader's unfinished message as the heartbeats that wait behind it. */
+  public void onPartialMessage(int peer) {
+    if (follower != null && leaderMember() == peer) {
+      detector.onContact(context.nowMillis());
+      follower.repeatReply();
     }
   }
 
@@ -218,6 +244,7 @@ public final class RaftNode {
 
   /** Acts on elapsed timeouts, new entries and a new durable index. */
   public void advance() {
+    context.applyLag.update(context.appliedIndex, context.commitIndex, context.nowMillis());
     if (probing) {
       sendProbesIfDue();
       return;
@@ -253,7 +280,11 @@ public final class RaftNode {
     if (!election.hasLiveLeader() || nowMillis < detector.getDeadlineMillis()) {
       return;
     }
-    if (detector.hasExpired(nowMillis)) {
+    boolean mayBeStartingTerm =
+        !context.hasCommittedInTerm()
+            && nowMillis - lastLeaderContactMillis
+                < context.getTermStartTimeoutMillis() - context.settings.electionTimeoutMillis();
+    if (detector.hasExpired(nowMillis) && !mayBeStartingTerm) {
       election.suspectLeader();
     } else {
       detector.onPingSent(nowMillis);
@@ -313,7 +344,7 @@ public final class RaftNode {
       case VOTE_WON -> {
         // A recovering candidate wins only unanimously, so no member has a more complete log.
         context.recovering = false;
-        leader = new Leader(context);
+        leader = new Leader(context, /* electedByTransfer= */ transferTerm == context.term);
       }
     }
   }
@@ -344,7 +375,10 @@ public final class RaftNode {
   /** Moves to {@code term} if it is higher, and returns whether it is now the current term. */
   private boolean adoptTerm(long term) {
     if (term > context.term) {
+      context.failedTermCount = context.hasCommittedInTerm() ? 0 : context.failedTermCount + 1;
+      long startMillis = context.nowMillis();
       context.host.saveTerm(term);
+      context.termSaveMillis = Math.min(context.nowMillis() - startMillis, MAX_TERM_SAVE_MILLIS);
       context.term = term;
       election.onNewTerm(leaderMember() != NO_MEMBER);
       dropRole();

@@ -3,6 +3,8 @@ package io.schemalog.replication.storage;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.StateMachine;
+import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
+import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,6 +38,7 @@ public final class CheckpointStore {
 
   private final Disk disk;
   private final int bufferBytes;
+  private final CheckpointUploads uploads = new CheckpointUploads();
   private Description current;
 
   /** Deletes unfinished files and reads the header. The content is verified when it is used. */
@@ -99,15 +102,41 @@ public final class CheckpointStore {
     }
   }
 
-  /** Returns up to {@code maxBytes} of the file from {@code offset}, for a peer. */
-  public byte[] readChunk(long offset, int maxBytes) {
-    byte[] chunk = new byte[Math.clamp(current.fileSize() - offset, 0, maxBytes)];
-    try (DiskFile file = disk.openForReading(FILE_NAME)) {
-      if (file != null) {
-        file.read(offset, chunk, 0, chunk.length);
-      }
+  public CheckpointUploads getUploads() {
+    return uploads;
+  }
+
+  /** Answers with up to {@code maxBytes}, or null if no checkpoint is late enough and intact. */
+  public @Nullable CheckpointChunk readChunk(CheckpointRequest request, int maxBytes) {
+    CheckpointUploads.Upload upload = uploads.find(request.checkpointIndex());
+    if (upload == null || request.checkpointIndex() < request.minimumIndex()) {
+      upload = current.index() < Math.max(1, request.minimumIndex()) ? null : openUpload();
+    }
+    if (upload == null) {
+      return null;
+    }
+    long index = upload.description.index();
+    boolean continues =
+        index == request.checkpointIndex() && request.offset() < upload.description.fileSize();
+    CheckpointChunk chunk = upload.readChunk(continues ? request.offset() : 0, maxBytes);
+    if (chunk == null) {
+      uploads.close(index);
+      verify();
     }
     return chunk;
+  }
+
+  private CheckpointUploads.@Nullable Upload openUpload() {
+    CheckpointUploads.Upload upload = uploads.find(current.index());
+    if (upload != null) {
+      return upload;
+    }
+    DiskFile file = disk.openForReading(FILE_NAME);
+    if (file == null) {
+      discardDamaged();
+      return null;
+    }
+    return uploads.add(current, file);
   }
 
   /** Stores part of a peer's file. Offset 0 begins a new download. */
@@ -141,6 +170,7 @@ public final class CheckpointStore {
 
   private void discardDamaged() {
     LOG.warn("File '{}' fails its checksum; it will be rebuilt or copied from a peer", FILE_NAME);
+    uploads.close(current.index());
     disk.delete(FILE_NAME);
     current = Description.NONE;
   }
@@ -155,18 +185,17 @@ public final class CheckpointStore {
       byte[] buffer = new byte[bufferBytes];
       for (long position = 0; position < end; position += bufferBytes) {
         checksum.update(
-            buffer, 0, file.read(position, buffer, 0, (int) Math.min(bufferBytes, end - position)));
+            buffer,
+            0,
+            file.readUntilError(position, buffer, 0, (int) Math.min(bufferBytes, end - position)));
       }
-      file.read(end, buffer, 0, Integer.BYTES);
-      return new ByteReader(buffer).readInt() == (int) checksum.getValue()
-          ? readHeader(file)
-          : Description.NONE;
+      return Checksums.matchesStored(checksum, file, end) ? readHeader(file) : Description.NONE;
     }
   }
 
   private static Description readHeader(DiskFile file) {
     byte[] header = new byte[HEADER_BYTES];
-    file.read(0, header, 0, HEADER_BYTES);
+    file.readUntilError(0, header, 0, HEADER_BYTES);
     ByteReader reader = Checksums.unseal(header);
     if (reader == null) {
       return Description.NONE;

@@ -15,6 +15,13 @@ final class Checksums {
     return (int) checksum.getValue();
   }
 
+  /** Returns whether {@code file} holds the value of {@code checksum} at {@code position}. */
+  static boolean matchesStored(CRC32C checksum, DiskFile file, long position) {
+    byte[] stored = new byte[Integer.BYTES];
+    return file.readUntilError(position, stored, 0, stored.length) == stored.length
+        && new ByteReader(stored).readInt() == (int) checksum.getValue();
+  }
+
   /** Appends the checksum of everything written so far. */
   static void seal(ByteWriter block) {
     block.writeInt(compute(block.array(), 0, block.size()));

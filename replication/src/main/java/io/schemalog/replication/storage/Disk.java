@@ -27,14 +27,17 @@ public interface Disk extends AutoCloseable {
   @Override
   default void close() {}
 
-  /** Returns the content of a small file, or null if it does not exist. */
+  /**
+   * Returns the content of a small checksummed file, or null if it does not exist. Unreadable bytes
+   * are zeros.
+   */
   default byte @Nullable [] readFile(String name) {
     try (DiskFile file = openForReading(name)) {
       if (file == null) {
         return null;
       }
       byte[] content = new byte[Math.toIntExact(file.size())];
-      file.read(0, content, 0, content.length);
+      file.readUntilError(0, content, 0, content.length);
       return content;
     }
   }

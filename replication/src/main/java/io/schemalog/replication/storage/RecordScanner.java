@@ -133,7 +133,9 @@ final class RecordScanner {
     buffer = target;
     bufferPosition = 0;
     bufferLimit =
-        buffered + file.read(nextOffset + buffered, buffer, buffered, buffer.length - buffered);
+        buffered
+            + file.readUntilError(
+                nextOffset + buffered, buffer, buffered, buffer.length - buffered);
     return bufferLimit >= requiredBytes;
   }
 }

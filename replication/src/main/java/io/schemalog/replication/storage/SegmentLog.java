@@ -277,7 +277,7 @@ public final class SegmentLog implements RaftLog {
    */
   private void overwriteAndSync(DiskFile file, long position, ByteWriter records) {
     byte[] damagedBytes = new byte[records.size()];
-    file.read(position, damagedBytes, 0, damagedBytes.length);
+    file.readUntilError(position, damagedBytes, 0, damagedBytes.length);
     file.write(position, records.array(), 0, records.size());
     try {
       syncs.sync(file);

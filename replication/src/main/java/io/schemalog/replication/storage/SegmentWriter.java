@@ -56,7 +56,7 @@ final class SegmentWriter {
   /** Returns whether something other than preallocated zeros follows the scanned records. */
   boolean hasInvalidTail() {
     byte[] header = new byte[RecordScanner.HEADER_BYTES];
-    file.read(writtenBytes, header, 0, header.length);
+    file.readUntilError(writtenBytes, header, 0, header.length);
     return !Arrays.equals(header, 0, header.length, ZEROS, 0, header.length);
   }
 

@@ -35,6 +35,7 @@ final class EnvelopeCodecTest {
           new VoteReply(1, 2, 3, true, false, true),
           new Append(1, 2, 3, 4, Append.NOT_BASE, 6, 7, 5, 8, ENTRIES),
           new AppendAccepted(1, 2, 3, 4, true),
+          new PeerMessage.ApplyLagNotice(),
           new AppendRejected(1, 2, 3, 4),
           new TimeoutNow(1),
           new CheckpointRequest(1, 2, 3),

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,13 +23,28 @@ final class HashChainApplication implements Application, Invariant {
 
   private final Simulation simulation;
   private final List<Long> hashes = new ArrayList<>(List.of(0L));
-  private final int prunePercent;
+  private final Set<SimulatedProcess> blockedProcesses = new HashSet<>();
+  private int prunePercent;
+  private int extraCheckpointBytes;
   private long highestFloor;
 
   HashChainApplication(Simulation simulation) {
     this.simulation = simulation;
     prunePercent = Conditions.drawOne(simulation.random(), 0, 3, 15);
     simulation.addInvariant(this);
+  }
+
+  /** Makes {@code process} decline every entry, as if its backlog took very long to apply. */
+  void blockApply(SimulatedProcess process) {
+    blockedProcesses.add(process);
+  }
+
+  void stopPruning() {
+    prunePercent = 0;
+  }
+
+  void enlargeCheckpoints(int byteCount) {
+    extraCheckpointBytes = byteCount;
   }
 
   @Override
@@ -71,6 +88,9 @@ final class HashChainApplication implements Application, Invariant {
 
     @Override
     public boolean apply(LogEntry entry) {
+      if (blockedProcesses.contains(process)) {
+        return false;
+      }
       if (simulation.random().nextInt(50) == 0) {
         process.schedule(simulation.random().nextInt(20), process.member()::resumeApply);
         return false;
@@ -94,7 +114,9 @@ final class HashChainApplication implements Application, Invariant {
       ByteWriter writer = new ByteWriter();
       writer.writeLong(hash);
       writer.writeLong(floor);
-      writer.writeRaw(new byte[simulation.random().nextInt(MAX_CHECKPOINT_PADDING_BYTES)]);
+      writer.writeRaw(
+          new byte
+              [extraCheckpointBytes + simulation.random().nextInt(MAX_CHECKPOINT_PADDING_BYTES)]);
       return output -> output.write(writer.toByteArray());
     }
 

@@ -11,13 +11,19 @@ abstract class ScriptedScenario {
   private static final int SEED_COUNT = 100;
 
   Simulation simulation;
+  HashChainApplication application;
   SimulatedProcess primary;
   List<SimulatedProcess> replicas;
 
   void runScenario(Runnable scenario) {
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
+    runScenario(SEED_COUNT, scenario);
+  }
+
+  void runScenario(int seedCount, Runnable scenario) {
+    for (int seed = 0; seed < seedCount; seed++) {
       simulation = new Simulation(seed);
-      simulation.startReliably(new HashChainApplication(simulation));
+      application = new HashChainApplication(simulation);
+      simulation.startReliably(application);
       primary =
           simulation.processes().stream()
               .filter(process -> process.member().role() == Role.PRIMARY)

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,19 @@ public final class SimulatedDisk implements Disk {
 
   private long changesUntilFailure = Long.MAX_VALUE;
   private boolean failsNextSync;
+  private Runnable syncListener = () -> {};
+
+  /** Runs {@code listener} at each sync of a file or of the directory. */
+  void setSyncListener(Runnable listener) {
+    syncListener = listener;
+  }
+
+  /** Fails reads of one byte until it is written, and returns a test of whether that is over. */
+  BooleanSupplier makeUnreadable(String name, int position) {
+    SimulatedFile file = files.get(name);
+    file.unreadableBytes.set(position);
+    return () -> !files.containsValue(file) || file.unreadableBytes.isEmpty();
+  }
 
   /** Makes every change and sync fail after {@code changeCount} more, as a full disk would. */
   public void failAfter(long changeCount) {
@@ -116,6 +130,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void syncDirectory() {
+    syncListener.run();
     countChange();
     directoryVersions.clear();
     directoryVersions.add(new TreeMap<>(files));
@@ -158,6 +173,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void sync() {
+      syncListener.run();
       if (failsNextSync) {
         failsNextSync = false;
         getOpenFile().markPagesClean();

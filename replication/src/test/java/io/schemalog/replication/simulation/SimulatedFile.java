@@ -1,5 +1,7 @@
 package io.schemalog.replication.simulation;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
@@ -17,12 +19,18 @@ final class SimulatedFile {
   /** The bytes that differ from the disk although no sync will write them. */
   private final BitSet unwrittenBytes = new BitSet();
 
+  final BitSet unreadableBytes = new BitSet();
+
   int size() {
     return content.length;
   }
 
   int read(long position, byte[] target, int offset, int length) {
     int count = Math.clamp(content.length - position, 0, length);
+    int unreadablePosition = unreadableBytes.nextSetBit((int) position);
+    if (unreadablePosition >= 0 && unreadablePosition < position + count) {
+      throw new UncheckedIOException(new IOException("unreadable sector"));
+    }
     System.arraycopy(content, (int) Math.min(position, content.length), target, offset, count);
     return count;
   }
@@ -34,6 +42,7 @@ final class SimulatedFile {
     }
     System.arraycopy(source, offset, content, (int) position, length);
     unwrittenBytes.clear((int) position, (int) position + length);
+    unreadableBytes.clear((int) position, (int) position + length);
   }
 
   void truncate(long size) {

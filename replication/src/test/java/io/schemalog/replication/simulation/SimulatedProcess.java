@@ -26,6 +26,10 @@ public final class SimulatedProcess implements MemberEnvironment {
   private long pausedUntilMillis;
   private long stoppedClockMillis;
   private long timerCount;
+  private boolean onEventLoop;
+
+  /** The time that the event loop has reached by blocking, if it is ahead of the scheduler's. */
+  private long blockedUntilMillis;
 
   SimulatedProcess(Simulation simulation, MemberConfig config, Disk disk) {
     this.simulation = simulation;
@@ -69,6 +73,15 @@ public final class SimulatedProcess implements MemberEnvironment {
     alive = false;
   }
 
+  /** Makes the running task take {@code durationMillis} longer, if it is on the event loop. */
+  void blockEventLoop(long durationMillis) {
+    if (onEventLoop) {
+      blockedUntilMillis =
+          Math.max(blockedUntilMillis, simulation.scheduler().nowMillis()) + durationMillis;
+      pausedUntilMillis = blockedUntilMillis;
+    }
+  }
+
   /** Freezes all threads, and the monotonic clock too if {@code stopsClock}. */
   void pause(long durationMillis, boolean stopsClock) {
     if (simulation.scheduler().nowMillis() >= pausedUntilMillis) {
@@ -79,7 +92,7 @@ public final class SimulatedProcess implements MemberEnvironment {
 
   @Override
   public long monotonicMillis() {
-    return simulation.scheduler().nowMillis() - stoppedClockMillis;
+    return Math.max(blockedUntilMillis, simulation.scheduler().nowMillis()) - stoppedClockMillis;
   }
 
   @Override
@@ -122,7 +135,12 @@ public final class SimulatedProcess implements MemberEnvironment {
   @Override
   public void send(int peer, Envelope envelope) {
     simulation.invariants().forEach(invariant -> invariant.onSent(this, envelope.message()));
-    if (!replaced || random().nextInt(20) == 0) {
+    long blockedMillis = blockedUntilMillis - simulation.scheduler().nowMillis();
+    if (blockedMillis > 0) {
+      simulation
+          .scheduler()
+          .schedule(blockedMillis, () -> simulation.network().send(peer, envelope));
+    } else if (!replaced || random().nextInt(20) == 0) {
       simulation.network().send(peer, envelope);
     }
   }
@@ -151,7 +169,9 @@ public final class SimulatedProcess implements MemberEnvironment {
       if (pauseMillis > 0) {
         simulation.scheduler().schedule(pauseMillis, this::runNextTask);
       } else if (alive) {
+        onEventLoop = equals(loop);
         tasks.getFirst().run();
+        onEventLoop = false;
         tasks.removeFirst();
         if (!tasks.isEmpty()) {
           simulation.scheduler().schedule(latencyMillis.getAsInt(), this::runNextTask);

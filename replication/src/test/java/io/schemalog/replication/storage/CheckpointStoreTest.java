@@ -2,6 +2,7 @@ package io.schemalog.replication.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,13 +55,37 @@ final class CheckpointStoreTest {
   @Test
   void downloadIsPublishedOnlyIfIntactAndNotOlder() throws IOException {
     writeCheckpoint(store, 5);
-    byte[] content = store.readChunk(0, Integer.MAX_VALUE);
+    byte[] content = store.readChunk(new CheckpointRequest(1, 0, 0), Integer.MAX_VALUE).bytes();
     CheckpointStore receiver = new CheckpointStore(new SimulatedDisk(), BUFFER_BYTES);
 
     assertThat(download(receiver, Arrays.copyOf(content, content.length - 1))).isZero();
     assertThat(download(receiver, content)).isEqualTo(5);
     writeCheckpoint(receiver, 9);
     assertThat(download(receiver, content)).isEqualTo(9);
+  }
+
+  @Test
+  void replacedCheckpointIsServedUntilItsDownloadIsIdle() throws IOException {
+    writeCheckpoint(store, 5);
+    store.readChunk(new CheckpointRequest(1, 0, 0), BUFFER_BYTES);
+    writeCheckpoint(store, 9);
+    CheckpointRequest request = new CheckpointRequest(1, 5, BUFFER_BYTES);
+
+    assertThat(store.getUploads().closeIdle()).isTrue();
+    assertThat(store.readChunk(request, BUFFER_BYTES).checkpointIndex()).isEqualTo(5);
+    assertThat(store.getUploads().closeIdle()).isTrue();
+    assertThat(store.getUploads().closeIdle()).isFalse();
+    assertThat(store.readChunk(request, BUFFER_BYTES).offset()).isZero();
+  }
+
+  @Test
+  void uploadDiscardsADamagedCheckpointInsteadOfItsLastChunk() throws IOException {
+    writeCheckpoint(store, 5);
+    disk.flipBit(CheckpointStore.FILE_NAME, 30, 0);
+    store.readChunk(new CheckpointRequest(1, 0, 0), BUFFER_BYTES);
+
+    assertThat(store.readChunk(new CheckpointRequest(1, 5, BUFFER_BYTES), 1000)).isNull();
+    assertThat(store.current().index()).isZero();
   }
 
   private static long download(CheckpointStore receiver, byte[] content) {

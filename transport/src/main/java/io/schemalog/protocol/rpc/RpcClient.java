@@ -1,5 +1,8 @@
 package io.schemalog.protocol.rpc;
 
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Connection;
@@ -25,6 +28,8 @@ public final class RpcClient<Q, R> {
   /** With more, a call's timeout would be spent waiting for the other calls' TLS handshakes. */
   private static final int MAX_CONCURRENT_CALLS = 64;
 
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
+
   private final EventLoop loop;
   private final RpcProtocol<Q, R> protocol;
   private final Map<NodeName, Peer> peers = new HashMap<>();
@@ -38,14 +43,19 @@ public final class RpcClient<Q, R> {
   /**
    * Sends {@code request} once. The future fails with a {@link HandshakeException}, or with an
    * {@link IOException} if the connection closes or {@code timeout} passes; the request may then
-   * still take effect.
+   * still take effect. The timeout starts again while a large response keeps arriving.
    */
   public CompletableFuture<R> call(NodeName node, Q request, Duration timeout) {
+    return call(node, request, timeout, 1);
+  }
+
+  /** Divides {@code timeout} into {@code tickCount} timers, each set when the last has run. */
+  private CompletableFuture<R> call(NodeName node, Q request, Duration timeout, long tickCount) {
     CompletableFuture<R> response = new CompletableFuture<>();
     byte[] body = protocol.requestCodec().toBytes(request);
     loop.execute(() -> {
       try {
-        peers.computeIfAbsent(node, Peer::new).send(body, timeout, response);
+        peers.computeIfAbsent(node, Peer::new).send(body, timeout, tickCount, response);
       } catch (IllegalArgumentException e) {
         response.completeExceptionally(e);
       }
@@ -55,14 +65,15 @@ public final class RpcClient<Q, R> {
 
   /**
    * Calls all {@code nodes} concurrently and blocks; those that do not answer are absent from the
-   * result.
+   * result. Time in which this process gets no CPU does not count toward {@code timeout}.
    */
   public Map<NodeName, R> callAll(Collection<NodeName> nodes, Q request, Duration timeout) {
     Map<NodeName, CompletableFuture<R>> calls = new HashMap<>();
     Semaphore slots = new Semaphore(MAX_CONCURRENT_CALLS);
     for (NodeName node : nodes) {
       slots.acquireUninterruptibly();
-      CompletableFuture<R> call = call(node, request, timeout);
+      CompletableFuture<R> call =
+          call(node, request, timeout, Math.max(1, timeout.dividedBy(TICK_INTERVAL)));
       call.whenComplete((_, _) -> slots.release());
       calls.put(node, call);
     }
@@ -92,28 +103,26 @@ public final class RpcClient<Q, R> {
     return revision;
   }
 
-  private record Call<R>(CompletableFuture<R> response, EventLoop.Timer timer) {}
-
   private final class Peer implements ConnectionHandler<RpcFrame> {
     private final NodeName node;
     private final Connection<RpcFrame> connection;
-    private final Map<Long, Call<R>> calls = new HashMap<>();
+    private final Map<Long, Call> calls = new HashMap<>();
     private final CompletableFuture<Integer> revision = new CompletableFuture<>();
+
+    /** When bytes of an unfinished response last arrived, or null between responses. */
+    private @Nullable Long progressNanos;
 
     Peer(NodeName node) {
       this.node = node;
       this.connection = loop.connect(node, protocol.getFrameProtocol(), this);
     }
 
-    void send(byte[] body, Duration timeout, CompletableFuture<R> response) {
+    void send(byte[] body, Duration timeout, long tickCount, CompletableFuture<R> response) {
       long callId = nextCallId++;
       connection.send(new RpcFrame(callId, body));
-      Runnable expiry =
-          () -> {
-            calls.remove(callId);
-            failAfterTimeout(timeout, response);
-          };
-      calls.put(callId, new Call<>(response, loop.schedule(timeout, expiry)));
+      Call call = new Call(callId, timeout, tickCount, response);
+      calls.put(callId, call);
+      call.scheduleTick();
     }
 
     void awaitRevision(Duration timeout, CompletableFuture<Integer> result) {
@@ -140,12 +149,19 @@ public final class RpcClient<Q, R> {
     }
 
     @Override
+    public boolean admitLargeMessage(int length, ByteReader prefix) {
+      progressNanos = loop.nanoTime();
+      return true;
+    }
+
+    @Override
     public void onMessage(Connection<RpcFrame> unused, RpcFrame frame) {
       R response = protocol.responseCodec().fromBytes(frame.body());
-      Call<R> call = calls.remove(frame.callId());
+      progressNanos = null;
+      Call call = calls.remove(frame.callId());
       if (call != null) {
-        call.timer().cancel();
-        call.response().complete(response);
+        call.cancelTimer();
+        call.response.complete(response);
       }
     }
 
@@ -161,11 +177,46 @@ public final class RpcClient<Q, R> {
                       + (cause == null ? "connection closed" : cause.getMessage()),
                   cause);
       revision.completeExceptionally(failure);
-      for (Call<R> call : List.copyOf(calls.values())) {
-        call.timer().cancel();
-        call.response().completeExceptionally(failure);
+      for (Call call : List.copyOf(calls.values())) {
+        call.cancelTimer();
+        call.response.completeExceptionally(failure);
       }
       calls.clear();
+    }
+
+    private final class Call {
+      private final long id;
+      private final Duration timeout;
+      private final long tickCount;
+      private final CompletableFuture<R> response;
+      private long elapsedTickCount;
+      private EventLoop.@Nullable Timer timer;
+
+      Call(long id, Duration timeout, long tickCount, CompletableFuture<R> response) {
+        this.id = id;
+        this.timeout = timeout;
+        this.tickCount = tickCount;
+        this.response = response;
+      }
+
+      void scheduleTick() {
+        timer = loop.schedule(timeout.dividedBy(tickCount), this::onTick);
+      }
+
+      void cancelTimer() {
+        requireNonNull(timer).cancel();
+      }
+
+      private void onTick() {
+        boolean receiving =
+            progressNanos != null && loop.nanoTime() - progressNanos < timeout.toNanos();
+        if (++elapsedTickCount < tickCount || receiving) {
+          scheduleTick();
+        } else {
+          calls.remove(id);
+          failAfterTimeout(timeout, response);
+        }
+      }
     }
   }
 }

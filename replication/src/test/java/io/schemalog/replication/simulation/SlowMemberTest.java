@@ -1,0 +1,97 @@
+package io.schemalog.replication.simulation;
+
+import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.replication.Role;
+import io.schemalog.replication.member.Member;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Elections and handovers among members whose disks or state machines are slow. */
+final class SlowMemberTest extends ScriptedScenario {
+  @ParameterizedTest
+  @CsvSource({"140, 140", "400, 400", "0, 400", "400, 0"})
+  void failoverEndsWithSlowSyncs(int firstSyncMillis, int secondSyncMillis) {
+    runScenario(() -> {
+      delaySyncs(replicas.getFirst(), firstSyncMillis);
+      delaySyncs(replicas.getLast(), secondSyncMillis);
+      simulation.removeProcess(primary);
+      assertThat(measureMillisUntilCommit()).isLessThan(60L * TIMEOUT);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {140, 400})
+  void electionAmongThreeEndsWithSlowSyncs(int syncMillis) {
+    runScenario(() -> {
+      // Entries still arrive: a long catch-up through tiny segments would outlast the election.
+      for (SimulatedProcess replica : replicas) {
+        setIsolated(replica, true);
+        simulation.network().setBlocked(primary.memberIndex(), replica.memberIndex(), false);
+      }
+      runFor(4 * TIMEOUT);
+      simulation.processes().forEach(process -> delaySyncs(process, syncMillis));
+      simulation.network().heal();
+      long startMillis = simulation.scheduler().nowMillis();
+      simulation.runUntil(
+          "a primary",
+          () ->
+              simulation.processes().stream()
+                  .anyMatch(process -> process.member().role() == Role.PRIMARY));
+      assertThat(simulation.scheduler().nowMillis() - startMillis).isLessThan(60L * TIMEOUT);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {140, 400})
+  void unanimousElectionEndsWithSlowSyncs(int syncMillis) {
+    runScenario(() -> {
+      for (SimulatedProcess process : simulation.processes()) {
+        simulation.removeProcess(process);
+        delaySyncs(startAgain(process), syncMillis);
+      }
+      assertThat(measureMillisUntilCommit()).isLessThan(100L * TIMEOUT);
+    });
+  }
+
+  @Test
+  void handoverPrefersTheReplicaWithoutABacklog() {
+    runScenario(() -> {
+      Member current = delayOneReplica();
+      primary.member().transferLeadership(NO_MEMBER, _ -> {});
+      runFor(2 * TIMEOUT);
+      assertThat(current.role()).isEqualTo(Role.PRIMARY);
+    });
+  }
+
+  @Test
+  void electedReplicaWithABacklogHandsItsRoleOver() {
+    runScenario(() -> {
+      Member current = delayOneReplica();
+      simulation.removeProcess(primary);
+      runFor(5 * TIMEOUT);
+      assertThat(current.role()).isEqualTo(Role.PRIMARY);
+    });
+  }
+
+  /** Returns the other replica. */
+  private Member delayOneReplica() {
+    int index = simulation.random().nextInt(2);
+    application.stopPruning();
+    runFor(3 * TIMEOUT);
+    application.blockApply(replicas.get(index));
+    runFor(3 * TIMEOUT);
+    return replicas.get(1 - index).member();
+  }
+
+  private void delaySyncs(SimulatedProcess process, int syncMillis) {
+    simulation
+        .faults()
+        .getMachine(process.memberIndex())
+        .disk
+        .setSyncListener(() -> process.blockEventLoop(syncMillis));
+  }
+}
