@@ -95,7 +95,12 @@ final class ShardMigration implements ShardTask {
           }
         } catch (UncheckedIOException e) {
           // A long validation outlasts the request; a shard that is down fails this call too.
-          refreshProgress();
+          if (rolloutId != null) {
+            refreshProgress();
+          } else {
+            // Only a repetition extends the change's deadline, which passes before this call fails.
+            control.callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
+          }
         }
       }
     }

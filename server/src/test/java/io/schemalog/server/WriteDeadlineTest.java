@@ -2,6 +2,10 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlRequest.ApplySchemaChanges;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.query.QueryRequest.Commit;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryRequest.GetClock;
@@ -10,6 +14,7 @@ import io.schemalog.protocol.query.QueryResponse.Clock;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.RequestId;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +99,28 @@ class WriteDeadlineTest {
         .isInstanceOf(QueryResponse.ServerBehind.class);
   }
 
+  @Test
+  void refusesASchemaChangeThatArrivesLate() {
+    var truncate =
+        addDeadline(ApplySchemaChanges.of(0, List.of(server.resolveDdl("TRUNCATE account"))));
+    server.loop.runFor(TIMEOUT);
+
+    assertThat(server.call(truncate))
+        .isEqualTo(new ControlResponse.ChangeOutcomes(List.of(new ChangeOutcome.Absent())));
+    assertThat(router.queryRows(GET_BALANCE)).containsExactly("100");
+  }
+
+  @Test
+  void extendsTheDeadlineOfASchemaChangeThatIsRepeated() {
+    var truncate =
+        addDeadline(ApplySchemaChanges.of(0, List.of(server.resolveDdl("TRUNCATE account"))));
+    server.loop.runFor(TIMEOUT);
+
+    var first = server.send(truncate);
+    assertThat(server.call(addDeadline(truncate))).isEqualTo(first.getNow(null));
+    assertThat(router.queryRows(GET_BALANCE)).isEmpty();
+  }
+
   private void assertRefused(QueryResponse response) {
     assertThat(response).isInstanceOf(Clock.class);
     assertThat(router.queryRows(GET_BALANCE)).containsExactly("100");
@@ -103,6 +130,11 @@ class WriteDeadlineTest {
     var response = router.submit(router.plan(sql, ReadMode.READ_INDEX));
     server.log.completeConfirmations();
     return response.getNow(null);
+  }
+
+  private ApplySchemaChanges addDeadline(ApplySchemaChanges request) {
+    var clock = (ControlResponse.Clock) server.send(new ControlRequest.GetClock()).getNow(null);
+    return request.withDeadline(clock.nanos() + TIMEOUT.toNanos());
   }
 
   private RequestId addDeadline(RequestId id) {

@@ -30,6 +30,11 @@ public final class ControlClient {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+  /**
+   * Shorter than {@link #DEFAULT_TIMEOUT}, so it has passed once a later call has timed out too.
+   */
+  private static final Duration DIRECT_CHANGE_TIMEOUT = DEFAULT_TIMEOUT.minusSeconds(1);
+
   private final RpcClient<ControlRequest, ControlResponse> rpc;
   private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
 
@@ -140,11 +145,24 @@ public final class ControlClient {
           SqlError.NOT_SUPPORTED,
           server + " runs a release before 0.4.1, which cannot make this check; upgrade it first");
     }
-    ControlResponse response = Futures.await(rpc.call(server, request, timeout));
+    ControlResponse response =
+        Futures.await(rpc.call(server, addDeadline(server, request, timeout), timeout));
     if (response instanceof ControlResponse.Failed failed) {
       throw failed.error();
     }
     return response;
+  }
+
+  /** A change outside a rollout has no fence, so only a deadline stops a delayed request. */
+  private ControlRequest addDeadline(NodeName server, ControlRequest request, Duration timeout) {
+    if (request instanceof ControlRequest.ApplySchemaChanges batch
+        && batch.epoch() == 0
+        && !batch.validateOnly()
+        && Futures.await(rpc.getPeerRevision(server, timeout)) >= 2) {
+      var clock = (ControlResponse.Clock) call(server, new ControlRequest.GetClock(), timeout);
+      return batch.withDeadline(clock.nanos() + DIRECT_CHANGE_TIMEOUT.toNanos());
+    }
+    return request;
   }
 
   /**

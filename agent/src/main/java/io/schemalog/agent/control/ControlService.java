@@ -100,6 +100,8 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     ShardState state = context.state();
     switch (request) {
       case ControlRequest.GetStatus _ -> responder.accept(host.getStatus());
+      case ControlRequest.GetClock _ ->
+          responder.accept(new ControlResponse.Clock(context.loop().nanoTime()));
       case ControlRequest.SetApplyDelay(long delayMillis) -> {
         host.setApplyDelay(Duration.ofMillis(delayMillis));
         responder.accept(new Done());

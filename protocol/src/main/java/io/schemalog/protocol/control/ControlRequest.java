@@ -6,6 +6,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.query.RequestId;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.Service;
 import java.util.List;
@@ -72,6 +73,7 @@ public sealed interface ControlRequest {
               GetDefinitionAtTime.class,
               GetDefinitionAtTime::encode,
               GetDefinitionAtTime::decode)
+          .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
           .add(
               61,
@@ -117,10 +119,26 @@ public sealed interface ControlRequest {
    *     MySQL, that is checked for a revert; for any other statement the sender has checked it, and
    *     other DDL is excluded.
    * @param encodedChanges encoded, so that the server can decode a large batch in slices
+   * @param deadlineNanos from revision 2, the reading of {@link GetClock} from which a change that
+   *     is not yet logged gets {@link ChangeOutcome.Absent}. A repetition of the request extends
+   *     it.
    */
   record ApplySchemaChanges(
-      long epoch, boolean validateOnly, boolean requiresExactValues, List<byte[]> encodedChanges)
+      long epoch,
+      boolean validateOnly,
+      boolean requiresExactValues,
+      List<byte[]> encodedChanges,
+      long deadlineNanos)
       implements ControlRequest {
+    /** Creates a request without a deadline. */
+    public ApplySchemaChanges(
+        long epoch,
+        boolean validateOnly,
+        boolean requiresExactValues,
+        List<byte[]> encodedChanges) {
+      this(epoch, validateOnly, requiresExactValues, encodedChanges, RequestId.NO_DEADLINE);
+    }
+
     /** Creates a request whose conversions may round stored values, as in MySQL. */
     public ApplySchemaChanges(long epoch, boolean validateOnly, List<byte[]> encodedChanges) {
       this(epoch, validateOnly, false, encodedChanges);
@@ -129,6 +147,11 @@ public sealed interface ControlRequest {
     public static ApplySchemaChanges of(long epoch, List<SchemaChange> changes) {
       return new ApplySchemaChanges(
           epoch, false, changes.stream().map(ApplySchemaChanges::encodeChange).toList());
+    }
+
+    public ApplySchemaChanges withDeadline(long nanos) {
+      return new ApplySchemaChanges(
+          epoch, validateOnly, requiresExactValues, encodedChanges, nanos);
     }
 
     public static byte[] encodeChange(SchemaChange change) {
@@ -142,6 +165,9 @@ public sealed interface ControlRequest {
       writer.writeBoolean(validateOnly);
       writer.writeBoolean(requiresExactValues);
       writer.writeList(encodedChanges, (change, output) -> output.writeBytes(change));
+      if (deadlineNanos != RequestId.NO_DEADLINE) {
+        writer.writeLong(deadlineNanos);
+      }
     }
 
     private static ApplySchemaChanges decode(ByteReader reader) {
@@ -149,7 +175,8 @@ public sealed interface ControlRequest {
           reader.readVarLong(),
           reader.readBoolean(),
           reader.readBoolean(),
-          reader.readList(ByteReader::readBytes));
+          reader.readList(ByteReader::readBytes),
+          reader.remaining() == 0 ? RequestId.NO_DEADLINE : reader.readLong());
     }
   }
 
@@ -227,6 +254,9 @@ public sealed interface ControlRequest {
       return new WriteRecords(WriteRecord.decode(reader), reader.readList(RecordUpdate::decode));
     }
   }
+
+  /** Any server, from revision 2. Gets {@link ControlResponse.Clock}. */
+  record GetClock() implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Status}. */
   record GetStatus() implements ControlRequest {}

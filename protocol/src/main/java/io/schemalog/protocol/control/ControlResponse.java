@@ -79,10 +79,18 @@ public sealed interface ControlResponse {
               Source.class,
               (response, writer) -> response.status().encode(writer),
               reader -> new Source(SourceStatus.decode(reader)))
+          .add(
+              62,
+              Clock.class,
+              (response, writer) -> writer.writeLong(response.nanos()),
+              reader -> new Clock(reader.readLong()))
           .build();
 
   /** The request took effect. */
   record Done() implements ControlResponse {}
+
+  /** A reading of the server's monotonic clock. */
+  record Clock(long nanos) implements ControlResponse {}
 
   /**
    * This server is not the primary, or stopped being it before the request finished.

@@ -55,6 +55,7 @@ final class ChangeBatch implements SliceScheduler.Task {
   /** The number of leading changes that can no longer be refused. */
   private int acceptedCount;
 
+  private long deadlineNanos;
   private long lastGroupNanos;
   private boolean scheduled;
 
@@ -64,6 +65,7 @@ final class ChangeBatch implements SliceScheduler.Task {
       Consumer<@Nullable List<ChangeOutcome>> onFinished) {
     this.changer = changer;
     this.request = request;
+    this.deadlineNanos = request.deadlineNanos();
     this.onFinished = onFinished;
     this.outcomes =
         new ArrayList<>(
@@ -89,6 +91,7 @@ final class ChangeBatch implements SliceScheduler.Task {
       return false;
     }
     onFinished = onFinished.andThen(retry.onFinished);
+    deadlineNanos = Math.max(deadlineNanos, retry.deadlineNanos);
     return true;
   }
 
@@ -147,6 +150,10 @@ final class ChangeBatch implements SliceScheduler.Task {
     return true;
   }
 
+  private boolean isExpired() {
+    return changer.getContext().loop().nanoTime() >= deadlineNanos;
+  }
+
   private boolean canStartChange() {
     return startedCount < outcomes.size()
         && (request.validateOnly()
@@ -194,7 +201,7 @@ final class ChangeBatch implements SliceScheduler.Task {
                   SqlError.MALFORMED_PACKET, "Invalid schema change: " + e.getMessage())));
       return;
     }
-    changer.submitChange(change, request, () -> acceptChange(ordinal), listener);
+    changer.submitChange(change, request, this::isExpired, () -> acceptChange(ordinal), listener);
   }
 
   private Map<String, Integer> getOrdinalsByChangeId() {

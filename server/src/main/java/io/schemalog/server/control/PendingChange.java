@@ -21,6 +21,7 @@ import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.Validation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class PendingChange {
   private final SchemaChange change;
   private final boolean validateOnly;
   private final boolean requiresExactValues;
+  private final BooleanSupplier isExpired;
   private final Runnable onLogged;
   private final List<String> tableNames;
 
@@ -59,6 +61,7 @@ final class PendingChange {
       SchemaChange change,
       boolean validateOnly,
       boolean requiresExactValues,
+      BooleanSupplier isExpired,
       Runnable onLogged) {
     this.changer = changer;
     this.state = changer.getContext().state();
@@ -66,6 +69,7 @@ final class PendingChange {
     this.change = change;
     this.validateOnly = validateOnly;
     this.requiresExactValues = requiresExactValues;
+    this.isExpired = isExpired;
     this.onLogged = onLogged;
     this.requiredEmptyTables =
         requiresExactValues ? DataLoss.listDiscardedTables(change.tables()) : List.of();
@@ -232,6 +236,9 @@ final class PendingChange {
   private @Nullable ChangeOutcome findRefusal() {
     if (!term.isActive()) {
       return new ChangeOutcome.Pending();
+    }
+    if (isExpired.getAsBoolean()) {
+      return new ChangeOutcome.Absent();
     }
     String rolloutId = change.rolloutId();
     if (rolloutId != null && epoch < term.getFenceEpoch(rolloutId)) {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,7 @@ public final class SchemaChanger {
   void submitChange(
       SchemaChange change,
       ControlRequest.ApplySchemaChanges request,
+      BooleanSupplier isExpired,
       Runnable onLogged,
       Consumer<ChangeOutcome> listener) {
     long epoch = request.epoch();
@@ -82,7 +84,8 @@ public final class SchemaChanger {
       return;
     }
     PendingChange pending =
-        new PendingChange(this, change, validateOnly, request.requiresExactValues(), onLogged);
+        new PendingChange(
+            this, change, validateOnly, request.requiresExactValues(), isExpired, onLogged);
     if (!validateOnly) {
       pendingById.put(change.changeId(), pending);
       pending.join(epoch, _ -> pendingById.remove(change.changeId()));
