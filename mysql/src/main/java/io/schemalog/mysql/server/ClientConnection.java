@@ -2,6 +2,8 @@ package io.schemalog.mysql.server;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.stream.ChunkedStream;
 import io.netty.handler.stream.ChunkedWriteHandler;
@@ -48,7 +50,9 @@ public final class ClientConnection {
   private final Executor encodingExecutor;
   private final CommandHandler commands;
 
+  private final TransferTimeout replyTimeout;
   private final boolean deprecateEof;
+  private long unsentBytes;
   private CharacterSet statementCharacterSet;
   private CharacterSet resultCharacterSet;
 
@@ -70,6 +74,7 @@ public final class ClientConnection {
     this.id = id;
     this.handshake = handshake;
     this.commands = commands;
+    this.replyTimeout = new TransferTimeout(channel, budget, () -> unsentBytes > 0);
     this.deprecateEof = handshake.hasCapability(Capability.DEPRECATE_EOF);
     this.statementCharacterSet = CharacterSet.forCollationId(handshake.collationId());
     this.resultCharacterSet = statementCharacterSet;
@@ -127,6 +132,11 @@ public final class ClientConnection {
   /** Returns {@code ROW_COUNT()}: the latest reply's count, or -1 if it had rows or an error. */
   public long getLastAffectedRows() {
     return lastAffectedRows;
+  }
+
+  /** Returns the memory that the current command has reserved, or 0 if it exceeds 16 KiB. */
+  public long getShortCommandBytes() {
+    return commands.getShortCommandBytes();
   }
 
   /** Charges further memory to the current command until its reply, or throws error 9004. */
@@ -247,10 +257,38 @@ public final class ClientConnection {
     } else if (length <= ConnectionBudget.EXEMPT_LENGTH) {
       finishReply(writer);
     } else if (budget.tryReserve(heldBytes)) {
-      finishReply(writer, channel.newPromise().addListener(_ -> budget.release(heldBytes)));
+      finishReply(writer, createReplyPromise(heldBytes));
     } else {
       sendOverloadError(length);
     }
+  }
+
+  /** Returns the promise of a reply that holds {@code heldBytes} until it is written. */
+  private ChannelPromise createReplyPromise(long heldBytes) {
+    unsentBytes += heldBytes;
+    replyTimeout.recordProgress();
+    return channel
+        .newProgressivePromise()
+        .addListener(
+            new ChannelProgressiveFutureListener() {
+              private long writtenBytes;
+
+              @Override
+              public void operationProgressed(
+                  ChannelProgressiveFuture future, long progress, long total) {
+                if (progress > writtenBytes) {
+                  writtenBytes = progress;
+                  replyTimeout.recordProgress();
+                }
+              }
+
+              @Override
+              public void operationComplete(ChannelProgressiveFuture future) {
+                unsentBytes -= heldBytes;
+                budget.release(heldBytes);
+                replyTimeout.recordProgress();
+              }
+            });
   }
 
   private void sendOverloadError(int resultBytes) {

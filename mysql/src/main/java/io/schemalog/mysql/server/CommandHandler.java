@@ -52,6 +52,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
 
   private final ClientConnection connection;
   private final SessionHandler session;
+  private final TransferTimeout commandTimeout;
   private final PreparedStatements statements;
   private final PacketAssembler assembler = new PacketAssembler();
   private final Queue<ByteBuf> input = new ArrayDeque<>(2);
@@ -73,6 +74,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     this.discardsEarlyInput = handshake.isConnectorJ() && server.getTlsHandlers() == null;
     this.budget = server.getBufferBudget();
     this.connection = new ClientConnection(channel, connectionId, handshake, server, this);
+    this.commandTimeout = new TransferTimeout(channel, budget, this::holdsPartialCommand);
     this.statements = new PreparedStatements(connection, server);
     this.session = sessionFactory.apply(connection);
   }
@@ -149,6 +151,10 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     closeChannel();
   }
 
+  private boolean holdsPartialCommand() {
+    return reservedBytes > 0 && !connection.isReplyPending();
+  }
+
   private void closeChannel() {
     closing = true;
     channel.close();
@@ -182,6 +188,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     } finally {
       dispatching = false;
     }
+    commandTimeout.recordProgress();
     if (reading != input.isEmpty()) {
       reading = input.isEmpty();
       channel.config().setAutoRead(reading);
@@ -245,6 +252,10 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       throw budget.createRefusal("the parsed statement", reservedBytes + byteCount);
     }
     reservedBytes += byteCount;
+  }
+
+  long getShortCommandBytes() {
+    return isShortCommand ? reservedBytes : 0;
   }
 
   private void releaseReservation() {

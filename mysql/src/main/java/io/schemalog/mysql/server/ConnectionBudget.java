@@ -20,6 +20,7 @@ public final class ConnectionBudget {
 
   private final long limit;
   private final AtomicLong reserved = new AtomicLong();
+  private final AtomicLong refusalCount = new AtomicLong();
 
   public ConnectionBudget(long limit) {
     this.limit = limit;
@@ -42,8 +43,21 @@ public final class ConnectionBudget {
     if (reserved.addAndGet(byteCount) <= (isShort ? limit + limit / 8 : limit)) {
       return true;
     }
+    refusalCount.incrementAndGet();
     release(byteCount);
     return false;
+  }
+
+  long getRefusalCount() {
+    return refusalCount.get();
+  }
+
+  /**
+   * Returns whether the budget is over half full, and {@code heldBytes} exceeds one of {@code
+   * shareCount} equal parts of half the reserve for short statements.
+   */
+  public boolean exceedsShare(long heldBytes, int shareCount) {
+    return heldBytes > limit / 16 / shareCount && reserved.get() > limit / 2;
   }
 
   long getReservedBytes() {

@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelProgressivePromise;
+import io.netty.channel.ChannelPromise;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Command;
@@ -11,7 +16,10 @@ import io.schemalog.mysql.wire.FieldType;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +138,59 @@ class ConnectionMemoryTest {
 
     client.expectError(SqlError.LIMIT_EXCEEDED);
     assertThat(server.getBufferBudget().getReservedBytes()).isZero();
+  }
+
+  @Test
+  void disconnectsAClientThatStallsWithinACommand() {
+    ScriptedClient client = ScriptedClient.logIn(server);
+    client.channel.writeInbound(Unpooled.buffer().writeIntLE(100_000).writeZero(50_000));
+    assertClosedOnceStalled(
+        client, () -> client.channel.writeInbound(Unpooled.buffer().writeZero(1)));
+  }
+
+  @Test
+  void disconnectsAClientThatDoesNotReadItsResult() {
+    ScriptedClient client = ScriptedClient.logIn(server);
+    List<ChannelProgressivePromise> writes = new ArrayList<>();
+    client
+        .channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(
+                  ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                writes.add((ChannelProgressivePromise) promise);
+                context.write(message, promise);
+              }
+
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    ResultLayout layout =
+        new ResultLayout(Collections.nCopies(1000, ResultField.of("a", ColumnType.INT)));
+    client.sendQuery(ScriptedClient.SLOW_STATEMENT);
+    client.connection.sendRows(layout, "", "", 0, new byte[0]);
+    assertClosedOnceStalled(client, () -> writes.getFirst().tryProgress(1, -1));
+  }
+
+  private void assertClosedOnceStalled(ScriptedClient client, Runnable progress) {
+    advanceInterval(client, /* hasRefusal= */ false);
+    progress.run();
+    advanceInterval(client, /* hasRefusal= */ true);
+    assertThat(server.getReservedBytes()).isPositive();
+
+    advanceInterval(client, /* hasRefusal= */ true);
+    assertThat(client.channel.isOpen()).isFalse();
+    assertThat(server.getReservedBytes()).isZero();
+  }
+
+  private void advanceInterval(ScriptedClient client, boolean hasRefusal) {
+    if (hasRefusal) {
+      assertThat(server.getBufferBudget().tryReserve(BUDGET_BYTES)).isFalse();
+    }
+    client.channel.advanceTimeBy(TransferTimeout.INTERVAL.toSeconds(), TimeUnit.SECONDS);
+    client.channel.runPendingTasks();
   }
 
   private List<ScriptedClient> connectClients(int count) {
