@@ -16,10 +16,15 @@ import io.schemalog.tracker.PublisherHost;
 import java.time.Instant;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state as the schema publisher and the stream service see it. */
-record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplier applyDelayed)
+record PublishedState(
+    AgentContext context,
+    ShardBackend backend,
+    BooleanSupplier applyDelayed,
+    LongSupplier proposalLagMillis)
     implements PublisherHost, StreamSource {
   static ServerRole toServerRole(Role role) {
     return switch (role) {
@@ -42,7 +47,7 @@ record PublishedState(AgentContext context, ShardBackend backend, BooleanSupplie
         toServerRole(log.role()),
         context.state().getAppliedIndex(),
         context.state().getSchemaIndex(),
-        log.lagMillis());
+        Math.max(log.lagMillis(), proposalLagMillis.getAsLong()));
   }
 
   @Override

@@ -64,7 +64,12 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     this.log = context.log();
     this.state = context.state();
     this.failureHandler = failureHandler;
-    PublishedState published = new PublishedState(context, backend, () -> !applyDelay.isZero());
+    PublishedState published =
+        new PublishedState(
+            context,
+            backend,
+            () -> !applyDelay.isZero(),
+            () -> primaryTerm == null ? 0 : primaryTerm.getProposalLagMillis());
     this.backend = backend;
     this.control = new ControlService(context, backend, this);
     this.publisher = new SchemaPublisher(context.loop(), published);

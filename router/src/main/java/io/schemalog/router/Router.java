@@ -25,6 +25,7 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
+import io.schemalog.router.routing.UnknownWrites;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.usage.RouterUsage;
 import io.schemalog.router.web.DriftMonitor;
@@ -38,6 +39,7 @@ import io.schemalog.tracker.ShardView;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +93,7 @@ final class Router {
     RoutingSettings settings =
         RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
+    UnknownWrites unknownWrites = new UnknownWrites();
     // One thread, so that only one large result at a time has working copies.
     Executor resultWorker =
         Executors.newSingleThreadExecutor(
@@ -115,6 +118,7 @@ final class Router {
               plans,
               settings,
               metrics,
+              unknownWrites,
               mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
@@ -134,6 +138,8 @@ final class Router {
       new WarmUp(tracker.view(), queryLoops, () -> mysql.getConnectionCount() > 0, warmUp).start();
     }
     PlannerWarmUp.run();
+    // The JDK reads its time zone file once, and never again after a lack of file descriptors.
+    var _ = ZoneId.getAvailableZoneIds();
     ViewHealth health = new ViewHealth(tracker.view());
     health.waitUntilServing(VIEW_TIMEOUT);
     if (health.findProblem().isEmpty()) {

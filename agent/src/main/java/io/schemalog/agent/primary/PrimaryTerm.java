@@ -19,7 +19,7 @@ public final class PrimaryTerm {
   /** Pruning the changes of this many tables takes the event loop about ten milliseconds. */
   private static final int PRUNED_TABLES_PER_ENTRY = 256;
 
-  private record Waiter(long index, Completion completion) {}
+  private record Waiter(long index, long startNanos, Completion completion) {}
 
   private final AgentContext context;
   private final long number;
@@ -76,7 +76,7 @@ public final class PrimaryTerm {
 
   /** Does the same for an encoded record. */
   public void propose(byte[] payload, Completion onApplied) {
-    waiters.add(new Waiter(context.log().propose(payload), onApplied));
+    waiters.add(new Waiter(context.log().propose(payload), context.loop().nanoTime(), onApplied));
   }
 
   /** Logs a fence. Changes that were logged before it are applied when it completes. */
@@ -126,13 +126,20 @@ public final class PrimaryTerm {
     } else if (context.log().lastIndex() <= context.state().getAppliedIndex()) {
       completion.complete(true);
     } else {
-      waiters.add(new Waiter(context.log().lastIndex(), completion));
+      waiters.add(new Waiter(context.log().lastIndex(), context.loop().nanoTime(), completion));
     }
   }
 
   /** Completes once a majority has confirmed this term after the call: the read index barrier. */
   public void confirm(Completion completion) {
     context.log().confirmLeadership(confirmed -> completion.complete(confirmed && isActive()));
+  }
+
+  /** Returns for how long the oldest unapplied proposal has waited, or 0 if there is none. */
+  public long getProposalLagMillis() {
+    return waiters.isEmpty()
+        ? 0
+        : Duration.ofNanos(context.loop().nanoTime() - waiters.element().startNanos()).toMillis();
   }
 
   /** Completes the proposals up to the entry that has just been applied. */

@@ -50,17 +50,32 @@ public sealed interface QueryResponse extends QueryMessage {
     }
   }
 
-  /** The result of a write or a commit. Outside a transaction, the write survives a failover. */
-  record Written(long correlationId, long affectedRows, long lastInsertId)
+  /**
+   * The result of a write or a commit. Outside a transaction, the write survives a failover.
+   *
+   * @param isMatchOnly from revision 2: {@code affectedRows} is positive, but no row has changed
+   */
+  record Written(long correlationId, long affectedRows, long lastInsertId, boolean isMatchOnly)
       implements QueryResponse {
+    public Written(long correlationId, long affectedRows, long lastInsertId) {
+      this(correlationId, affectedRows, lastInsertId, false);
+    }
+
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
       writer.writeVarLong(affectedRows);
       writer.writeVarLong(lastInsertId);
+      if (isMatchOnly) {
+        writer.writeBoolean(true);
+      }
     }
 
     static Written decode(ByteReader reader) {
-      return new Written(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+      return new Written(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.remaining() > 0 && reader.readBoolean());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.QueryPlan;
 
@@ -13,13 +14,23 @@ public sealed interface Outcome extends CallOutcome {
 
   /**
    * {@code isInsertIdGenerated} is whether {@code lastInsertId} also sets {@code LAST_INSERT_ID()}.
+   * {@code hasChangedRow} can be false while {@code affectedRows} counts matched rows.
    */
-  record Written(long affectedRows, long lastInsertId, boolean isInsertIdGenerated)
+  record Written(
+      long affectedRows, long lastInsertId, boolean isInsertIdGenerated, boolean hasChangedRow)
       implements Outcome {
     public static final Written NOTHING = new Written(0, 0);
 
     Written(long affectedRows, long lastInsertId) {
-      this(affectedRows, lastInsertId, false);
+      this(affectedRows, lastInsertId, false, affectedRows > 0);
+    }
+
+    Written(QueryResponse.Written response, boolean isInsertIdGenerated) {
+      this(
+          response.affectedRows(),
+          response.lastInsertId(),
+          isInsertIdGenerated,
+          response.affectedRows() > 0 && !response.isMatchOnly());
     }
   }
 

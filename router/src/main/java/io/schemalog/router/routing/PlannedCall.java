@@ -111,6 +111,11 @@ abstract class PlannedCall extends ShardCall {
     return PlanCost.isExpensive(PlanCodec.decode(getPlan().encoded(), getPlan().definition()));
   }
 
+  @Override
+  final long getShortCommandBytes() {
+    return part.shortCommandBytes();
+  }
+
   final QueryPlan getPlan() {
     return requireNonNull(plan);
   }
@@ -145,10 +150,11 @@ abstract class PlannedCall extends ShardCall {
     switch (response) {
       case QueryResponse.Rows rows -> finishWithRows(rows);
       case QueryResponse.RouterBehind behind -> catchUp(behind.schemaIndex());
-      case QueryResponse.Written(_, long affectedRows, long insertId) when insertId != 0 -> {
+      case QueryResponse.Written written when written.lastInsertId() != 0 -> {
         shard.markAvailable();
-        boolean generated = part.query().isInsertIdGenerated(getPlan().definition(), affectedRows);
-        finish(new Outcome.Written(affectedRows, insertId, generated));
+        boolean generated =
+            part.query().isInsertIdGenerated(getPlan().definition(), written.affectedRows());
+        finish(new Outcome.Written(written, generated));
       }
       default -> handleCommonResponse(response);
     }

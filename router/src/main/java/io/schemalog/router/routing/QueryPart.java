@@ -17,5 +17,6 @@ record QueryPart(
     @Nullable TableDefinition routedWith,
     boolean partial,
     boolean countFoundRows,
+    long shortCommandBytes,
     ResultReservation reservation,
     @Nullable TableUses tableUses) {}

@@ -1,5 +1,6 @@
 package io.schemalog.router.routing;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.query.ReadMode;
@@ -149,6 +150,20 @@ public final class QueryRouter {
       targetShards.set(0, shards.size());
     }
     refreshQueue.refreshViews(targetShards, listener);
+  }
+
+  /**
+   * Returns {@code error}, which denies that a table or column exists, or error 9002 if a shard
+   * that may have it did not answer the preceding {@link #refreshViews}.
+   */
+  public SqlException qualifyAbsenceError(SqlException error) {
+    int missingCount = refreshQueue.countUnconfirmedShards();
+    return missingCount == 0
+        ? error
+        : new SqlException(
+            SqlError.NO_PRIMARY,
+            "%s on the shards that answered; %d have no reachable primary"
+                .formatted(error.getMessage(), missingCount));
   }
 
   /** Returns the definition of {@code table} on some shard whose view has it. */

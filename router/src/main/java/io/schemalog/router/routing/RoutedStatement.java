@@ -53,7 +53,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     TableDefinition definition = router.findDefinition(query.getTableName());
     if (definition == null) {
       failAfterRefresh(
-          context.qualifyAbsenceError(
+          router.qualifyAbsenceError(
               RoutingErrors.createNoSuchTable(
                   context.settings().database(), query.getTableName())));
       return;
@@ -273,7 +273,13 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       boolean partial,
       @Nullable TableUses uses) {
     return new QueryPart(
-        partQuery, routedWith, partial, options.countFoundRows(), reservation, uses);
+        partQuery,
+        routedWith,
+        partial,
+        options.countFoundRows(),
+        options.shortCommandBytes(),
+        reservation,
+        uses);
   }
 
   private long getDeadlineNanos() {
@@ -298,7 +304,9 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     PendingChanges changes = new PendingChanges(router, failure);
     if (viewsRefreshed || context.settings().shardCount() == 1 || changes.hasFirstArrival()) {
       SqlException error =
-          failure.isNameNew() ? context.qualifyAbsenceError(failure.error()) : failure.error();
+          viewsRefreshed && failure.isNameNew()
+              ? router.qualifyAbsenceError(failure.error())
+              : failure.error();
       changes.findRetryableError(
           retryable -> finish(new Outcome.Failed(retryable != null ? retryable : error)));
     } else {

@@ -1,7 +1,5 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.server.ConnectionBudget;
 import io.schemalog.protocol.transport.Connector;
@@ -27,24 +25,11 @@ public record RoutingContext(
     PlanCache plans,
     RoutingSettings settings,
     RoutingMetrics metrics,
+    UnknownWrites unknownWrites,
     ConnectionBudget resultBudget,
     Executor mergeExecutor) {
   ClusterView view() {
     return tracker.view();
-  }
-
-  /**
-   * Returns {@code error}, which denies that a table or column exists, or error 9002 if a shard
-   * that may have it has no view.
-   */
-  public SqlException qualifyAbsenceError(SqlException error) {
-    int missingCount = view().getShardCount() - view().getLoadedShardCount();
-    return missingCount == 0
-        ? error
-        : new SqlException(
-            SqlError.NO_PRIMARY,
-            "%s on the shards that answered; %d have had no reachable primary since this router started"
-                .formatted(error.getMessage(), missingCount));
   }
 
   /** Returns the definition in this router's view of {@code shard}, if it has one. */

@@ -2,6 +2,7 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
@@ -61,6 +62,11 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     return false;
   }
 
+  /** Returns {@link QueryOptions#shortCommandBytes} of the statement that waits for this call. */
+  long getShortCommandBytes() {
+    return 0;
+  }
+
   /** Called when the attempt in flight is answered, lost or cancelled. */
   void onAttemptEnded(boolean answered) {}
 
@@ -96,9 +102,13 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   }
 
   final void start() {
+    boolean exceedsShare = getShortCommandBytes() > 0 && shard.exceedsMemoryShare();
     shard.getCalls().add(this);
+    shard.addWaitingBytes(getShortCommandBytes());
     if (shard.getCalls().size() > ShardClient.MAX_CALL_COUNT) {
       failAsOverloaded(ShardClient.MAX_CALL_COUNT + " statements are waiting");
+    } else if (exceedsShare) {
+      failAsOverloaded("its waiting statements hold its share of router_heap");
     } else {
       runGuarded(this::attempt);
     }
@@ -193,6 +203,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     }
     state = State.FINISHED;
     shard.getCalls().remove(this);
+    shard.addWaitingBytes(-getShortCommandBytes());
     if (pendingWrite != null) {
       pendingWrite.release();
     }
@@ -207,6 +218,10 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   }
 
   final void fail(SqlException error) {
+    if (error.error() == SqlError.OUTCOME_UNKNOWN) {
+      RoutingContext context = shard.getContext();
+      context.unknownWrites().recordWrite(shard.getNumber(), context.loop().nanoTime());
+    }
     finish(new Outcome.Failed(error));
   }
 
@@ -263,7 +278,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     switch (response) {
       case QueryResponse.Written written -> {
         shard.markAvailable();
-        finish(new Outcome.Written(written.affectedRows(), written.lastInsertId()));
+        finish(new Outcome.Written(written, /* isInsertIdGenerated= */ false));
       }
       case QueryResponse.Failed failed -> fail(failed.error());
       case QueryResponse.RolledBack rolledBack -> fail(rolledBack.error());

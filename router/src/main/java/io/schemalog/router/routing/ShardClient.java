@@ -1,6 +1,7 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
@@ -41,6 +42,8 @@ final class ShardClient {
   private long unavailableSinceNanos = AVAILABLE;
   private long lastUnavailableNanos;
   private long nextCheckNanos;
+  private long waitingBytes;
+  private boolean hasLateCall;
 
   ShardClient(
       RoutingContext context,
@@ -94,6 +97,18 @@ final class ShardClient {
     return calls;
   }
 
+  void addWaitingBytes(long byteCount) {
+    waitingBytes += byteCount;
+  }
+
+  /** Returns whether this shard is late, and its calls hold memory that other shards need. */
+  boolean exceedsMemoryShare() {
+    int shardCount = context.settings().shardCount();
+    return hasLateCall
+        && shardCount > 1
+        && context.resultBudget().exceedsShare(waitingBytes, shardCount);
+  }
+
   /** Returns the link to the primary if it is open and answering. */
   @Nullable ServerLink findPrimary() {
     if (primary == null) {
@@ -107,6 +122,24 @@ final class ShardClient {
   boolean isPrimaryAnnounced() {
     ServerStatus announced = context.view().getShardStatus(number).primary();
     return announced != null && announced.term() == term;
+  }
+
+  /**
+   * Returns whether the primary alone may hold a write whose client has got error 9005. A
+   * two-replica read would then report that write as absent, although it can still commit.
+   */
+  boolean mayHaveOverdueWrite() {
+    Duration timeout = context.settings().queryTimeout();
+    if (primary != null) {
+      ServerStatus status =
+          context.view().getShardStatus(number).servers().get(primary.getMember());
+      if (status.role() == ServerRole.PRIMARY && status.lagMillis() > timeout.toMillis() / 10) {
+        return true;
+      }
+    }
+    return context
+        .unknownWrites()
+        .hasWriteSince(number, context.loop().nanoTime() - timeout.toNanos());
   }
 
   /**
@@ -173,9 +206,11 @@ final class ShardClient {
 
   void onTick(long nowNanos) {
     links.forEach(ServerLink::onTick);
+    hasLateCall = false;
     for (ShardCall call : calls.copy()) {
       call.onTick(nowNanos);
       if (call.getTickCount() >= CHECK_DELAY_TICKS && !call.isFinished()) {
+        hasLateCall = true;
         requestPrimaryCheck(nowNanos);
       }
     }

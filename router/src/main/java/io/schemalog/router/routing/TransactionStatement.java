@@ -53,7 +53,7 @@ final class TransactionStatement extends PlannedCall {
       branch.established = true;
       branch.needsCommit |= query.getKind() != PlanKind.SELECT;
     }
-    if (response instanceof QueryResponse.Written written) {
+    if (response instanceof QueryResponse.Written written && !written.isMatchOnly()) {
       branch.affectedRows += written.affectedRows();
     }
     super.handleResponse(source, response);

@@ -69,6 +69,7 @@ final class ViewRefreshQueue {
   private final EventLoop loop;
   private final Map<Request, Batch> waitingBatches = new LinkedHashMap<>();
   private final Map<Request, Batch> activeBatches = new HashMap<>();
+  private final BitSet unconfirmedShards = new BitSet();
   private int activeTableCount;
 
   ViewRefreshQueue(RoutingContext context) {
@@ -90,6 +91,11 @@ final class ViewRefreshQueue {
     }
   }
 
+  /** Returns the number of shards that did not answer their latest refresh. */
+  int countUnconfirmedShards() {
+    return unconfirmedShards.cardinality();
+  }
+
   private boolean tryStartBatch(Batch batch) {
     Request request = batch.request;
     if ((request.hasTable() && activeTableCount == MAX_ACTIVE_TABLE_COUNT)
@@ -99,14 +105,20 @@ final class ViewRefreshQueue {
     activeTableCount += request.hasTable() ? 1 : 0;
     loop.schedule(MAX_ACTIVE_TIME, () -> deactivateBatch(batch));
     Map<AnswerKey, ConfirmedTable> answers = new LinkedHashMap<>();
+    BitSet silentShards = (BitSet) request.shards.clone();
     ViewRefresh.start(
         context,
         request.shards.stream().boxed().toList(),
         request.table,
-        answer ->
-            answers.putIfAbsent(
-                new AnswerKey(answer.view().findTable(request.table), answer.lineage()), answer),
+        answer -> {
+          int shard = answer.view().position().shard();
+          silentShards.clear(shard);
+          unconfirmedShards.clear(shard);
+          answers.putIfAbsent(
+              new AnswerKey(answer.view().findTable(request.table), answer.lineage()), answer);
+        },
         error -> {
+          unconfirmedShards.or(silentShards);
           batch.notifyListeners(List.copyOf(answers.values()), error);
           onRefreshFinished(batch);
         });

@@ -50,10 +50,12 @@ final class WriteGatherer {
   private CallOutcome combineOutcomes() {
     long affectedRows = 0;
     long generatedId = 0;
+    boolean hasChangedRow = false;
     List<CallOutcome> failures = new ArrayList<>();
     for (CallOutcome outcome : outcomes) {
       if (outcome instanceof Outcome.Written written) {
         affectedRows += written.affectedRows();
+        hasChangedRow |= written.hasChangedRow();
         if (generatedId == 0 && written.isInsertIdGenerated()) {
           generatedId = written.lastInsertId();
         }
@@ -67,7 +69,7 @@ final class WriteGatherer {
     if (failures.isEmpty()) {
       return scope == Scope.COMMIT
           ? Outcome.Written.NOTHING
-          : new Outcome.Written(affectedRows, generatedId, generatedId != 0);
+          : new Outcome.Written(affectedRows, generatedId, generatedId != 0, hasChangedRow);
     }
     // A retryable failure may have rolled back a branch, and then rolls back all the others.
     Optional<CallOutcome> retryable =
@@ -75,7 +77,7 @@ final class WriteGatherer {
             .filter(failure ->
                 failure instanceof Outcome.Failed failed && failed.error().error().isRetryable())
             .findFirst();
-    if (affectedRows == 0 || (scope == Scope.TRANSACTION && retryable.isPresent())) {
+    if (!hasChangedRow || (scope == Scope.TRANSACTION && retryable.isPresent())) {
       return retryable.orElse(failures.getFirst());
     }
     return new Outcome.Failed(

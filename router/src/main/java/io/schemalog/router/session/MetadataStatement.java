@@ -53,7 +53,7 @@ record MetadataStatement(
             SqlException error = RoutingErrors.toSqlException(failure);
             connection.sendError(
                 error.error() == SqlError.NO_SUCH_TABLE && !target.isOneShard()
-                    ? routing.qualifyAbsenceError(error)
+                    ? context.getRouter().qualifyAbsenceError(error)
                     : error);
             return;
           }

@@ -203,7 +203,10 @@ final class Session implements SessionHandler {
     Transaction transaction = state.joinTransaction();
     QueryOptions options =
         new QueryOptions(
-            target, target.replica() ? null : transaction, connection.countsFoundRows());
+            target,
+            target.replica() ? null : transaction,
+            connection.countsFoundRows(),
+            connection.getShortCommandBytes());
     context
         .getRouter()
         .execute(

@@ -127,6 +127,14 @@ class MultiShardWriteTest {
     assertFailed(outcome, expected);
   }
 
+  @Test
+  void reportsNoPartialWriteForRowsThatOnlyMatched() {
+    var outcome = fixture.execute(Target.DEFAULT, UPDATE);
+    first.respond(new QueryResponse.Written(first.takeExecute().correlationId(), 3, 0, true));
+    second.respond(new QueryResponse.Failed(second.takeExecute().correlationId(), duplicate));
+    assertFailed(outcome, SqlError.DUPLICATE_ENTRY);
+  }
+
   private static long takeCommitId(ScriptedQueryServer server) {
     return server.takeRequest(QueryRequest.Commit.class).correlationId();
   }

@@ -50,6 +50,28 @@ final class OverloadRoutingTest {
   }
 
   @Test
+  void limitsTheMemoryOfStatementsThatWaitForOneShard() {
+    var budget = fixture.router.getContext().resultBudget();
+    fixture.shortCommandBytes = 20_000;
+    int refusedCount = 0;
+    for (int count = 0; count < 100; count++) {
+      assertThat(budget.tryReserve(fixture.shortCommandBytes, /* isShort= */ true)).isTrue();
+      var outcome = fixture.execute(PRIMARY, UPDATE);
+      fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
+      if (outcome.isDone()) {
+        assertFailed(outcome, SqlError.OVERLOADED);
+        budget.release(fixture.shortCommandBytes);
+        refusedCount++;
+      }
+    }
+    assertThat(refusedCount).isBetween(50, 80);
+
+    var other = fixture.execute(OTHER_SHARD, UPDATE);
+    answerWrite(otherPrimary);
+    assertThat(other).isCompletedWithValue(new Outcome.Written(1, 0));
+  }
+
+  @Test
   void aLaggingLoopRefusesOnlyStatementsThatItHasNotStarted() {
     Transaction transaction = fixture.router.beginTransaction(false);
     fixture.execute(OTHER_SHARD, transaction, UPDATE);

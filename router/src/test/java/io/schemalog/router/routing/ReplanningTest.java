@@ -77,10 +77,13 @@ class ReplanningTest {
 
   @Test
   void aFailedShardDoesNotWithholdAnErrorOfAnother() {
+    fixture.apply(0, "ALTER TABLE item DROP a");
     fixture.getServer(1, 0).role = ServerRole.RECOVERING;
+    var dropped = fixture.execute(PRIMARY, "SELECT a FROM item");
     var outcome = fixture.execute(Target.DEFAULT, "SELECT * FROM absent");
     fixture.loop.runFor(Duration.ofSeconds(1));
-    assertFailed(outcome, SqlError.NO_SUCH_TABLE);
+    assertFailed(dropped, SqlError.UNKNOWN_COLUMN);
+    assertFailed(outcome, SqlError.NO_PRIMARY);
   }
 
   @Test

@@ -39,6 +39,7 @@ final class RoutingFixture {
 
   final InMemoryLoop loop = new InMemoryLoop(this::acceptConnection);
   final QueryRouter router;
+  long shortCommandBytes;
   private final Map<NodeName, ScriptedQueryServer> servers = new TreeMap<>();
   private final PlanCache plans = new PlanCache();
   private long lastLogIndex;
@@ -73,6 +74,7 @@ final class RoutingFixture {
                 plans,
                 settings,
                 new RoutingMetrics(),
+                new UnknownWrites(),
                 new ConnectionBudget(1 << 20),
                 loop),
             42);
@@ -118,7 +120,7 @@ final class RoutingFixture {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     router.execute(
         parseQuery(sql),
-        new QueryOptions(target, transaction, false),
+        new QueryOptions(target, transaction, false, shortCommandBytes),
         result -> assertThat(outcome.complete(result)).isTrue());
     return outcome;
   }

@@ -115,6 +115,21 @@ class ViewRefreshTest {
     assertFailed(outcome, expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"SELECT id FROM extra, -1, NO_SUCH_TABLE", "SELECT b FROM item, 0, UNKNOWN_COLUMN"})
+  void deniesANewNameOnlyIfEveryShardAnswers(String sql, int shard, SqlError expected) {
+    second.confirmationDelay = Duration.ofSeconds(2);
+    var unconfirmed = fixture.execute(new Target(shard, false), sql);
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    assertFailed(unconfirmed, SqlError.NO_PRIMARY);
+
+    second.confirmationDelay = Duration.ZERO;
+    fixture.loop.runFor(Duration.ofSeconds(5));
+    var confirmed = fixture.execute(new Target(shard, false), sql);
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    assertFailed(confirmed, expected);
+  }
+
   @Test
   void reportsAnExceptionAfterARefresh() {
     fixture.applySilently(0, "CREATE TABLE extra (id INT PRIMARY KEY)");

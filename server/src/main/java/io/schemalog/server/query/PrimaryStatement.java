@@ -360,7 +360,10 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     table.raiseAutoIncrement(result.highestAutoIncrement());
     QueryResponse.Written written =
         new QueryResponse.Written(
-            request.correlationId(), result.affectedRows(), result.lastInsertId());
+            request.correlationId(),
+            result.affectedRows(),
+            result.lastInsertId(),
+            changes.isEmpty() && result.affectedRows() > 0 && connection.getPeerRevision() >= 2);
     if (transaction == null && changes.isEmpty()) {
       memory.close();
     }
