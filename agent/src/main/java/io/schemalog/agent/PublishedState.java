@@ -13,6 +13,7 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.tracker.Heartbeat;
 import io.schemalog.tracker.PublisherHost;
+import io.schemalog.tracker.TableLineage;
 import java.time.Instant;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,6 +38,11 @@ record PublishedState(
   @Override
   public SchemaHistory getHistory() {
     return context.state().getHistory();
+  }
+
+  @Override
+  public TableLineage getLineage(String table) {
+    return context.state().getTimeline().getLineage(getHistory(), table);
   }
 
   @Override

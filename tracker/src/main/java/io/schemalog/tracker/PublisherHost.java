@@ -8,6 +8,11 @@ public interface PublisherHost {
   /** Returns the history of the committed entries that the server has applied. */
   SchemaHistory getHistory();
 
+  /** Returns what {@code table} has been in the applied entries. */
+  default TableLineage getLineage(String table) {
+    return TableLineage.of(getHistory(), table);
+  }
+
   Heartbeat getHeartbeat();
 
   /**

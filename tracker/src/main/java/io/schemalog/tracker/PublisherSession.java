@@ -202,7 +202,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
             new Confirmed(
                 request.requestId(),
                 history.schemaPosition().index(),
-                TableLineage.of(history, request.table())));
+                host.getLineage(request.table())));
       }
     });
   }

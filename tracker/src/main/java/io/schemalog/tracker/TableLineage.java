@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What one table name has been on one shard, as far as its history is retained. When another shard
@@ -62,7 +63,26 @@ public record TableLineage(
   }
 
   public static TableLineage of(SchemaHistory history, String table) {
-    List<TableVersion> versions = history.getVersions(table, MAX_VERSION_COUNT);
+    return of(history, table, List.of(), 0, !history.retainsChangesAfter(0));
+  }
+
+  /**
+   * Also uses what is known from before {@code history}.
+   *
+   * @param olderVersions newest first
+   * @param isPruned whether still older changes are unknown
+   */
+  public static TableLineage of(
+      SchemaHistory history,
+      String table,
+      List<TableVersion> olderVersions,
+      int olderRemovalCount,
+      boolean isPruned) {
+    List<TableVersion> versions =
+        Stream.concat(
+                history.getVersions(table, MAX_VERSION_COUNT).stream(), olderVersions.stream())
+            .limit(MAX_VERSION_COUNT)
+            .toList();
     List<Naming> namings = new ArrayList<>();
     Set<Naming> adjacentNamings = Set.of();
     for (TableVersion version : versions) {
@@ -78,10 +98,10 @@ public record TableLineage(
     boolean isComplete =
         !versions.isEmpty()
             && versions.size() < MAX_VERSION_COUNT
-            && history.findChange(versions.getLast().index()) != null;
+            && (!isPruned || history.findChange(versions.getLast().index()) != null);
     return new TableLineage(
-        history.countRemovals(table),
-        !history.retainsChangesAfter(0),
+        history.countRemovals(table) + olderRemovalCount,
+        isPruned,
         versions.isEmpty() ? 0 : versions.getFirst().tableId(),
         isComplete,
         List.copyOf(namings));
@@ -113,6 +133,15 @@ public record TableLineage(
     }
     // A shard that has the new name as well may have made the same rename and reused the old name.
     return elsewhere.findColumn(renamed.name()) == null ? Absence.RENAMED : Absence.PENDING;
+  }
+
+  /**
+   * Returns whether this shard has had the name and id of {@code column} more often than {@code
+   * other}. A new table under the same name reuses column ids.
+   */
+  public boolean hasRegainedColumn(Column column, TableLineage other) {
+    Naming naming = Naming.of(column);
+    return Collections.frequency(namings, naming) > Collections.frequency(other.namings, naming);
   }
 
   /** Returns whether this shard has certainly not renamed {@code column} from its name and back. */

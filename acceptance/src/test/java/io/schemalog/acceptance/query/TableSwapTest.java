@@ -39,13 +39,24 @@ class TableSwapTest {
 
       cluster.execute("orders:1", "RENAME TABLE live TO hold, spare TO live, hold TO spare");
 
-      assertThat(queryRows(reader, ALL_ROWS)).containsExactly("1|live", "3|spare");
+      assertThatThrownBy(() -> queryRows(reader, ALL_ROWS))
+          .hasMessageContaining("swapped table 'live'");
+      assertThatThrownBy(() -> cluster.queryRows("orders@replica", "SELECT COUNT(*) FROM spare"))
+          .hasMessageContaining("swapped table 'spare'");
+      assertThat(queryRows(reader, SWAPPED_ROW)).containsExactly("spare");
       assertThat(cluster.queryRows("orders@replica", SWAPPED_ROW)).containsExactly("spare");
       assertThatThrownBy(() -> queryRows(transaction, SWAPPED_ROW))
           .isInstanceOfSatisfying(
               SQLException.class,
               error ->
                   assertThat(error.getErrorCode()).isEqualTo(SqlError.SCHEMA_MISMATCH.number()));
+
+      cluster.execute("orders:0", "RENAME TABLE live TO hold", "RENAME TABLE spare TO live");
+      assertThat(queryRows(reader, ALL_ROWS)).containsExactly("1|spare", "3|spare");
+
+      cluster.execute("orders", "CREATE TABLE replacement LIKE live");
+      cluster.execute("orders:1", "RENAME TABLE live TO retired, replacement TO live");
+      assertThat(queryRows(reader, ALL_ROWS)).containsExactly("1|spare");
     }
   }
 }

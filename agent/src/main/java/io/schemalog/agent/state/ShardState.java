@@ -27,6 +27,7 @@ public final class ShardState {
   private final EventLoop loop;
   private final Executor background;
   private final MemoryLimits limits;
+  private final TableIdentities tableIdentities = new TableIdentities(this);
   private Runnable sizeListener = () -> {};
 
   private long appliedTerm;
@@ -104,6 +105,10 @@ public final class ShardState {
 
   public RolloutArchive getRolloutArchive() {
     return rolloutArchive;
+  }
+
+  public TableIdentities getTableIdentities() {
+    return tableIdentities;
   }
 
   public Timeline getTimeline() {

@@ -9,6 +9,9 @@ import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
+import io.schemalog.tracker.TableLineage;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,7 @@ public final class Timeline {
   public static final long UNKNOWN_TIME = 0;
 
   private static final long UNBOUNDED = Long.MAX_VALUE;
+  private static final int MAX_LINEAGE_CHANGE_COUNT = 256;
 
   static final Timeline EMPTY = new Timeline(TreePMap.empty(), PrunedChanges.EMPTY, 0, null, 0);
 
@@ -111,6 +115,28 @@ public final class Timeline {
       changes = changes.removeOldest();
     }
     return new Timeline(times, changes, index, evicted, sinceMillis);
+  }
+
+  /**
+   * Returns the lineage of {@code table}, including the changes that {@code history} has pruned.
+   */
+  public TableLineage getLineage(SchemaHistory history, String table) {
+    var effects =
+        pruned.byTable().getOrDefault(table, TreePMap.empty()).headMap(history.oldestIndex(), true);
+    List<TimedChange.Table> newest =
+        effects.descendingMap().values().stream().limit(MAX_LINEAGE_CHANGE_COUNT).toList();
+    return TableLineage.of(
+        history,
+        table,
+        newest.stream().map(TimedChange.Table::before).filter(Objects::nonNull).toList(),
+        (int) newest.stream().filter(effect -> effect.after() == null).count(),
+        lastEvicted != null || newest.size() < effects.size());
+  }
+
+  /** Returns the pruned or retained change at {@code index}. */
+  @Nullable TimedChange findChange(SchemaHistory history, long index) {
+    SavedChange retained = history.findChange(index);
+    return retained == null ? pruned.byIndex().get(index) : addTime(retained);
   }
 
   /** Returns the pruned and the retained changes after {@code index}, oldest first. */

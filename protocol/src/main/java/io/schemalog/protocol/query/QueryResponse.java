@@ -25,11 +25,20 @@ public sealed interface QueryResponse extends QueryMessage {
    *
    * @param term the server's term when it read the rows
    * @param content {@code rowCount} length-prefixed rows in the row codec
+   * @param table from revision 2, the table that was read, if its creation is known
    */
-  record Rows(long correlationId, long term, int rowCount, ByteChunks content)
+  record Rows(
+      long correlationId,
+      long term,
+      int rowCount,
+      ByteChunks content,
+      @Nullable TableIdentity table)
       implements QueryResponse {
+    /** In place of the row count, announces a {@link TableIdentity} before it. */
+    private static final int IDENTITY_MARKER = Integer.MAX_VALUE;
+
     public Rows(long correlationId, long term, int rowCount, byte[] rows) {
-      this(correlationId, term, rowCount, ByteChunks.wrap(rows));
+      this(correlationId, term, rowCount, ByteChunks.wrap(rows), null);
     }
 
     /** Returns the content in one array, which is no copy in a decoded response. */
@@ -40,13 +49,25 @@ public sealed interface QueryResponse extends QueryMessage {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
       writer.writeVarLong(term);
+      if (table != null) {
+        writer.writeVarInt(IDENTITY_MARKER);
+        writer.writeInt(table.origin());
+        writer.writeInt(table.successorOrigin());
+      }
       writer.writeVarInt(rowCount);
       writer.writeTrailer(content);
     }
 
     static Rows decode(ByteReader reader) {
-      return new Rows(
-          reader.readVarLong(), reader.readVarLong(), reader.readVarInt(), reader.readBytes());
+      long correlationId = reader.readVarLong();
+      long term = reader.readVarLong();
+      int rowCount = reader.readVarInt();
+      TableIdentity table = null;
+      if (rowCount == IDENTITY_MARKER) {
+        table = new TableIdentity(reader.readInt(), reader.readInt());
+        rowCount = reader.readVarInt();
+      }
+      return new Rows(correlationId, term, rowCount, ByteChunks.wrap(reader.readBytes()), table);
     }
   }
 

@@ -2,13 +2,16 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.QueryPlan;
+import org.jspecify.annotations.Nullable;
 
 /** How a statement ended. */
 public sealed interface Outcome extends CallOutcome {
   /** The rows of one shard, with the columns of {@code plan}. */
-  record Rows(QueryPlan plan, int rowCount, byte[] rows) implements Outcome {}
+  record Rows(QueryPlan plan, int rowCount, byte[] rows, @Nullable TableIdentity table)
+      implements Outcome {}
 
   record MergedRows(MergedResult result) implements Outcome {}
 

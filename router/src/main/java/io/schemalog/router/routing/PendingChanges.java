@@ -56,13 +56,16 @@ final class PendingChanges {
         }
         explanations.put(
             elsewhere,
-            here == null || !listMissingColumns(here, elsewhere, Absence.RENAMED).isEmpty());
+            here == null
+                || !listMissingColumns(here, elsewhere, Absence.RENAMED).isEmpty()
+                || !listMissingColumns(here, elsewhere, Absence.DROPPED).isEmpty());
       }
       if (explanations.getOrDefault(elsewhere, false)) {
         candidates.set(other);
       }
     }
-    if (candidates.isEmpty()) {
+    if (candidates.isEmpty()
+        || (candidates.stream().allMatch(refreshQueue::isUnconfirmed) && isDroppedColumn(here))) {
       listener.accept(null);
     } else {
       compareLineages(here, candidates, listener);
@@ -89,9 +92,16 @@ final class PendingChanges {
         table,
         (answers, refreshError) ->
             listener.accept(
-                refreshError != null
+                refreshError != null && !isDroppedColumn(here)
                     ? createUnconfirmedError(refreshError)
                     : findRecurrence(here, answers)));
+  }
+
+  /** Only a replaced table can undo a drop, so its error stands if no other shard answers. */
+  private boolean isDroppedColumn(@Nullable TableDefinition here) {
+    return here != null
+        && context.view().listDefinitions(table).stream()
+            .allMatch(elsewhere -> listMissingColumns(here, elsewhere, Absence.RENAMED).isEmpty());
   }
 
   private @Nullable SqlException findRecurrence(
@@ -113,7 +123,11 @@ final class PendingChanges {
           listMissingColumns(here, elsewhere, Absence.RENAMED).stream()
               .filter(column -> !answer.lineage().hasAlwaysKeptName(column));
       Stream<Column> pending = listMissingColumns(here, elsewhere, Absence.PENDING).stream();
-      SqlException error = findColumnError(Stream.concat(pending, renamedBack), other);
+      Stream<Column> regained =
+          listMissingColumns(here, elsewhere, Absence.DROPPED).stream()
+              .filter(column -> answer.lineage().hasRegainedColumn(column, lineage));
+      SqlException error =
+          findColumnError(Stream.concat(pending, Stream.concat(renamedBack, regained)), other);
       if (error != null) {
         return error;
       }

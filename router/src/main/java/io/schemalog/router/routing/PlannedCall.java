@@ -175,7 +175,7 @@ abstract class PlannedCall extends ShardCall {
     SqlException refusal = reserveResponse(rows.rows().length);
     finish(
         refusal == null
-            ? new Outcome.Rows(getPlan(), rows.rowCount(), rows.rows())
+            ? new Outcome.Rows(getPlan(), rows.rowCount(), rows.rows(), rows.table())
             : new Outcome.Failed(refusal));
   }
 

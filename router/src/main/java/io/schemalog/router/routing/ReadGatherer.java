@@ -1,5 +1,8 @@
 package io.schemalog.router.routing;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
@@ -8,8 +11,10 @@ import io.schemalog.sql.query.Route;
 import io.schemalog.sql.query.ShardResult;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +28,7 @@ final class ReadGatherer {
   private final List<Route.Part> parts;
   private final ShardResult[] results;
   private final List<ShardCall> calls = new ArrayList<>();
+  private final Set<TableIdentity> tables = new HashSet<>();
   private final RoutedStatement statement;
   private final boolean inTransaction;
   private @Nullable CallOutcome failure;
@@ -58,6 +64,9 @@ final class ReadGatherer {
     remainingCount--;
     if (outcome instanceof Outcome.Rows rows) {
       results[partIndex] = new ShardResult(rows.plan(), rows.rowCount(), rows.rows());
+      if (rows.table() != null) {
+        tables.add(rows.table());
+      }
     } else if (failure == null
         || (outcome instanceof Outcome.Failed failed && failed.error().error().isRetryable())) {
       failure = outcome;
@@ -73,6 +82,7 @@ final class ReadGatherer {
   private void mergeResults() {
     CompletableFuture<MergedResult> merge;
     try {
+      requireNoSwap();
       ResultMerger merger = new ResultMerger(query, List.of(results));
       merge =
           checkOmittedColumns()
@@ -92,6 +102,21 @@ final class ReadGatherer {
           }
         },
         context.loop());
+  }
+
+  /**
+   * Throws if one shard has exchanged the table that another has read. A cut-over is no exchange.
+   */
+  private void requireNoSwap() {
+    for (TableIdentity table : tables) {
+      if (table.successorOrigin() != table.origin()
+          && tables.stream().anyMatch(other -> other.origin() == table.successorOrigin())) {
+        throw new SqlException(
+            SqlError.SCHEMA_MISMATCH,
+            "The shards differ: only some have swapped table '%s' with another; retry when the change has reached all of them"
+                .formatted(query.getTableName()));
+      }
+    }
   }
 
   private CompletableFuture<Void> checkOmittedColumns() {

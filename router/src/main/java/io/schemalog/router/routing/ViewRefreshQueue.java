@@ -96,6 +96,10 @@ final class ViewRefreshQueue {
     return unconfirmedShards.cardinality();
   }
 
+  boolean isUnconfirmed(int shard) {
+    return unconfirmedShards.get(shard);
+  }
+
   private boolean tryStartBatch(Batch batch) {
     Request request = batch.request;
     if ((request.hasTable() && activeTableCount == MAX_ACTIVE_TABLE_COUNT)

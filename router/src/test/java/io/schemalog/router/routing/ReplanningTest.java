@@ -76,6 +76,20 @@ class ReplanningTest {
   }
 
   @Test
+  void aColumnOfAnEarlierTableIsPendingAgain() {
+    for (int shard = 0; shard < 2; shard++) {
+      fixture.apply(shard, "DROP TABLE item");
+      fixture.apply(shard, "CREATE TABLE item (id INT PRIMARY KEY)");
+    }
+    fixture.apply(1, "ALTER TABLE item ADD a INT");
+    assertFailed(fixture.execute(PRIMARY, "SELECT a FROM item"), SqlError.SCHEMA_MISMATCH);
+
+    fixture.apply(0, "ALTER TABLE item ADD a INT");
+    fixture.apply(0, "ALTER TABLE item DROP a");
+    assertFailed(fixture.execute(PRIMARY, "SELECT a FROM item"), SqlError.UNKNOWN_COLUMN);
+  }
+
+  @Test
   void aFailedShardDoesNotWithholdAnErrorOfAnother() {
     fixture.apply(0, "ALTER TABLE item DROP a");
     fixture.getServer(1, 0).role = ServerRole.RECOVERING;

@@ -100,8 +100,7 @@ final class AutocommitRead extends StatementRun {
   @Override
   void onResult(ExecutionResult result) {
     ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
-    QueryResponse response =
-        new QueryResponse.Rows(request.correlationId(), term, rows.rowCount(), rows.content());
+    QueryResponse response = createResponse(term, rows);
     connection.respond(
         response, bestEffort && rows.content().size() <= Connection.MAX_DATAGRAM_PAYLOAD_BYTES);
   }

@@ -338,9 +338,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   }
 
   private void finishRead(ExecutionResult.Rows rows) {
-    QueryResponse response =
-        new QueryResponse.Rows(
-            request.correlationId(), path.getTerm().number(), rows.rowCount(), rows.content());
+    QueryResponse response = createResponse(path.getTerm().number(), rows);
     if (kind == PlanKind.SELECT) {
       // The term was confirmed before the snapshot was taken.
       connection.respond(response);

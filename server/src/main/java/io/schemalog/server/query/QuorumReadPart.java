@@ -61,9 +61,7 @@ final class QuorumReadPart extends StatementRun {
   @Override
   void onResult(ExecutionResult result) {
     ExecutionResult.Rows rows = (ExecutionResult.Rows) result;
-    connection.respond(
-        new QueryResponse.Rows(
-            request.correlationId(), membership, rows.rowCount(), rows.content()));
+    connection.respond(createResponse(membership, rows));
   }
 
   @Override

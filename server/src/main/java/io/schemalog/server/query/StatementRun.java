@@ -11,6 +11,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
@@ -51,6 +52,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   private final Reservation memory;
   private final long deadlineNanos;
   private @Nullable TableReader table;
+  private @Nullable TableIdentity identity;
   private @Nullable Execution execution;
   private @Nullable StoreSnapshot snapshot;
   private boolean usesWorker;
@@ -83,6 +85,11 @@ abstract class StatementRun implements SliceScheduler.Task {
     return memory;
   }
 
+  final QueryResponse.Rows createResponse(long term, ExecutionResult.Rows rows) {
+    return new QueryResponse.Rows(
+        request.correlationId(), term, rows.rowCount(), rows.content(), identity);
+  }
+
   abstract void onResult(ExecutionResult result);
 
   abstract void onError(SqlException error);
@@ -98,6 +105,9 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
     this.table = table;
+    if (!kind.isWrite() && connection.getPeerRevision() >= 2) {
+      identity = service.getContext().state().getTableIdentities().findIdentity(request.table());
+    }
     long remainingNanos = deadlineNanos - service.getContext().loop().nanoTime();
     if (remainingNanos <= 0) {
       failAsOverloaded(WAITED_TOO_LONG);

@@ -1,0 +1,95 @@
+package io.schemalog.agent.state;
+
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.query.TableIdentity;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a shard's tables back through their renames. Owned by the event loop. */
+public final class TableIdentities {
+  private static final int MAX_CACHED_COUNT = 256;
+  private static final int MAX_VERSION_COUNT = 1024;
+
+  private record VersionKey(String name, long index) {}
+
+  /** {@code formerNames} is newest first. */
+  private record Origin(int hash, List<String> formerNames) {}
+
+  private final ShardState state;
+  private final Map<VersionKey, Optional<Origin>> origins = new HashMap<>();
+
+  public TableIdentities(ShardState state) {
+    this.state = state;
+  }
+
+  /** Returns null if the table does not exist, or its creation is not known. */
+  public @Nullable TableIdentity findIdentity(String table) {
+    Origin origin = findOrigin(table);
+    if (origin == null) {
+      return null;
+    }
+    for (String formerName : origin.formerNames) {
+      Origin successor = findOrigin(formerName);
+      if (successor != null) {
+        return new TableIdentity(origin.hash, successor.hash);
+      }
+    }
+    return new TableIdentity(origin.hash, origin.hash);
+  }
+
+  private @Nullable Origin findOrigin(String table) {
+    SchemaHistory history = state.getHistory();
+    TableVersion version = history.findCurrent(table);
+    if (version == null) {
+      return null;
+    }
+    if (origins.size() > MAX_CACHED_COUNT) {
+      origins.clear();
+    }
+    return origins
+        .computeIfAbsent(
+            new VersionKey(table, version.index()),
+            key -> traceOrigin(history, key, version.tableId()))
+        .orElse(null);
+  }
+
+  private Optional<Origin> traceOrigin(SchemaHistory history, VersionKey current, long tableId) {
+    Set<String> formerNames = new LinkedHashSet<>();
+    VersionKey key = current;
+    for (int count = 0; count < MAX_VERSION_COUNT; count++) {
+      TimedChange change = state.getTimeline().findChange(history, key.index);
+      if (change == null) {
+        break;
+      }
+      VersionKey previous = findPreviousVersion(change, tableId);
+      if (previous == null) {
+        CRC32C hash = new CRC32C();
+        hash.update(
+            (change.origin().rolloutId() + "/" + key.name).getBytes(StandardCharsets.UTF_8));
+        formerNames.remove(current.name);
+        return Optional.of(new Origin((int) hash.getValue(), List.copyOf(formerNames)));
+      }
+      formerNames.add(previous.name);
+      key = previous;
+    }
+    return Optional.empty();
+  }
+
+  private static @Nullable VersionKey findPreviousVersion(TimedChange change, long tableId) {
+    for (TimedChange.Table table : change.tables()) {
+      TableVersion before = table.before();
+      if (before != null && before.tableId() == tableId) {
+        return new VersionKey(table.name(), before.index());
+      }
+    }
+    return null;
+  }
+}
