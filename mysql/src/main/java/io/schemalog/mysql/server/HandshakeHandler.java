@@ -97,6 +97,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    context.channel().config().setRecvByteBufAllocator(server.getInputAllocator());
     boolean admitted = server.addConnection();
     context.channel().closeFuture().addListener(_ -> server.removeConnection());
     ServerLimits limits = server.getLimits();

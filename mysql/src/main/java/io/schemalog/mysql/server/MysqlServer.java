@@ -1,6 +1,8 @@
 package io.schemalog.mysql.server;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.RecvByteBufAllocator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -25,6 +27,7 @@ public final class MysqlServer {
   private final ConnectionBudget preparedBudget;
   private final ConnectionBudget handshakeBudget;
   private final Semaphore handshakePermits;
+  private final RecvByteBufAllocator inputAllocator;
   private final Executor encodingExecutor;
   private final Map<SessionHandler.Statement, SharedStatement> sharedStatements =
       new ConcurrentHashMap<>();
@@ -47,6 +50,10 @@ public final class MysqlServer {
     this.passwordByUser = passwordByUser;
     this.tlsHandlers = tlsHandlers;
     this.limits = limits;
+    int maxReadBytes =
+        Math.clamp(limits.maxBufferedBytes() / 4 / limits.maxConnections(), 1 << 10, 64 << 10);
+    this.inputAllocator =
+        new AdaptiveRecvByteBufAllocator(64, 1 << 10, maxReadBytes).maxMessagesPerRead(16);
     this.bufferBudget = new ConnectionBudget(limits.maxBufferedBytes());
     this.preparedBudget = new ConnectionBudget(limits.maxPreparedBytes());
     this.handshakeBudget =
@@ -78,6 +85,11 @@ public final class MysqlServer {
   /** Returns the budget of large commands and results, which sessions charge too. */
   public ConnectionBudget getBufferBudget() {
     return bufferBudget;
+  }
+
+  /** Each connection can retain one receive buffer of pipelined commands, outside any budget. */
+  RecvByteBufAllocator getInputAllocator() {
+    return inputAllocator;
   }
 
   Executor getEncodingExecutor() {

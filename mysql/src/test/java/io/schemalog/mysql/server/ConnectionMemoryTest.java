@@ -174,6 +174,19 @@ class ConnectionMemoryTest {
     assertClosedOnceStalled(client, () -> writes.getFirst().tryProgress(1, -1));
   }
 
+  @Test
+  void boundsTheInputThatCanWaitBehindACommand() {
+    var config = ScriptedClient.logIn(server).channel.config();
+    var handle = config.getRecvByteBufAllocator().newHandle();
+    for (int count = 0; count < 10; count++) {
+      handle.reset(config);
+      handle.attemptedBytesRead(handle.guess());
+      handle.lastBytesRead(handle.guess());
+      handle.readComplete();
+    }
+    assertThat(handle.guess() * server.getLimits().maxConnections()).isLessThan(BUDGET_BYTES);
+  }
+
   private void assertClosedOnceStalled(ScriptedClient client, Runnable progress) {
     advanceInterval(client, /* hasRefusal= */ false);
     progress.run();
