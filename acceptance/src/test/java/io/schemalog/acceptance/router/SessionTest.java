@@ -140,6 +140,23 @@ class SessionTest {
   }
 
   @Test
+  void rowsBeyondSqlSelectLimitAreNotRead() throws SQLException {
+    try (Connection connection = cluster.connect("orders")) {
+      execute(
+          connection,
+          "CREATE TABLE reading (sensor INT, id BIGINT, PRIMARY KEY (sensor, id))",
+          "INSERT INTO reading VALUES (1, 1), (1, 9223372036854775807)",
+          "SET sql_select_limit = 1");
+      // The second row's sum is out of range.
+      for (String suffix : new String[] {"", " WHERE sensor = 1", " WHERE sensor = 1 FOR UPDATE"}) {
+        assertThat(queryRows(connection, "SELECT id + 1 FROM reading" + suffix))
+            .containsExactly("2");
+      }
+      execute(connection, "DROP TABLE reading");
+    }
+  }
+
+  @Test
   void rowCountDescribesThePreviousStatement() throws SQLException {
     String update = "UPDATE account SET balance = 100 WHERE id = " + firstKey;
     try (Connection connection = cluster.connect("orders")) {

@@ -225,7 +225,7 @@ final class Session implements SessionHandler {
     boolean refusesKeys = variables.needsGeneratedKeys() && hasKeyGaps(query);
     return refusesKeys || (variables.storesZeroKey() && query.getKind() == PlanKind.INSERT)
         ? query.withKeyGeneration(new KeyGeneration(variables.storesZeroKey(), refusesKeys))
-        : query;
+        : query.withDefaultLimit(variables.getSelectLimit());
   }
 
   /** Drivers count up from the insert id, but only a one-shard cluster's keys are consecutive. */
@@ -255,12 +255,8 @@ final class Session implements SessionHandler {
   }
 
   private void sendRows(ResultLayout layout, Query query, int rowCount, byte[] rows) {
-    int sentCount =
-        query.hasLimit()
-            ? rowCount
-            : (int) Math.min(rowCount, state.getVariables().getSelectLimit());
     connection.sendRows(
-        layout, context.getSettings().database(), query.getTableName(), sentCount, rows);
+        layout, context.getSettings().database(), query.getTableName(), rowCount, rows);
   }
 
   /** As in MySQL, a schema change first commits the open transaction, unless it does not parse. */

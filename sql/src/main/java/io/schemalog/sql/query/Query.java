@@ -130,6 +130,19 @@ public final class Query {
     return shape.usesDoublePipe();
   }
 
+  /** Returns this query with {@code LIMIT rowCount}, if it is a SELECT without a LIMIT. */
+  public Query withDefaultLimit(long rowCount) {
+    if (rowCount >= Integer.MAX_VALUE || getKind().isWrite() || hasLimit()) {
+      return this;
+    }
+    @Nullable Object[] values = Arrays.copyOf(parameters.values(), shape.getParameterCount() + 1);
+    values[shape.getParameterCount()] = rowCount;
+    Parameters extended =
+        new Parameters(
+            values, List.of(), parameters.timestampMicros(), parameters.connectionCollation());
+    return new Query(shape.getLimitedShape(), databaseName, tableName, extended, keyGeneration);
+  }
+
   public Query withKeyGeneration(KeyGeneration rules) {
     return new Query(shape, databaseName, tableName, parameters, rules);
   }

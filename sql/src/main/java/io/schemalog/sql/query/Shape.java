@@ -33,6 +33,9 @@ final class Shape {
   /** Null if the shape is cacheable. Otherwise its plans are kept here, and end with it. */
   private final @Nullable Map<PlanCache.PlanKey, QueryPlan> ownPlans;
 
+  /** Any thread may compute it. */
+  private @Nullable Shape limitedShape;
+
   /**
    * Creates a shape whose statement refers to the columns {@code columnNames}, and qualifies some
    * with the table names {@code qualifiers}.
@@ -62,6 +65,36 @@ final class Shape {
         ColumnCondition.findAll(conditions).stream()
             .filter(condition -> condition.operator() == Operator.IN)
             .toList();
+  }
+
+  private Shape(Shape unlimited, Statement.Select select) {
+    Statement.Selection selection =
+        new Statement.Selection(
+            select.selection().conditions(),
+            select.selection().order(),
+            null,
+            new Expression.Parameter(unlimited.parameterCount));
+    this.statement =
+        new Statement.Select(
+            select.items(), select.aggregates(), selection, select.distinct(), select.locking());
+    this.textLength = unlimited.textLength;
+    this.ownPlans = unlimited.ownPlans;
+    this.usesDoublePipe = unlimited.usesDoublePipe;
+    this.parameterCount = unlimited.parameterCount + 1;
+    this.columnNames = unlimited.columnNames;
+    this.columnReferences = unlimited.columnReferences;
+    this.qualifiers = unlimited.qualifiers;
+    this.equalities = unlimited.equalities;
+  }
+
+  /** Returns this SELECT, which has no LIMIT, with one whose count is an added last parameter. */
+  Shape getLimitedShape() {
+    Shape limited = limitedShape;
+    if (limited == null) {
+      limited = new Shape(this, (Statement.Select) statement);
+      limitedShape = limited;
+    }
+    return limited;
   }
 
   Statement getStatement() {
