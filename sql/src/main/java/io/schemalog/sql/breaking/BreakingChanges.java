@@ -189,6 +189,11 @@ public final class BreakingChanges {
           "narrows column %s from %s to %s"
               .formatted(name, old.describeType(current), current.describeType(old));
       found.add(new BreakingChange(Kind.NARROWING, description));
+    } else if (hasFixedScale(old.type()) && !hasFixedScale(current.type())) {
+      String description =
+          "removes the scale by which column %s is compared and displayed, from %s to %s"
+              .formatted(name, old.describeType(current), current.describeType(old));
+      found.add(new BreakingChange(Kind.CHANGED_EFFECT, description));
     } else if (!current.type().containsLabelsInOrder(old.type())) {
       // ORDER BY sorts by label number, so the results of old and new shards cannot be merged.
       found.add(new BreakingChange(Kind.REORDER, "reorders the labels of column " + name));
@@ -223,6 +228,10 @@ public final class BreakingChanges {
     return source.kind() == TypeKind.SPATIAL
         && (target.labels().equals(source.labels()) || target.labels().contains("geometry"))
         && (target.length() == source.length() || target.length() == 0);
+  }
+
+  private static boolean hasFixedScale(ColumnType type) {
+    return (type.kind() == TypeKind.FLOAT || type.kind() == TypeKind.DOUBLE) && type.length() > 0;
   }
 
   private static boolean isComparable(Column column) {

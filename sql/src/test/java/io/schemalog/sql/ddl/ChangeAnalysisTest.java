@@ -23,6 +23,7 @@ class ChangeAnalysisTest {
             state VARCHAR(9) DEFAULT 'new', seen DATETIME DEFAULT NOW() ON UPDATE NOW(),
             PRIMARY KEY (id, day), UNIQUE by_code (id, code), UNIQUE implied (id, day, tries))\
           """,
+          "CREATE TABLE offer (id INT PRIMARY KEY, price FLOAT(8,2), cost DOUBLE(8,0))",
           "CREATE TABLE u (id BIGINT PRIMARY KEY)",
           "CREATE TABLE v (id CHAR(2) PRIMARY KEY)");
 
@@ -72,6 +73,9 @@ class ChangeAnalysisTest {
           ALTER TABLE job ADD n INT DEFAULT 0, ADD UNIQUE by_n (id, n) | CHANGED_EFFECT | adds the unique key by_n
           ALTER TABLE job DROP KEY by_code, ADD UNIQUE by_code (id, code(4)) | CHANGED_EFFECT | adds the unique key by_code
           ALTER TABLE job DROP PRIMARY KEY, ADD PRIMARY KEY (id) | CHANGED_EFFECT | adds the unique key PRIMARY
+          ALTER TABLE offer MODIFY price FLOAT            | CHANGED_EFFECT | removes the scale
+          ALTER TABLE offer MODIFY price DOUBLE           | CHANGED_EFFECT | removes the scale
+          ALTER TABLE offer MODIFY cost DOUBLE            | CHANGED_EFFECT | removes the scale
           DROP INDEX by_code ON job                       | CHANGED_EFFECT | unique key by_code
           ALTER TABLE job DROP KEY by_code, ADD KEY by_code (id, code) | CHANGED_EFFECT | unique key by_code
           ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, b) | CHANGED_EFFECT | unique key PRIMARY
