@@ -108,6 +108,24 @@ class StorageBudgetTest {
   }
 
   @Test
+  void indexAfterTypeChangeNeitherFailsNorBlocksWrites() {
+    router.insertRows("item", 40_000, "%1$d, 1");
+    assertSaved("ALTER TABLE item MODIFY n DECIMAL(14,2)");
+    var change = server.submitDdl("ALTER TABLE item ADD KEY (n), ADD KEY (id, n), ADD KEY (n, id)");
+
+    int blockedCount = 0;
+    for (int iteration = 1; !change.isDone() && iteration < 100_000; iteration++) {
+      var _ = router.submit("INSERT INTO item VALUES (%d, 1)".formatted(-iteration));
+      var _ = server.loop.runIteration();
+      var _ = server.log.commitAndConfirm();
+      blockedCount += server.context.rows().getBudget().hasRoomForWrite(100) ? 0 : 1;
+    }
+
+    assertThat(server.await(change)).isInstanceOf(ChangeOutcome.Saved.class);
+    assertThat(blockedCount).isZero();
+  }
+
+  @Test
   void droppedDefaultStopsCounting() {
     router.insertRows("item", 3000, "%1$d, 1");
     for (int round = 0; round < 3; round++) {

@@ -76,7 +76,7 @@ public final class StorageBudget {
   }
 
   public boolean hasRoomForWrite(long byteCount) {
-    return byteCount <= 0 || hasRoom(byteCount, limitBytes);
+    return byteCount <= 0 || hasRoom(byteCount, limitBytes, marginBytes);
   }
 
   /**
@@ -86,9 +86,18 @@ public final class StorageBudget {
     return deferredBytes == 0 || !isOvercommitted();
   }
 
-  /** Leaves the margin to writes, so that an index which is too large fails before they do. */
+  /**
+   * Leaves the margin to writes, so that an index which is too large fails before they do. While
+   * the count is incomplete it leaves them half of it, so that they do not wait for the
+   * measurement.
+   */
   public boolean hasRoomForRewrite(long byteCount) {
-    return hasRoom(byteCount, limitBytes - marginBytes);
+    return hasRoom(byteCount, limitBytes - marginBytes, marginBytes / 2);
+  }
+
+  /** Returns whether a rewrite has no room even if the unmeasured tables have not grown. */
+  boolean exceedsRewriteLimit() {
+    return !hasRoom(0, limitBytes - marginBytes, Long.MAX_VALUE);
   }
 
   /**
@@ -97,7 +106,7 @@ public final class StorageBudget {
    */
   public boolean hasRoomForHistory(long byteCount) {
     return getHistoryBytes() + byteCount <= limitBytes / 2
-        && hasRoom(byteCount, limitBytes + marginBytes);
+        && hasRoom(byteCount, limitBytes + marginBytes, marginBytes);
   }
 
   /**
@@ -215,9 +224,10 @@ public final class StorageBudget {
     return runCleanupStep() || runMeasurementStep();
   }
 
-  private boolean hasRoom(long byteCount, long ceilingBytes) {
+  private boolean hasRoom(long byteCount, long ceilingBytes, long maxBytesWhileUnmeasured) {
     return getUsedBytes() + reservedBytes + byteCount <= ceilingBytes
-        && (unmeasuredTables.isEmpty() || bytesAdmittedWhileUnmeasured + byteCount <= marginBytes);
+        && (unmeasuredTables.isEmpty()
+            || bytesAdmittedWhileUnmeasured + byteCount <= maxBytesWhileUnmeasured);
   }
 
   private boolean isPhysicallyFull() {

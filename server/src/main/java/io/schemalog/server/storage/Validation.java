@@ -167,7 +167,8 @@ public final class Validation {
       long sizeBytes = map.sizeBytes();
       checkRow(key, before, after);
       // The write was admitted without its entries in these indexes.
-      if (violation == null && map.sizeBytes() > sizeBytes && !budget.hasRoomForRewrite(0)) {
+      budget.recordAdmission(map.sizeBytes() - sizeBytes);
+      if (violation == null && map.sizeBytes() > sizeBytes && budget.exceedsRewriteLimit()) {
         violation = budget.createFullError(alter.name());
       }
     }
