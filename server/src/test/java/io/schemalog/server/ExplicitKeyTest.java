@@ -53,6 +53,21 @@ class ExplicitKeyTest {
   }
 
   @Test
+  void truncateKeepsTheValuesThatOtherShardsMayStore() {
+    server.applyDdl(
+        "CREATE TABLE invoice (id BIGINT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 100");
+    router.write(createInsert(findValue(0, 500)));
+
+    server.applyDdl("TRUNCATE purchase");
+    server.applyDdl("TRUNCATE invoice");
+    router.write(createInsert(0));
+
+    assertThat(router.queryRows("SELECT id FROM purchase"))
+        .containsExactly(String.valueOf(findValue(0, 100)));
+    assertThat(server.context.rows().findTable("invoice").getHighestAutoIncrement()).isZero();
+  }
+
+  @Test
   void storedValueOfAnEarlierReleaseCanBeKept() {
     StoredTable table = server.context.rows().findTable("purchase");
     Object[] values = {CUSTOMER, findValue(1, 100), 0L};

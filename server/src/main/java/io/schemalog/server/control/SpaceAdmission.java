@@ -39,7 +39,8 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, bool
         // With a table to replace, this is TRUNCATE.
         case TableChange.Create create -> {
           StoredTable replaced = context.rows().findTable(create.name());
-          boolean isUnchanged = replaced != null && isEqualTo(replaced, create);
+          boolean isUnchanged =
+              replaced != null && isEqualTo(replaced, create, context.options().shardCount() > 1);
           isRedundant &= isUnchanged;
           discardsTables &= replaced != null && !isUnchanged;
           freesMemory &= replaced != null;
@@ -71,10 +72,11 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, bool
     return new SpaceAdmission(new StorageGrowth(rowBytes + historyBytes, 0), refusal, isRedundant);
   }
 
-  private static boolean isEqualTo(StoredTable table, TableChange.Create create) {
+  private static boolean isEqualTo(
+      StoredTable table, TableChange.Create create, boolean hasOtherShards) {
     return table.getRowCount() == 0
         && !table.isBuilding()
-        && table.getHighestAutoIncrement() == 0
+        && table.getHighestAutoIncrement() == (hasOtherShards ? table.getSharedAutoIncrement() : 0)
         && create.autoIncrementStart() == 0
         && table.getVersion().fingerprint().equals(create.definition().fingerprint());
   }

@@ -47,13 +47,15 @@ public final class AppliedRows {
   private final ShardState state;
   private final SliceScheduler slices;
   private final MemoryLimits limits;
+  private final boolean hasOtherShards;
   private final AtomicBoolean reportedOvercommitment = new AtomicBoolean();
   private RowStore rows;
 
-  AppliedRows(AgentContext context, SliceScheduler slices) {
+  AppliedRows(AgentContext context, SliceScheduler slices, boolean hasOtherShards) {
     this.context = context;
     this.state = context.state();
     this.slices = slices;
+    this.hasOtherShards = hasOtherShards;
     this.limits = context.options().memoryLimits();
     this.rows = new RowStore(context.loop(), slices, limits);
     state.setSizeListener(() -> rows.getBudget().setHistoryBytes(state.getHistoryBytes()));
@@ -196,7 +198,8 @@ public final class AppliedRows {
     saved.tables().forEach(transition -> transitions.put(transition.name(), transition));
     rows.applySchemaChange(
         change.tables().stream().filter(table -> transitions.containsKey(table.name())).toList(),
-        name -> requireNonNull(requireNonNull(transitions.get(name)).after()));
+        name -> requireNonNull(requireNonNull(transitions.get(name)).after()),
+        hasOtherShards);
   }
 
   private static void writeTable(

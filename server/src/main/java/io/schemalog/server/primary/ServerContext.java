@@ -34,7 +34,7 @@ public record ServerContext(
         slices,
         agent.log(),
         agent.state(),
-        new AppliedRows(agent, slices),
+        new AppliedRows(agent, slices, options.shardCount() > 1),
         agent.memory(),
         options);
   }

@@ -208,7 +208,9 @@ public final class RowStore {
 
   /** Applies a committed change; {@code newVersions} gives the version that it made for a name. */
   public void applySchemaChange(
-      List<TableChange> changes, Function<String, TableVersion> newVersions) {
+      List<TableChange> changes,
+      Function<String, TableVersion> newVersions,
+      boolean hasOtherShards) {
     transactionConverters = new HashMap<>();
     Map<String, StoredTable> detached = new HashMap<>();
     for (TableChange tableChange : changes) {
@@ -220,9 +222,14 @@ public final class RowStore {
     for (TableChange tableChange : changes) {
       String name = tableChange.name();
       switch (tableChange) {
-        case TableChange.Create create ->
-            setAutoIncrementStart(
-                createTable(name, newVersions.apply(name)), create.autoIncrementStart());
+        case TableChange.Create create -> {
+          StoredTable table = createTable(name, newVersions.apply(name));
+          setAutoIncrementStart(table, create.autoIncrementStart());
+          StoredTable truncated = detached.get(name);
+          if (truncated != null && hasOtherShards) {
+            table.reserveAutoIncrement(truncated.getSharedAutoIncrement());
+          }
+        }
         case TableChange.Alter alter -> {
           StoredTable table = requireNonNull(detached.remove(alter.sourceName()));
           alterTable(table, alter, newVersions.apply(name));

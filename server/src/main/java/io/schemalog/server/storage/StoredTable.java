@@ -133,6 +133,16 @@ public final class StoredTable {
     return highestAutoIncrement;
   }
 
+  /**
+   * Returns the unsigned value through which other shards' rows may have AUTO_INCREMENT values that
+   * hash to this shard. It outlasts a TRUNCATE, which may not run on those shards.
+   */
+  public long getSharedAutoIncrement() {
+    return getVersion().definition().getShardingColumn().autoIncrement()
+        ? 0
+        : reservedAutoIncrement;
+  }
+
   public long getRowCount() {
     return rowCount;
   }
