@@ -28,6 +28,8 @@ import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.protocol.control.RecordUpdate;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.control.SystemRecord;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -105,6 +107,24 @@ class ControlServiceTest {
     assertThat(server.state.getPruneFloor()).isEqualTo(last);
     assertThat(server.state.getHistory().getVersions("item")).hasSize(1);
     assertThat(router.queryRows("SELECT * FROM item")).containsExactly("1|4");
+  }
+
+  @Test
+  void ageDoesNotPrunePastTheLastEventAfterRestore() throws IOException {
+    new RouterFixture(server).write("INSERT INTO item VALUES (1)");
+    LogPosition lastEvent = server.state.getAppliedPosition();
+    server.log.becomeReplica();
+    server.log.becomePrimary();
+    server.log.becomeReplica();
+    LogPosition last = server.state.getAppliedPosition();
+    var checkpoint = new ByteArrayInputStream(server.writeCheckpoint());
+    server.machine.readCheckpoint(last.index(), last.term(), checkpoint).run();
+    server.log.becomePrimary();
+
+    server.loop.advanceClock(Duration.ofSeconds(10));
+    server.runUntilIdle();
+
+    assertThat(server.state.getPruneFloor()).isEqualTo(lastEvent);
   }
 
   @Test

@@ -1,14 +1,17 @@
 package io.schemalog.agent.control;
 
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,10 @@ final class RetentionPolicy {
 
   /** The last floor entry of this term. Pruning it alone would only log another. */
   private long lastFloorEntryIndex;
+
+  // The last scan's argument and result. Used by one background task at a time.
+  private long scannedUpperBound;
+  private long scannedEventIndex;
 
   RetentionPolicy(AgentContext context, PrimaryTerm term, InstantSource clock) {
     this.context = context;
@@ -66,12 +73,36 @@ final class RetentionPolicy {
     long cutoffMillis = clock.millis() - context.options().logRetention().toMillis();
     try {
       return reader.findLastIndexBefore(cutoffMillis - slack.toMillis()) > floorIndex
-          ? Math.max(bySize, Math.min(lastEventIndex, reader.findLastIndexBefore(cutoffMillis)))
+          ? Math.max(
+              bySize,
+              Math.min(
+                  findLastEventIndex(floorIndex, lastEventIndex),
+                  reader.findLastIndexBefore(cutoffMillis)))
           : bySize;
     } catch (LogReadException e) {
       LOG.warn("cannot find the entries to prune by age", e);
       return bySize;
     }
+  }
+
+  /**
+   * After a restore, {@code upperBound} is the checkpoint's index, whose entry may have no event.
+   */
+  private long findLastEventIndex(long floorIndex, long upperBound) {
+    LogReader reader = context.log().reader();
+    long index = upperBound == scannedUpperBound ? scannedEventIndex : upperBound;
+    for (; index > Math.max(floorIndex, reader.baseIndex()); index--) {
+      List<LogEntry> entries = reader.openCursor(index).read(index, 1);
+      if (entries.isEmpty()) {
+        // This server is still copying the entries before its checkpoint.
+        return floorIndex;
+      } else if (LogRecord.hasEvents(LogRecord.decode(entries.getFirst().payload()))) {
+        break;
+      }
+    }
+    scannedUpperBound = upperBound;
+    scannedEventIndex = index;
+    return index;
   }
 
   private void raiseFloor(long index) {

@@ -71,6 +71,16 @@ public sealed interface LogRecord {
     return payload.length == 0 ? new NoOp() : CODEC.fromBytes(payload);
   }
 
+  /** Returns whether a reader that skips {@code record} misses rows or a schema change. */
+  static boolean hasEvents(LogRecord record) {
+    return switch (record) {
+      case Transaction _, SchemaChanged _ -> true;
+      case Followed(SourceRecord source) -> source.change() != null || !source.batches().isEmpty();
+      case Attached attached -> attached.change() != null || attached.followsGap();
+      default -> false;
+    };
+  }
+
   /** The first entry of a term, which the log itself appends with an empty payload. */
   record NoOp() implements LogRecord {}
 
