@@ -4,6 +4,7 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.MalformedDataException;
@@ -49,6 +50,10 @@ public final class Evaluator {
   /** Creates an evaluator for a router, whose expressions read no stored row. */
   public Evaluator(Parameters parameters, boolean strict) {
     this(parameters, strict, WorkMeter.createNonPreemptible(), StatementMemory.UNACCOUNTED);
+  }
+
+  public Parameters getParameters() {
+    return parameters;
   }
 
   public WorkMeter getMeter() {
@@ -104,6 +109,16 @@ public final class Evaluator {
     // Charged here for the operator that is about to process the value.
     meter.addWork((long) WORK_PER_NODE + WorkMeter.measureValue(value));
     return value;
+  }
+
+  /** Like {@link #evaluate}, for a value that a column of type {@code target} will store. */
+  public @Nullable Object evaluateAssignment(
+      Expression expression, ColumnType target, FieldValues row) {
+    ScalarFunctions functions = new ScalarFunctions(this);
+    return (target.collation() != null || target.family() == TypeKind.Family.BYTES)
+            && functions.isStringCoalesce(expression)
+        ? functions.evaluateCoalesceAsText(expression, row)
+        : evaluate(expression, row);
   }
 
   NumericScale inferScale(Expression expression) {

@@ -26,6 +26,45 @@ record ScalarFunctions(Evaluator evaluator) {
     return null;
   }
 
+  /** Returns whether {@code expression} is a COALESCE that has a character string operand. */
+  boolean isStringCoalesce(Expression expression) {
+    return expression instanceof Expression.Call call
+        && call.operator() == Operator.COALESCE
+        && call.operands().stream().anyMatch(this::isString);
+  }
+
+  /**
+   * Evaluates a COALESCE or one of its operands, and formats a number as its column displays it.
+   */
+  @Nullable Object evaluateCoalesceAsText(Expression expression, FieldValues row) {
+    if (expression instanceof Expression.Call call && isStringCoalesce(call)) {
+      for (Expression operand : call.operands()) {
+        Object value = evaluateCoalesceAsText(operand, row);
+        if (value != null) {
+          return value;
+        }
+      }
+      return null;
+    }
+    Object value = evaluator.evaluate(expression, row);
+    if (!(value instanceof Number)) {
+      return value;
+    }
+    ColumnType type = Evaluator.findType(expression);
+    return type == null || type.kind() == TypeKind.BIT
+        ? ValueText.format(
+            value instanceof Float number ? Double.valueOf(number.doubleValue()) : value)
+        : ValueText.format(value, type);
+  }
+
+  private boolean isString(Expression operand) {
+    return switch (operand) {
+      case Expression.Field field -> field.type().collation() != null;
+      case Expression.Call call -> call.operator() == Operator.CONCAT || isStringCoalesce(call);
+      default -> evaluator.evaluate(operand, FieldValues.NONE) instanceof String;
+    };
+  }
+
   @Nullable String evaluateConcat(List<Expression> operands, FieldValues row) {
     List<String> parts = new ArrayList<>(operands.size());
     long length = 0;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.TestCluster;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -93,6 +94,21 @@ class CollationTest {
       assertError(1235, statement, select);
       assertError(1273, statement, "SET NAMES utf8mb4 COLLATE utf8mb4_unknown_ci");
       assertError(1253, statement, "SET NAMES utf8mb4 COLLATE latin1_bin");
+    }
+  }
+
+  @Test
+  void jsonIsSentInTheCharacterSetOfResults() throws SQLException {
+    execute(
+        "CREATE TABLE shop (id INT PRIMARY KEY, profile JSON)",
+        "INSERT INTO shop VALUES (1, '\"é\"')");
+    try (Connection connection = cluster.connect("orders");
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET character_set_results = latin1");
+      try (ResultSet rows = statement.executeQuery("SELECT profile FROM shop")) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getBytes(1)).containsExactly('"', 0xE9, '"');
+      }
     }
   }
 

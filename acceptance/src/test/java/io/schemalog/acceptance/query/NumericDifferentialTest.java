@@ -153,6 +153,58 @@ class NumericDifferentialTest {
   }
 
   @Test
+  void assignmentsConvertOtherColumnsAsMySqlDoes() {
+    InMemoryCluster engine = new InMemoryCluster(1);
+    engine.assertSameOutcomes(
+        """
+        CREATE TABLE item (id INT PRIMARY KEY, weight FLOAT, price FLOAT(8,2), ratio DOUBLE(8,3), code INT(5) ZEROFILL, amount DECIMAL(6,2) ZEROFILL, digit VARCHAR(9), label VARCHAR(40), body TEXT, bytes VARBINARY(40), flags BIT(32), document JSON, grade ENUM('a', 'b', '2'))
+        INSERT INTO item (id, weight, price, ratio, code, amount, digit) VALUES (1, 1234567.875, 123456.78, 2, 2, 2, '2')
+        """,
+        reference);
+    assertSoftly(softly -> {
+      Stream<String> copies =
+          Stream.of("label", "body", "bytes", "flags", "document", "grade")
+              .flatMap(target ->
+                  Stream.of("weight", "price", "ratio", "code", "amount", "digit")
+                      .map(source -> target + " = " + source));
+      Stream<String> functions =
+          Stream.of(
+                  "price, 'none'",
+                  "weight, ''",
+                  "weight, digit",
+                  "weight, price",
+                  "price, 0",
+                  "COALESCE(weight, weight), ''")
+              .map(operands -> "label = COALESCE(" + operands + ")");
+      for (String assignment : Stream.concat(copies, functions).toList()) {
+        for (String sql :
+            List.of(
+                "UPDATE item SET " + assignment,
+                "SELECT " + assignment.split(" ", -1)[0] + " FROM item")) {
+          softly
+              .assertThat(engine.execute(sql, List.of()))
+              .as("%s: %s", assignment, sql)
+              .isEqualTo(reference.execute(sql, List.of()));
+        }
+      }
+    });
+  }
+
+  @Test
+  void stringInLiteralIsNoAlias() {
+    InMemoryCluster engine = new InMemoryCluster(1);
+    engine.assertSameOutcomes(
+        """
+        CREATE TABLE visit (id INT PRIMARY KEY, date DATE)
+        INSERT INTO visit VALUES (1, '2020-01-02')
+        SELECT 'a' 'b', 'c' "d" 'e' AS 'f', id 'g', CONCAT('h' 'i') j, `date` 'k' FROM visit
+        """,
+        reference);
+    assertThat(engine.execute("SELECT DATE '2001-01-01' FROM visit", List.of()).toString())
+        .contains("1235");
+  }
+
+  @Test
   void preparedArgumentsKeepTheirDigits() {
     InMemoryCluster engine = new InMemoryCluster(1);
     engine.assertSameOutcomes(

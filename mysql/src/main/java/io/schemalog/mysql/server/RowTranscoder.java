@@ -76,10 +76,9 @@ final class RowTranscoder {
   private void writeText(ColumnType type, CharacterSet characterSet) {
     switch (type.family()) {
       case STRING, ENUM, SET, JSON, BYTES -> {
-        // Drivers read JSON as UTF-8 whatever the connection's character set.
-        if (type.collation() == null
-            || characterSet.isSameInUtf8(cursor.array(), cursor.offset(), cursor.length())
-            || !ResultField.isText(type)) {
+        // MySQL converts JSON too, although its metadata has the character set binary.
+        if (characterSet.isSameInUtf8(cursor.array(), cursor.offset(), cursor.length())
+            || !(type.kind() == TypeKind.JSON || ResultField.isText(type))) {
           writer.writeLengthEncodedBytes(cursor.array(), cursor.offset(), cursor.length());
         } else {
           writer.writeLengthEncodedBytes(characterSet.encode(cursor.getString()));

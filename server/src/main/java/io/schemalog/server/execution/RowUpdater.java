@@ -1,7 +1,9 @@
 package io.schemalog.server.execution;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TypeConversion;
@@ -75,20 +77,37 @@ final class RowUpdater implements FieldValues {
     if (expression == null) {
       return ColumnValues.getDefault(column, evaluator);
     }
-    Object value = evaluator.evaluate(expression, this);
+    Object value = evaluator.evaluateAssignment(expression, column.type(), this);
     evaluator
         .getMeter()
         .addWork((long) WORK_PER_ASSIGNED_CHARACTER * WorkMeter.measureValue(value));
     long bufferBytes = ConversionMemory.reserveBuffers(value, column, evaluator.getMemory());
-    // MySQL copies one column to another as ALTER TABLE would convert it.
     Object converted =
-        value != null && expression instanceof Expression.Field field
+        value != null
+                && expression instanceof Expression.Field field
+                && convertsLikeAlter(field.type(), column.type())
             ? TypeConversion.convert(value, field.type(), column.type(), column.name())
             : ColumnValues.coerce(value, column);
     if (bufferBytes > 0) {
       evaluator.getMemory().release(bufferBytes);
     }
     return converted;
+  }
+
+  /**
+   * Returns whether MySQL copies between the columns as ALTER TABLE does, rather than as INSERT.
+   */
+  private static boolean convertsLikeAlter(ColumnType source, ColumnType target) {
+    return switch (source.family()) {
+      case INTEGER, DECIMAL, FLOAT, DOUBLE ->
+          switch (target.family()) {
+            case STRING, BYTES -> target.kind().isLargeObject();
+            case BIT, ENUM, SET, JSON -> false;
+            default -> true;
+          };
+      case STRING, BYTES -> target.kind() != TypeKind.BIT;
+      default -> true;
+    };
   }
 
   /** Applies ON UPDATE CURRENT_TIMESTAMP, and returns whether any column has it. */

@@ -85,13 +85,21 @@ final class ExpressionParser {
     Token token = tokens.peekToken(0);
     return switch (token.kind()) {
       case NUMBER -> new Expression.Constant(Literals.parseNumber(tokens.readToken().value()));
-      case STRING -> new Expression.Constant(tokens.readString());
+      case STRING -> parseAdjacentStrings();
       case HEX_DIGITS, BINARY_DIGITS ->
           throw Refusals.create("a binary literal in the select list or in ORDER BY");
       case WORD -> parseWord(token.value().toUpperCase(Locale.ROOT));
       case QUOTED_IDENTIFIER -> parseColumn();
       case SYMBOL, END -> parseSymbol();
     };
+  }
+
+  private Expression parseAdjacentStrings() {
+    StringBuilder value = new StringBuilder();
+    while (tokens.isAt(Token.Kind.STRING)) {
+      value.append(tokens.readString());
+    }
+    return new Expression.Constant(value.toString());
   }
 
   private Expression parseSymbol() {
@@ -118,7 +126,8 @@ final class ExpressionParser {
       throw Refusals.create("subqueries");
     } else if (tokens.isAtAny("CASE", "INTERVAL", "BINARY", "CURRENT_TIME", "CURRENT_USER")) {
       throw Refusals.create(word);
-    } else if (tokens.isAtAny("DATE", "TIME", "TIMESTAMP") && tokens.peekToken(1).matches("?")) {
+    } else if (tokens.isAtAny("DATE", "TIME", "TIMESTAMP")
+        && (tokens.peekToken(1).matches("?") || tokens.peekToken(1).kind() == Token.Kind.STRING)) {
       throw Refusals.create("a " + word + " literal; use a string");
     } else if (KnownCollations.findIntroducedCharacterSet(word) != null) {
       throw Refusals.create("a character set introducer in the select list or in ORDER BY");

@@ -102,7 +102,8 @@ final class StatementParser {
     } else if (expression instanceof Expression.Name column) {
       name = column.name();
     } else if (expression instanceof Expression.Constant(String constant)) {
-      name = constant;
+      // MySQL names adjacent strings after the first.
+      name = first.kind() == Token.Kind.STRING ? first.value() : constant;
     } else {
       name = text.substring(first.start(), tokens.peekToken(0).start()).strip();
       // MySQL names a literal without its parentheses.
