@@ -171,6 +171,11 @@ class TransactionTest {
           balance | balance FROM account                              | true
           balance | balance FROM account ORDER BY id LIMIT 1 OFFSET 0 | true
           *       | * FROM account                                    | true
+          COALESCE(balance, 0) | COALESCE(balance, 0) FROM account    | true
+          balance + 1, owner   | balance + 1 FROM account             | false
+          balance + owner      | balance FROM account                 | false
+          SUM(balance)         | SUM(balance) FROM account WHERE id = 1 | true
+          SUM(balance)         | SUM(balance) FROM account            | false
           *       | balance FROM account; owner FROM account          | true
           """)
   void lockingReadPermitsWriteOnlyIfItReturnsTheStaleColumns(
@@ -183,6 +188,27 @@ class TransactionTest {
 
     assertThat(first.call("UPDATE account SET balance = 10 WHERE id = 1"))
         .isInstanceOf(permitsWrite ? Written.class : RolledBack.class);
+  }
+
+  @Test
+  void columnsReadOfAnotherRowCauseNoConflict() {
+    first.begin().queryRows("SELECT * FROM account WHERE id = 2");
+    first.queryRows("SELECT balance FROM account WHERE id = 1");
+    second.write("UPDATE account SET balance = 50, owner = 7 WHERE id = 1");
+    first.queryRows("SELECT balance FROM account WHERE id = 1 FOR UPDATE");
+
+    assertThat(first.call("UPDATE account SET balance = 10 WHERE id = 1"))
+        .isInstanceOf(Written.class);
+  }
+
+  @Test
+  void lockingAggregateOfOtherRowsDoesNotPermitWrite() {
+    first.begin().queryRows("SELECT SUM(balance) FROM account WHERE id <= 1");
+    second.write("UPDATE account SET balance = 50 WHERE id = 1");
+    first.queryRows("SELECT SUM(balance) FROM account WHERE id <= 2 FOR UPDATE");
+
+    assertThat(first.call("UPDATE account SET balance = 10 WHERE id = 1"))
+        .isInstanceOf(RolledBack.class);
   }
 
   @Test

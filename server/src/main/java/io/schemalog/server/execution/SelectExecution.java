@@ -52,7 +52,9 @@ final class SelectExecution implements Execution, RowSelector.Sink {
     }
     this.columns =
         new SelectedColumns(
-            plan, offset > 0 || (plan.partial() && plan.selection().limit() != null));
+            plan,
+            evaluator.getParameters(),
+            offset > 0 || (plan.partial() && plan.selection().limit() != null));
     this.locks = plan.locking() ? new RowLocks(memory) : null;
   }
 

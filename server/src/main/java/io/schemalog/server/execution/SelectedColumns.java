@@ -1,11 +1,16 @@
 package io.schemalog.server.execution;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.schemalog.plan.Expression;
+import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -13,24 +18,53 @@ import java.util.stream.Stream;
  *
  * @param omitsRows whether an OFFSET or the router's merge may discard selected rows
  */
-public record SelectedColumns(Plan.Select plan, boolean omitsRows) {
-  /** Returns the ids of the columns that the result depends on. */
+public record SelectedColumns(Plan.Select plan, Parameters parameters, boolean omitsRows) {
+  /** Returns the ids of the columns that the result depends on, other than by computed values. */
   public Set<Integer> listExaminedIds() {
-    return collectColumnIds(
-        Stream.of(
-                plan.outputs().stream().map(Plan.Output::expression),
-                plan.aggregates().stream().map(Plan.Aggregate::argument),
-                plan.selection().conditions().stream(),
-                plan.selection().order().stream().map(Plan.SortKey::expression))
-            .flatMap(Function.identity())
-            .flatMap(SelectedColumns::listLeaves));
+    return plan.aggregates().isEmpty()
+        ? collectColumnIds(
+            Stream.concat(listOutputs(), listCriteria().flatMap(SelectedColumns::listLeaves)))
+        : Set.of();
   }
 
-  /** Returns the ids of the columns whose value the client gets for every selected row. */
+  /**
+   * Returns the ids of the columns that each computed value depends on, by a digest that is equal
+   * where another SELECT computes the same value. That of aggregates covers the selection too.
+   */
+  public Map<UUID, Set<Integer>> listComputedValues() {
+    if (plan.aggregates().isEmpty()) {
+      return listOutputs()
+          .filter(Expression.Call.class::isInstance)
+          .collect(
+              toUnmodifiableMap(
+                  SelectedColumns::computeDigest,
+                  output -> collectColumnIds(listLeaves(output)),
+                  (ids, _) -> ids));
+    }
+    Stream<Expression> inputs =
+        Stream.concat(plan.aggregates().stream().map(Plan.Aggregate::argument), listCriteria());
+    return Map.of(
+        computeDigest(plan.outputs(), plan.aggregates(), plan.selection(), parameters.values()),
+        collectColumnIds(inputs.flatMap(SelectedColumns::listLeaves)));
+  }
+
+  /** Returns the ids of the columns that the result has unchanged. */
   public Set<Integer> listReturnedIds() {
-    return omitsRows
-        ? Set.of()
-        : collectColumnIds(plan.outputs().stream().map(Plan.Output::expression));
+    return collectColumnIds(listOutputs());
+  }
+
+  private Stream<Expression> listOutputs() {
+    return plan.outputs().stream().map(Plan.Output::expression);
+  }
+
+  private Stream<Expression> listCriteria() {
+    return Stream.concat(
+        plan.selection().conditions().stream(),
+        plan.selection().order().stream().map(Plan.SortKey::expression));
+  }
+
+  private static UUID computeDigest(Object... parts) {
+    return UUID.nameUUIDFromBytes(Arrays.deepToString(parts).getBytes(UTF_8));
   }
 
   private static Stream<Expression> listLeaves(Expression expression) {

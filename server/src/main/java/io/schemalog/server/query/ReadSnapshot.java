@@ -1,7 +1,6 @@
 package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
@@ -10,6 +9,7 @@ import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.KeyRange;
+import io.schemalog.server.execution.SelectedColumns;
 import io.schemalog.server.execution.StoredRow;
 import io.schemalog.server.execution.TableReader;
 import io.schemalog.server.storage.ConvertedSnapshot;
@@ -22,12 +22,14 @@ import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.TableView;
 import io.schemalog.server.storage.WriteSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,11 +50,13 @@ final class ReadSnapshot {
   private final long layoutEpoch;
   private final LayoutChanges layoutChanges;
 
-  /** For each row read, the ids of the columns that locking reads have returned since. */
-  private final Map<HashedKey, Set<Integer>> readKeys = new HashMap<>();
+  private final Map<HashedKey, RowReads> readKeys = new HashMap<>();
 
-  /** For each table id, the ids of the columns that plain SELECTs have examined. */
-  private final Map<Long, Set<Integer>> examinedColumnIds = new HashMap<>();
+  /** The keys that have been read since the last plain SELECT's columns were recorded. */
+  private final Set<HashedKey> pendingKeys = new LinkedHashSet<>();
+
+  /** Rows share equal values, each of which is charged once. */
+  private final Map<RowReads, RowReads> internedReads = new HashMap<>();
 
   private long readKeyBytes;
   private @Nullable ConvertedSnapshot lastConverted;
@@ -109,23 +113,38 @@ final class ReadSnapshot {
       TableLayout layout, ExecutionResult.Rows rows, @Nullable Set<HashedKey> storageKeys) {
     if (readKeys.size() >= MAX_TRACKED_ROWS) {
       return;
-    } else if (!rows.columns().plan().locking()) {
-      examinedColumnIds
-          .computeIfAbsent(layout.getVersion().tableId(), _ -> new HashSet<>())
-          .addAll(rows.columns().listExaminedIds());
-      return;
     }
-    Set<Integer> returnedIds = rows.columns().listReturnedIds();
-    // Rows share their sets, which are not charged to the transaction.
-    IdentityHashMap<Set<Integer>, Set<Integer>> unions = new IdentityHashMap<>();
-    UnaryOperator<Set<Integer>> addReturnedIds =
-        ids -> Stream.concat(ids.stream(), returnedIds.stream()).collect(toUnmodifiableSet());
-    Stream<HashedKey> lockedKeys =
-        storageKeys != null
-            ? readKeys.keySet().stream().filter(storageKeys::contains)
-            : rows.lockedKeys().stream().map(layout::getStorageKey).map(HashedKey::new);
-    lockedKeys.forEach(key ->
-        readKeys.computeIfPresent(key, (_, ids) -> unions.computeIfAbsent(ids, addReturnedIds)));
+    SelectedColumns columns = rows.columns();
+    Map<UUID, Set<Integer>> computedValues = columns.listComputedValues();
+    if (!columns.plan().locking()) {
+      Set<Integer> examinedIds = columns.listExaminedIds();
+      updateReads(pendingKeys.stream(), reads -> reads.addPlainRead(examinedIds, computedValues));
+      pendingKeys.clear();
+    } else if (!columns.omitsRows()) {
+      Set<Integer> returnedIds = columns.listReturnedIds();
+      updateReads(
+          storageKeys != null
+              ? readKeys.keySet().stream().filter(storageKeys::contains)
+              : rows.lockedKeys().stream().map(layout::getStorageKey).map(HashedKey::new),
+          reads -> reads.addLockingRead(returnedIds, computedValues.keySet()));
+    }
+  }
+
+  private void updateReads(Stream<HashedKey> keys, UnaryOperator<RowReads> update) {
+    IdentityHashMap<RowReads, RowReads> updated = new IdentityHashMap<>();
+    Function<RowReads, RowReads> updateAndIntern = update.andThen(this::internReads);
+    keys.forEach(key ->
+        readKeys.computeIfPresent(
+            key, (_, reads) -> updated.computeIfAbsent(reads, updateAndIntern)));
+  }
+
+  private RowReads internReads(RowReads reads) {
+    RowReads existing = internedReads.putIfAbsent(reads, reads);
+    if (existing != null) {
+      return existing;
+    }
+    readKeyBytes += reads.estimateHeapBytes();
+    return reads;
   }
 
   /**
@@ -134,29 +153,27 @@ final class ReadSnapshot {
    */
   boolean isStale(TableLayout layout, byte[] primaryKey, SortedView latest) {
     byte[] storageKey = layout.getStorageKey(primaryKey);
-    Set<Integer> returnedIds =
-        readKeys.size() >= MAX_TRACKED_ROWS ? Set.of() : readKeys.get(new HashedKey(storageKey));
+    RowReads reads =
+        readKeys.size() >= MAX_TRACKED_ROWS
+            ? RowReads.NONE
+            : readKeys.get(new HashedKey(storageKey));
     // An incompatible change of a table that the transaction has read would have aborted it.
-    SortedView view = returnedIds == null ? null : findView(layout);
-    if (returnedIds == null
+    SortedView view = reads == null ? null : findView(layout);
+    if (reads == null
         || view == null
         || layout.isSameRow(view.get(storageKey), latest.get(storageKey))) {
       return false;
     }
     byte[] latestRow = new TableView(layout, latest).getRow(primaryKey);
-    return returnedIds.isEmpty()
+    return !reads.isRefreshed()
         || latestRow == null
         || hasStaleColumn(
-            layout.getVersion(),
-            new TableView(layout, view).getRow(primaryKey),
-            latestRow,
-            returnedIds);
+            layout.getVersion(), new TableView(layout, view).getRow(primaryKey), latestRow, reads);
   }
 
   private boolean hasStaleColumn(
-      TableVersion version, byte @Nullable [] readRow, byte[] latestRow, Set<Integer> returnedIds) {
+      TableVersion version, byte @Nullable [] readRow, byte[] latestRow, RowReads reads) {
     TableDefinition definition = version.definition();
-    Set<Integer> examinedIds = examinedColumnIds.getOrDefault(version.tableId(), Set.of());
     @Nullable Object[] latestValues = RowCodec.decode(definition.columnTypes(), latestRow);
     @Nullable Object[] readValues =
         readRow == null
@@ -166,7 +183,7 @@ final class ReadSnapshot {
         .filter(ordinal -> !definition.primaryKeyOrdinals().contains(ordinal))
         .filter(ordinal -> !Objects.deepEquals(readValues[ordinal], latestValues[ordinal]))
         .map(ordinal -> definition.columns().get(ordinal).id())
-        .anyMatch(id -> examinedIds.contains(id) && !returnedIds.contains(id));
+        .anyMatch(reads::dependsOnColumn);
   }
 
   private final class RecordingReader implements TableReader {
@@ -204,8 +221,12 @@ final class ReadSnapshot {
     }
 
     private void recordKey(byte[] key) {
-      if (readKeys.size() < MAX_TRACKED_ROWS
-          && readKeys.put(new HashedKey(table.layout().getStorageKey(key)), Set.of()) == null) {
+      if (readKeys.size() >= MAX_TRACKED_ROWS) {
+        return;
+      }
+      HashedKey storageKey = new HashedKey(table.layout().getStorageKey(key));
+      pendingKeys.add(storageKey);
+      if (readKeys.putIfAbsent(storageKey, RowReads.NONE) == null) {
         readKeyBytes += KEY_OVERHEAD_BYTES + key.length;
       }
     }
