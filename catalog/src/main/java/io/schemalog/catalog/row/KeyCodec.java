@@ -130,7 +130,7 @@ public final class KeyCodec {
   /** Returns whether two rows that have one key also have identical strings in its parts. */
   public boolean hasSameSpelling(byte[] first, byte[] second) {
     for (Part part : parts) {
-      if (part.collator() != null
+      if ((part.collator() != null || part.prefixLength() > 0)
           && !Arrays.equals(
               new RowCursor().reset(first).seek(part.ordinal()).getBytes(),
               new RowCursor().reset(second).seek(part.ordinal()).getBytes())) {

@@ -1,7 +1,10 @@
 package io.schemalog.server.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.agent.primary.TableGates;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.server.storage.StorageBudget;
@@ -12,13 +15,19 @@ import org.jspecify.annotations.Nullable;
 /** One COMMIT request. Whenever it has to wait, it starts again from {@link #run}. */
 record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.Commit request)
     implements Runnable {
+  /** The worker's results for a large transaction, whose tables nothing has written meanwhile. */
+  private record PreparedCommit(@Nullable SqlException conflict, List<RowBatch> batches) {
+    PreparedCommit(UniqueKeyCheck check) {
+      this(check.findConflict(), check.encodeBatches());
+    }
+  }
+
   @Override
   public void run() {
     commit(null);
   }
 
-  /** {@code finishedCheck} is one whose tables nothing has written since it began. */
-  private void commit(@Nullable UniqueKeyCheck finishedCheck) {
+  private void commit(@Nullable PreparedCommit prepared) {
     long correlationId = request.correlationId();
     if (!path.admit(connection, correlationId, request.requestId(), this)) {
       return;
@@ -32,8 +41,8 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
       return;
     }
     List<OpenTransaction.TableWrites> tableWrites = transaction.getTableWrites();
-    for (OpenTransaction.TableWrites writes : tableWrites) {
-      if (path.getTerm().writeGates().waitIfHeld(writes.table(), this)
+    for (String table : transaction.getChangeCountsByTable().keySet()) {
+      if (path.getTerm().writeGates().waitIfHeld(table, this)
           || path.getTerm().waitUnlessProposable(this)) {
         return;
       }
@@ -51,13 +60,15 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
       }
       conflict = storage.createFullError(tableWrites.getLast().table());
     } else if (conflict == null) {
-      UniqueKeyCheck check =
-          finishedCheck != null ? finishedCheck : new UniqueKeyCheck(path, tableWrites);
-      if (finishedCheck == null && check.isLarge()) {
-        checkKeysOnWorker(check);
-        return;
+      if (prepared == null) {
+        UniqueKeyCheck check = new UniqueKeyCheck(path, transaction);
+        if (check.isLarge()) {
+          checkKeysOnWorker(check);
+          return;
+        }
+        prepared = new PreparedCommit(check);
       }
-      conflict = check.findConflict();
+      conflict = prepared.conflict();
     }
     QueryResponse.Written result = new QueryResponse.Written(correlationId, 0, 0);
     if (conflict != null) {
@@ -70,7 +81,7 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
           connection,
           request.requestId(),
           result,
-          tableWrites.stream().map(OpenTransaction.TableWrites::toBatch).toList(),
+          requireNonNull(prepared).batches(),
           transaction.getWrites(),
           transaction.getMemory());
     }
@@ -102,13 +113,13 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
     path.getContext()
         .worker()
         .execute(() -> {
-          var _ = check.findConflict();
+          PreparedCommit prepared = new PreparedCommit(check);
           path.getContext()
               .loop()
               .execute(() -> {
                 snapshot.close();
                 check.getTables().forEach(gates::release);
-                commit(check);
+                commit(prepared);
               });
         });
   }

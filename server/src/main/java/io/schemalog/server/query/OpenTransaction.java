@@ -1,5 +1,7 @@
 package io.schemalog.server.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.schemalog.agent.memory.Reservation;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.SqlError;
@@ -19,6 +21,7 @@ import io.schemalog.server.storage.WriteSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +63,7 @@ final class OpenTransaction {
   private final Map<String, Long> dependencyIndexes = new HashMap<>();
 
   private final List<TableWrites> tableWrites = new ArrayList<>();
+  private final Map<String, Long> changeCountsByTable = new LinkedHashMap<>();
   private final List<LockTable.RowLock> locks = new ArrayList<>();
 
   /** For each table that has changed since its rows were written, what makes them current. */
@@ -173,9 +177,13 @@ final class OpenTransaction {
     return tableWrites;
   }
 
+  Map<String, Long> getChangeCountsByTable() {
+    return changeCountsByTable;
+  }
+
   /** Records a compatible change of {@code table}; see {@link WriteConversion}. */
   void addPendingConverter(String table, RowConverter converter) {
-    if (tableWrites.stream().anyMatch(earlier -> earlier.table().equals(table))) {
+    if (changeCountsByTable.containsKey(table)) {
       pendingConverters = new HashMap<>(pendingConverters);
       pendingConverters.merge(table, converter, RowConverter::andThen);
     }
@@ -306,8 +314,14 @@ final class OpenTransaction {
     if (result instanceof ExecutionResult.Changes changes && !changes.changes().isEmpty()) {
       if (tableWrites.isEmpty() || !tableWrites.getLast().table().equals(table)) {
         tableWrites.add(new TableWrites(table, layout.getVersion().index(), new ArrayList<>()));
+        // The log entry repeats the name for each batch. The next statement checks the limit.
+        int nameBytes = table.getBytes(UTF_8).length;
+        memory.forceReserve(nameBytes);
+        sizeBytes += nameBytes;
+        registry.addBytes(nameBytes);
       }
       tableWrites.getLast().changes().addAll(changes.changes());
+      changeCountsByTable.merge(table, (long) changes.changes().size(), Long::sum);
       writes = newWrites;
     }
   }
@@ -323,6 +337,7 @@ final class OpenTransaction {
     memory.close();
     writes = WriteSet.EMPTY;
     tableWrites.clear();
+    changeCountsByTable.clear();
     pendingConverters = Map.of();
     closeSnapshot();
     if (lockWait != null) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.server.execution.RowChange;
 import io.schemalog.server.execution.UniqueKeys;
 import io.schemalog.server.storage.LargeWrites;
@@ -24,21 +25,25 @@ final class UniqueKeyCheck {
   private record TableChanges(TableView view, List<RowChange> changes) {}
 
   private final Map<String, TableChanges> changesByTable = new HashMap<>();
+  private final List<OpenTransaction.TableWrites> tableWrites;
   private long entryCount;
   private boolean finished;
   private @Nullable SqlException conflict;
 
-  UniqueKeyCheck(WritePath path, List<OpenTransaction.TableWrites> tableWrites) {
-    for (OpenTransaction.TableWrites writes : tableWrites) {
-      StoredTable table = requireNonNull(path.getContext().rows().findTable(writes.table()));
-      changesByTable
-          .computeIfAbsent(
-              writes.table(),
-              _ -> new TableChanges(table.getView(path.getLatestView()), new ArrayList<>()))
-          .changes()
-          .addAll(writes.changes());
-      entryCount += (long) writes.changes().size() * table.getLayout().countEntriesPerRow();
+  UniqueKeyCheck(WritePath path, OpenTransaction transaction) {
+    // An abort clears the transaction's list, possibly while the worker runs the check.
+    tableWrites = new ArrayList<>(transaction.getTableWrites());
+    for (Map.Entry<String, Long> count : transaction.getChangeCountsByTable().entrySet()) {
+      StoredTable table = requireNonNull(path.getContext().rows().findTable(count.getKey()));
+      changesByTable.put(
+          count.getKey(), new TableChanges(table.getView(path.getLatestView()), new ArrayList<>()));
+      entryCount += count.getValue() * table.getLayout().countEntriesPerRow();
     }
+  }
+
+  /** Returns the checked changes as the batches of a log entry. */
+  List<RowBatch> encodeBatches() {
+    return tableWrites.stream().map(OpenTransaction.TableWrites::toBatch).toList();
   }
 
   Set<String> getTables() {
@@ -53,6 +58,8 @@ final class UniqueKeyCheck {
   @Nullable SqlException findConflict() {
     if (!finished) {
       finished = true;
+      tableWrites.forEach(writes ->
+          requireNonNull(changesByTable.get(writes.table())).changes().addAll(writes.changes()));
       try {
         changesByTable.values().forEach(table -> UniqueKeys.check(table.view(), table.changes()));
       } catch (SqlException e) {

@@ -45,11 +45,7 @@ final class WriteConversion implements SliceScheduler.Task, StatementMemory {
 
   /** Converts the writes, or aborts the transaction, or waits; and then runs {@code retry}. */
   static void start(WritePath path, OpenTransaction transaction, Runnable retry) {
-    List<String> tables =
-        transaction.getTableWrites().stream()
-            .map(OpenTransaction.TableWrites::table)
-            .distinct()
-            .toList();
+    List<String> tables = List.copyOf(transaction.getChangeCountsByTable().keySet());
     for (String name : tables) {
       StoredTable table = requireNonNull(path.getContext().rows().findTable(name));
       if (table.isBuilding()) {

@@ -60,7 +60,7 @@ public final class LargeWrites {
   /** Returns whether a transaction has too many rows and index entries for one event. */
   public boolean isLarge(List<RowBatch> batches) {
     long entryCount = 0;
-    for (int index = 0; index < batches.size(); index++) {
+    for (int index = 0; index < batches.size() && !isLarge(entryCount); index++) {
       RowBatch batch = batches.get(index);
       StoredTable table = tables.apply(batch.table());
       entryCount +=
