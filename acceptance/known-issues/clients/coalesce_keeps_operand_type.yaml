@@ -1,2 +1,2 @@
-issue: '`COALESCE` of mixed types differs from MySQL in conditions and assignments.'
-failure: 'actual: +\[\(''a'',\)\]'
+issue: '`COALESCE` of mixed types differs from MySQL in conditions.'
+failure: 'FAIL SELECT id FROM offer WHERE COALESCE'

@@ -1,2 +1,2 @@
-issue: 'Error 9001 never clears for a dropped and pruned column, or after some renames on single shards.'
-failure: 'expected: 1054\s+actual: +9001'
+issue: 'After some renames on single shards, error 9001 does not clear although the shards are equal.'
+failure: 'column ''width'' is named ''height'' on other shards'

@@ -1,3 +1,3 @@
-issue: 'Readers and clients that stop reading hold a node''s working memory without a time limit.'
+issue: 'Paused readers hold a server''s working memory without a time limit.'
 failure: 'actual: \d+ rows after 40 s'
 racy: true

@@ -23,13 +23,22 @@ record KnownIssue(Path script, String issue, Pattern failure, boolean isRacy) {
   /** The tool that a script needs if its source, or that of a module it imports, has the key. */
   private static final Map<String, ExternalTool> TOOLS =
       Map.of(
-          "pymysql", ExternalTool.PYMYSQL,
-          "\"mysqld\"", ExternalTool.MYSQL_SERVER,
-          "\"php\"", ExternalTool.PHP,
-          "\"cc\"", ExternalTool.C_COMPILER,
-          "faketime", ExternalTool.FAKETIME,
-          "LEGACY_SCHEMALOG", ExternalTool.RELEASE_0_1_0,
-          "OLD_SCHEMALOG", ExternalTool.RELEASE_0_3_0);
+          "pymysql",
+          ExternalTool.PYMYSQL,
+          "\"mysqld\"",
+          ExternalTool.MYSQL_SERVER,
+          "\"php\"",
+          ExternalTool.PHP,
+          "\"cc\"",
+          ExternalTool.C_COMPILER,
+          "faketime",
+          ExternalTool.FAKETIME,
+          "LEGACY_SCHEMALOG",
+          ExternalTool.RELEASE_0_1_0,
+          "OLD_SCHEMALOG",
+          ExternalTool.RELEASE_0_3_0,
+          "PREVIOUS_SCHEMALOG",
+          ExternalTool.RELEASE_0_4_0);
 
   private static final Pattern IMPORT = Pattern.compile("(?m)^(?:from|import) (\\w+)");
 

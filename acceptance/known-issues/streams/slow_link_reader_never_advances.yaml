@@ -1,3 +1,0 @@
-issue: 'A transfer that outlasts a fixed timeout or its source''s checkpoint restarts for ever, to a replica, a reader or a backup.'
-failure: 'still running after 60 s'
-racy: true
