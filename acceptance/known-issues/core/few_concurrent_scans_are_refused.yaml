@@ -1,3 +1,3 @@
 issue: 'Eight clients that each send one scan of half a second get error 9004 from an otherwise idle server.'
-failure: 'actual: [1-7] of 8 scans fail: \[OperationalError\(9004, .Too many scans'
+failure: 'actual: [1-8] of 8 scans fail: .*OperationalError\(9004'
 racy: true

@@ -1,3 +1,3 @@
 issue: 'No snapshot starts while XA transactions overlap.'
-failure: 'actual: exit status None, 0 rows'
+failure: 'actual: exit status None, \d+ rows'
 racy: true

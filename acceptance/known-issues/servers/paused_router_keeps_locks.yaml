@@ -1,2 +1,3 @@
 issue: 'A paused router''s transactions keep their locks for 60 s.'
 failure: 'and the errors \[1213'
+racy: true

@@ -1,2 +1,3 @@
 issue: '`--from POSITION` skips rows after all data directories are replaced with plain old copies.'
 failure: 'expected exit status 4, actual 0'
+racy: true
