@@ -244,16 +244,22 @@ final class RolloutCommands {
   RouterResponse.Rollouts revert(
       String id, Duration duration, boolean allowBreaking, long observedEpoch) {
     RolloutPlan plan = loadRevertiblePlan(id);
-    controller.changeStatus(
-        id,
-        rollout -> {
-          requireNoLaterPause(rollout, observedEpoch);
-          return rollout.status() == RolloutStatus.QUEUED
-                  || rollout.status() == RolloutStatus.RUNNING
-              ? RolloutStatus.PAUSING
-              : rollout.status();
-        });
+    Rollout stopping =
+        controller.changeStatus(
+            id,
+            rollout -> {
+              requireNoLaterPause(rollout, observedEpoch);
+              return rollout.status() == RolloutStatus.QUEUED
+                      || rollout.status() == RolloutStatus.RUNNING
+                  ? RolloutStatus.PAUSING
+                  : rollout.status();
+            });
     Rollout stopped = controller.waitUntil(id, status -> !status.needsDriver());
+    if (stopped.epoch() != stopping.epoch()) {
+      throw new RolloutException(
+          "another command or router took over rollout %s while its revert waited; nothing was reverted, and it stays %s"
+              .formatted(id, stopped.status().getLabel()));
+    }
     fenceShards(stopped);
     RevertCheck check = checkRevert(stopped, plan, allowBreaking);
     requireNoConflicts(stopped, check, List.of());

@@ -235,6 +235,31 @@ class RolloutControllerTest {
     });
   }
 
+  @Test
+  void pauseInvalidatesRevertThatWaitsForItsRollout() {
+    cluster.run(() -> {
+      Router router = cluster.startRouter();
+      router.startRollout(ADD_COLUMN, Duration.ofMinutes(20), 0);
+      cluster.client.sleep(Duration.ofSeconds(2));
+      cluster.requestHook =
+          request -> {
+            if (request instanceof ControlRequest.FenceRollout) {
+              cluster.client.sleep(Duration.ofSeconds(2));
+            }
+          };
+      cluster.client.startThread(
+          "pause",
+          () -> {
+            cluster.client.sleep(Duration.ofSeconds(1));
+            router.commands().pause("r1");
+          });
+
+      assertThatThrownBy(() -> router.commands().revert("r1", Duration.ZERO, true, 0))
+          .hasMessageContaining("stays paused");
+      assertThat(cluster.listRollouts()).hasSize(1);
+    });
+  }
+
   private void failRequestsForOneSecond(Class<? extends ControlRequest> type) {
     cluster.requestHook =
         request -> {
