@@ -67,6 +67,7 @@ final class ShardAudit {
                 .filter(step -> !isSatisfied(step, tables))
                 .map(step -> "table " + step.resolver().listTableNames().getFirst()))
         .findFirst()
+        .or(() -> ClauseAudit.listUndone(script, tables, effects).stream().findFirst())
         .map(part ->
             new SqlException(
                 SqlError.ROLLOUT_STOPPED,

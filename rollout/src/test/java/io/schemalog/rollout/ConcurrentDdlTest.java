@@ -92,6 +92,28 @@ class ConcurrentDdlTest {
     });
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          MODIFY b INT, ADD c INT                        | blue MODIFY b SMALLINT | FAILED
+          MODIFY b INT; ALTER TABLE blue ADD c INT       | blue DROP b            | FAILED
+          MODIFY b INT; RENAME TABLE blue TO red         | red MODIFY b SMALLINT  | FAILED
+          COMMENT '', ADD c INT                          | blue COMMENT 'other'   | FAILED
+          MODIFY b INT AFTER id, ADD c INT               | blue ADD d INT AFTER id | DONE
+          MODIFY b INT; ALTER TABLE blue MODIFY b BIGINT | blue ADD d INT         | DONE
+          MODIFY b INT; ALTER TABLE blue DROP b          | blue ADD d INT         | DONE
+          """)
+  void auditCoversClausesWithoutEffect(String clauses, String otherDdl, RolloutStatus expected) {
+    cluster.run(() -> {
+      RolloutCommands commands = startCanary("ALTER TABLE blue " + clauses, true);
+      canary.execute("ALTER TABLE " + otherDdl);
+
+      assertThat(resumeRollout(commands)).isEqualTo(expected);
+    });
+  }
+
   private RolloutCommands startCanary(String script, boolean allowBreaking) {
     RolloutCommands commands = cluster.startRouter().commands();
     commands.start(

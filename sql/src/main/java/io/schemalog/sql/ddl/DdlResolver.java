@@ -81,6 +81,11 @@ public final class DdlResolver implements ChangeResolver {
     return namespace.computeChanges(now);
   }
 
+  /** Returns a resolver of {@code newStatement} with the same rules. */
+  public DdlResolver withStatement(DdlStatement newStatement) {
+    return new DdlResolver(newStatement, rules);
+  }
+
   public DdlStatement getStatement() {
     return statement;
   }
