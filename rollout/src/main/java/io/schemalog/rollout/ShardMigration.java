@@ -9,7 +9,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
-import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.catalog.identity.RenameAlignment;
 import io.schemalog.catalog.row.RowConverter;
@@ -18,6 +18,8 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.rollout.ParsedScript.Step;
+import io.schemalog.sql.breaking.BreakingChange;
+import io.schemalog.sql.breaking.BreakingChanges;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -258,17 +260,29 @@ final class ShardMigration implements ShardTask {
   /** Throws unless what {@code step} breaks has been added by the script's earlier statements. */
   private ResolvedStep resolveUnlessBreaking(Step step, Map<String, TableVersion> tables) {
     Map<String, TableVersion> initialTables = new HashMap<>(tables);
-    for (SavedChange saved :
-        ShardRevert.fetchChanges(context, shard, changeIdPrefix).changes().reversed()) {
-      if (changeIdPrefix.equals(saved.rolloutId())) {
-        saved
-            .tables()
-            .forEach(table -> initialTables.compute(table.name(), (_, _) -> table.before()));
-      }
-    }
+    List<TableTransition> ownTransitions =
+        ShardRevert.fetchChanges(context, shard, changeIdPrefix).changes().stream()
+            .filter(saved -> changeIdPrefix.equals(saved.rolloutId()))
+            .flatMap(saved -> saved.tables().stream())
+            .toList();
+    ownTransitions
+        .reversed()
+        .forEach(table -> initialTables.compute(table.name(), (_, _) -> table.before()));
     List<TableChange> changes = step.resolve(tables, context.scheduler().now());
     List<String> breaking =
         ScriptAnalysis.listBreakingChanges(step, initialTables, tables, changes);
+    if (breaking.isEmpty()) {
+      // A difference from initialTables can also come from other DDL between two statements.
+      breaking =
+          BreakingChanges.find(tables, changes).stream()
+              .filter(found ->
+                  ownTransitions.stream()
+                      .noneMatch(own ->
+                          breaksVersion(found, changes, own.name(), own.after())
+                              && !breaksVersion(found, changes, own.name(), own.before())))
+              .map(BreakingChange::description)
+              .toList();
+    }
     if (!breaking.isEmpty()) {
       throw step.addLineTo(
           new SqlException(
@@ -277,6 +291,19 @@ final class ShardMigration implements ShardTask {
                   .formatted(breaking.getFirst(), changeIdPrefix)));
     }
     return encodeStep(step, tables, changes);
+  }
+
+  /** Returns whether {@code found} also holds between {@code version} and {@code changes}. */
+  private static boolean breaksVersion(
+      BreakingChange found,
+      List<TableChange> changes,
+      String table,
+      @Nullable TableVersion version) {
+    return version != null
+        && BreakingChanges.find(
+                Map.of(table, version),
+                changes.stream().filter(change -> change.name().equals(table)).toList())
+            .contains(found);
   }
 
   private ResolvedStep encodeStep(
