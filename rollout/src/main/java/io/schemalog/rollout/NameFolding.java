@@ -32,7 +32,7 @@ final class NameFolding {
       ParsedScript script, DdlRules rules, List<Integer> shards, RolloutContext context) {
     String name =
         ParsedScript.listTableNames(script.steps()).stream()
-            .filter(written -> !written.equals(written.toLowerCase(Locale.ROOT)))
+            .filter(written -> !written.equals(TableName.foldCase(written)))
             .findFirst()
             .orElse(null);
     if (name == null) {
@@ -84,7 +84,7 @@ final class NameFolding {
   }
 
   private static TableName foldName(TableName table) {
-    return new TableName(table.database(), table.name().toLowerCase(Locale.ROOT));
+    return new TableName(table.database(), TableName.foldCase(table.name()));
   }
 
   private static boolean foldsName(RolloutContext context, int shard, String name) {

@@ -3,6 +3,7 @@ package io.schemalog.acceptance.follow;
 import static io.schemalog.acceptance.follow.FollowedShard.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
@@ -45,6 +46,17 @@ final class MysqlRolloutCheckTest {
             .strip();
     shard.run("rollout", "revert", id, "--wait").requireSuccess();
     assertThat(readDefinitions()).doesNotContainKey("customer");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"İller, iller", "ΠΕΛΑΤΕΣ, πελατεσ"})
+  void nameIsFoldedByCharacter(String written, String stored, @TempDir Path directory) throws Exception {
+    shard.execute("CREATE TABLE " + stored + " (id INT PRIMARY KEY)");
+    shard.waitUntilSaved();
+    Path file = Files.writeString(directory.resolve("drop.sql"), "DROP TABLE IF EXISTS " + written + ";");
+
+    assertThat(shard.run("rollout", "start", "--wait", "--file", file.toString()).errors())
+        .contains("breaking: drops table");
   }
 
   @Test

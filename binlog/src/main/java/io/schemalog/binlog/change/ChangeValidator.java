@@ -14,12 +14,12 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.sql.parser.TableName;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Supplier;
 
 /** Checks, without locks, that a shard can take changes, and that a revert discards no value. */
@@ -57,7 +57,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
   private static void requireStoredNames(PrimarySession primary, SchemaChange change)
       throws SQLException {
     for (TableChange table : change.tables()) {
-      if (!table.name().equals(table.name().toLowerCase(Locale.ROOT))
+      if (!table.name().equals(TableName.foldCase(table.name()))
           && !primary.getSession().queryValue("SELECT @@lower_case_table_names").equals("0")) {
         throw new SqlException(
             SqlError.WRONG_TABLE_NAME,

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -190,10 +189,8 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
       // With MySQL's lower_case_table_names, the history has other spellings than the statement.
       boolean foldsNames =
           !(stored.containsAll(sources.keySet()) && stored.containsAll(sources.values()))
-              && stored.stream().allMatch(name -> name.equals(name.toLowerCase(Locale.ROOT)));
-      return foldsNames
-          ? followSteps(steps, table -> table.name().toLowerCase(Locale.ROOT))
-          : sources;
+              && stored.stream().allMatch(name -> name.equals(TableName.foldCase(name)));
+      return foldsNames ? followSteps(steps, table -> TableName.foldCase(table.name())) : sources;
     }
 
     private static Map<String, String> followSteps(
