@@ -13,6 +13,7 @@ import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,6 +54,20 @@ final class ShardAudit {
         }
       }
     }
+    for (ParsedScript.Step step : listFinalSteps(script)) {
+      String name = step.resolver().listTableNames().getFirst();
+      // The history has no views, so it cannot tell these two causes apart.
+      if (context.followsMysql()
+          && createsTable(step)
+          && !tables.containsKey(name)
+          && !effects.containsKey(name)) {
+        return Optional.of(
+            new SqlException(
+                SqlError.ROLLOUT_STOPPED,
+                "table %s does not exist: either a view has its name, so CREATE TABLE IF NOT EXISTS did nothing, or it has been dropped; create it on this shard and resume, or cancel %s to keep the view"
+                    .formatted(name, rolloutId)));
+      }
+    }
     return Stream.concat(
             effects.entrySet().stream()
                 .flatMap(effect ->
@@ -84,6 +99,12 @@ final class ShardAudit {
         && nameCount == tables.size()
         && tables.values().stream()
             .allMatch(version -> outcomes.contains(new ChangeOutcome.Saved(version.position())));
+  }
+
+  private static boolean createsTable(ParsedScript.Step step) {
+    return step.resolver() instanceof DdlResolver ddl
+        && (ddl.getStatement() instanceof DdlStatement.CreateTable
+            || ddl.getStatement() instanceof DdlStatement.CreateTableLike);
   }
 
   private static boolean keepsDefinition(TableTransition table) {

@@ -124,6 +124,16 @@ final class MysqlRolloutCheckTest {
         .contains(id + " failed", "other DDL has changed " + part);
   }
 
+  @Test
+  void viewIsNamedAsTheCauseOfAMissingTable() throws Exception {
+    shard.execute("CREATE VIEW report AS SELECT 1 AS id");
+    shard.waitUntilSaved();
+    CommandResult result = runRollout("CREATE TABLE IF NOT EXISTS report (id INT PRIMARY KEY)");
+    shard.execute("DROP VIEW report");
+
+    assertThat(result.errors()).contains("a view has its name").doesNotContain("other DDL");
+  }
+
   private CommandResult runRollout(String... sqlAndOptions) {
     return shard.run(
         Stream.concat(Stream.of("rollout", "start", "--wait", "--sql"), Stream.of(sqlAndOptions))
