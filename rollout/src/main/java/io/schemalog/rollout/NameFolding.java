@@ -3,8 +3,11 @@ package io.schemalog.rollout;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableChange;
+import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
@@ -15,7 +18,6 @@ import io.schemalog.sql.ddl.syntax.DdlStatement.RenameTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
 import io.schemalog.sql.parser.TableName;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -24,7 +26,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
  * With {@code lower_case_table_names}, MySQL ignores the case of a table's name, and the history
  * has it in lower case.
  */
-final class NameFolding {
+public final class NameFolding {
   private NameFolding() {}
 
   /** Returns {@code script} with the names that the histories of the MySQL {@code shards} have. */
@@ -60,7 +62,23 @@ final class NameFolding {
     return script.withFoldedNames(rules);
   }
 
-  static DdlStatement foldStatement(DdlStatement statement) {
+  /** Returns whether the MySQL primary of {@code shard} confirms that it folds names. */
+  public static boolean foldsNames(ControlClient control, int shard) {
+    ControlRequest request =
+        new ControlRequest.ApplySchemaChanges(
+            0,
+            /* validateOnly= */ true,
+            false,
+            List.of(ControlRequest.ApplySchemaChanges.encodeChange(createProbe("A"))));
+    return control
+                .callPrimary(shard, request, ControlResponse.ChangeOutcomes.class)
+                .outcomes()
+                .getFirst()
+            instanceof ChangeOutcome.Rejected(SqlException error)
+        && error.error() == SqlError.WRONG_TABLE_NAME;
+  }
+
+  public static DdlStatement foldStatement(DdlStatement statement) {
     return switch (statement) {
       case CreateTable create ->
           new CreateTable(foldName(create.table()), create.ifNotExists(), create.clauses());
@@ -78,8 +96,12 @@ final class NameFolding {
                   .map(step -> new RenameTables.Step(foldName(step.from()), foldName(step.to())))
                   .toList());
       case TruncateTable truncate -> new TruncateTable(foldName(truncate.table()));
-      case DdlStatement.Temporary _, DdlStatement.CreateTableAsSelect _ ->
-          throw new IllegalArgumentException("a rollout cannot include " + statement);
+      case DdlStatement.Temporary(DdlStatement inner) ->
+          new DdlStatement.Temporary(foldStatement(inner));
+      case DdlStatement.CreateTableAsSelect _ ->
+          throw new SqlException(
+              SqlError.NOT_SUPPORTED,
+              "CREATE TABLE ... SELECT cannot be resolved with lower_case_table_names; list the table's columns instead");
     };
   }
 
@@ -87,15 +109,15 @@ final class NameFolding {
     return new TableName(table.database(), TableName.foldCase(table.name()));
   }
 
+  private static SchemaChange createProbe(String name) {
+    return new SchemaChange(
+        "", "", null, MysqlPreconditions.addExpectedVersions(List.of(), List.of(name), Map.of()));
+  }
+
   private static boolean foldsName(RolloutContext context, int shard, String name) {
-    List<TableChange> tables =
-        MysqlPreconditions.addExpectedVersions(List.of(), List.of(name), Map.of());
     try {
       RolloutCheck.validateOnMysql(
-          context,
-          shard,
-          /* requiresExactValues= */ true,
-          List.of(new SchemaChange("", "", null, tables)));
+          context, shard, /* requiresExactValues= */ true, List.of(createProbe(name)));
       return false;
     } catch (SqlException e) {
       if (e.error() != SqlError.WRONG_TABLE_NAME) {

@@ -3,11 +3,11 @@ package io.schemalog.acceptance.follow;
 import static io.schemalog.acceptance.follow.FollowedShard.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
@@ -50,10 +50,12 @@ final class MysqlRolloutCheckTest {
 
   @ParameterizedTest
   @CsvSource({"İller, iller", "ΠΕΛΑΤΕΣ, πελατεσ"})
-  void nameIsFoldedByCharacter(String written, String stored, @TempDir Path directory) throws Exception {
+  void nameIsFoldedByCharacter(String written, String stored, @TempDir Path directory)
+      throws Exception {
     shard.execute("CREATE TABLE " + stored + " (id INT PRIMARY KEY)");
     shard.waitUntilSaved();
-    Path file = Files.writeString(directory.resolve("drop.sql"), "DROP TABLE IF EXISTS " + written + ";");
+    Path file =
+        Files.writeString(directory.resolve("drop.sql"), "DROP TABLE IF EXISTS " + written + ";");
 
     assertThat(shard.run("rollout", "start", "--wait", "--file", file.toString()).errors())
         .contains("breaking: drops table");
@@ -132,6 +134,20 @@ final class MysqlRolloutCheckTest {
     shard.execute("DROP VIEW report");
 
     assertThat(result.errors()).contains("a view has its name").doesNotContain("other DDL");
+  }
+
+  @Test
+  void repairFindsTheTableOfAFileInAnyCase(@TempDir Path directory) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("schema.sql"), "CREATE TABLE Vendor (id INT PRIMARY KEY);");
+    runRollout(Files.readString(file)).requireSuccess();
+
+    assertThat(
+            shard
+                .run("schema", "diff", "--file", file.toString(), "--repair", "--allow-breaking")
+                .requireSuccess())
+        .doesNotContainIgnoringCase("vendor");
   }
 
   private CommandResult runRollout(String... sqlAndOptions) {

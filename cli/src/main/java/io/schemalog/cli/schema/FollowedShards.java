@@ -8,6 +8,7 @@ import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.rollout.NameFolding;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.util.NavigableMap;
@@ -19,6 +20,12 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
         control.getSourceStatuses(config.servers().stream().map(NodeConfig::name).toList());
     statuses.values().removeIf(status -> status.state() != SourceStatus.State.FOLLOWING);
     return new FollowedShards(mysql, statuses);
+  }
+
+  /** Returns whether all of these shards are known to have {@code lower_case_table_names}. */
+  boolean foldsNames(ControlClient control) {
+    return !statuses.isEmpty()
+        && statuses.keySet().stream().allMatch(shard -> NameFolding.foldsNames(control, shard));
   }
 
   /** Returns rules that give a table without a collation that of the lowest shard's database. */

@@ -12,6 +12,7 @@ import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.rollout.NameFolding;
 import io.schemalog.rollout.UnfinishedRollouts;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.drift.IntendedSchema;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,7 +76,10 @@ final class SchemaDiffCommand implements Callable<Integer> {
           mysql == null ? null : FollowedShards.collect(control, config, mysql);
       DdlRules rules =
           followed == null ? DdlRules.forCluster(config.shardCount()) : followed.createRules();
-      IntendedSchema intended = files.isEmpty() ? null : replayFiles(rules);
+      IntendedSchema intended =
+          files.isEmpty()
+              ? null
+              : replayFiles(rules, followed != null && followed.foldsNames(control));
       // A rollout that ends during the survey has changed only some of the shards in it.
       Map<String, String> rolloutIds =
           printsRepair ? UnfinishedRollouts.readRolloutIdsByTable(control) : Map.of();
@@ -109,9 +114,13 @@ final class SchemaDiffCommand implements Callable<Integer> {
     }
   }
 
-  private IntendedSchema replayFiles(DdlRules rules) {
+  private IntendedSchema replayFiles(DdlRules rules, boolean foldsNames) {
     IntendedSchema intended = new IntendedSchema();
-    SchemaReplay replay = new SchemaReplay(rules, intended::applyChanges);
+    SchemaReplay replay =
+        new SchemaReplay(
+            rules,
+            intended::applyChanges,
+            foldsNames ? NameFolding::foldStatement : UnaryOperator.identity());
     files.forEach(file -> SchemaReplayCommand.replayFile(replay, file));
     if (intended.getTableNames().isEmpty()) {
       throw new CommandException(

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class SchemaReplay {
   private final boolean skipsCalls;
   private final Consumer<List<TableChange>> listener;
   private final @Nullable DdlRules preferredRules;
+  private final UnaryOperator<DdlStatement> nameMapping;
   private InMemorySchema schema = new InMemorySchema(Map.of());
 
   public SchemaReplay() {
@@ -39,6 +41,7 @@ public final class SchemaReplay {
     this.skipsCalls = skipsCalls;
     this.listener = _ -> {};
     this.preferredRules = null;
+    this.nameMapping = UnaryOperator.identity();
   }
 
   /**
@@ -46,6 +49,15 @@ public final class SchemaReplay {
    * accept gives the definition that it gives there. {@code listener} gets each one's effects.
    */
   public SchemaReplay(DdlRules clusterRules, Consumer<List<TableChange>> listener) {
+    this(clusterRules, listener, UnaryOperator.identity());
+  }
+
+  /** {@code nameMapping} gives each statement the table names that the cluster stores. */
+  public SchemaReplay(
+      DdlRules clusterRules,
+      Consumer<List<TableChange>> listener,
+      UnaryOperator<DdlStatement> nameMapping) {
+    this.nameMapping = nameMapping;
     this.databases = new ReplayedDatabases(clusterRules.databaseCollation());
     this.skipsCalls = false;
     this.listener = listener;
@@ -65,7 +77,8 @@ public final class SchemaReplay {
       try {
         if (statement.kind() == ScriptStatement.Kind.TABLE_DDL) {
           statement.checkSettingsForReplay();
-          applyStatement(DdlParser.parseStatement(statement.sql()), temporaryTables);
+          applyStatement(
+              nameMapping.apply(DdlParser.parseStatement(statement.sql())), temporaryTables);
         } else {
           applyOtherStatement(statement);
         }
