@@ -49,6 +49,24 @@ final class MysqlForkTest extends FollowedShardFixture {
   }
 
   @Test
+  void relayedWriteOfAForkedServerIsNotSaved() throws Exception {
+    shard.startCluster();
+    String gtid = commitForkedTransaction();
+    shard.waitUntilSaved();
+    String saved = shard.getStatus().savedGtids();
+
+    // Both servers have a replica, so the leader keeps reading the demoted one.
+    primary.replicateFrom(replica);
+    replica.execute("SET GLOBAL super_read_only = OFF", "INSERT shop.item VALUES (2, 'relayed')");
+
+    SourceStatus result =
+        shard.waitForStatus(status ->
+            status.state() == SourceStatus.State.STOPPED || !status.savedGtids().equals(saved));
+    assertThat(result.savedGtids()).isEqualTo(saved);
+    assertThat(result.problem()).contains("than the saved one under the GTID " + gtid);
+  }
+
+  @Test
   void reusedGtidThatAllServersHavePurgedStopsTheShard() throws Exception {
     shard.startCluster();
     commitForkedTransaction();

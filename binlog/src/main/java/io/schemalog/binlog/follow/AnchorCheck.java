@@ -80,6 +80,20 @@ final class AnchorCheck {
     }
   }
 
+  /** Throws if the server's binary log has another transaction under the GTID of an anchor. */
+  void checkRetainedAnchors(SourceState state)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    GtidSet retained;
+    try (MysqlSession session = openSession(source)) {
+      retained = session.queryExecutedSet().subtract(session.queryPurgedSet());
+    }
+    for (Anchor anchor : state.anchors().transactions()) {
+      if (retained.contains(anchor.gtid())) {
+        checkAnchor(source, state, anchor);
+      }
+    }
+  }
+
   /**
    * A server with the same transaction can stand in for the primary. If there is none, the purge
    * must have been observed, or the primary must not have restarted since that transaction.

@@ -9,6 +9,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.translate.BinlogTranslator;
 import io.schemalog.binlog.translate.SourceTransaction;
@@ -21,7 +22,9 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +51,11 @@ final class TailSession {
   /** Transactions without an effect, such as a former replica's own, that precede the anchor. */
   private final List<SourceRecord> deferredRecords = new ArrayList<>();
 
+  /** The other servers whose history has been compared with the saved one. */
+  private final Set<Integer> checkedOrigins = new HashSet<>();
+
+  private @Nullable Gtid previousGtid;
+
   /** Null once it has been read, or if it cannot be. */
   private @Nullable Gtid anchor;
 
@@ -58,6 +66,7 @@ final class TailSession {
     this.source = source;
     this.address = context.shard().getAddress(source);
     this.start = requireNonNull(context.applied().get().state());
+    this.previousGtid = start.lastGtid();
     this.guard = new SourceGuard(context, source, /* isAttaching= */ false);
   }
 
@@ -94,7 +103,7 @@ final class TailSession {
   }
 
   private void acceptEvent(BinlogDump dump, BinlogTranslator translator, GtidSet resumeSet)
-      throws IOException, UnfollowableException, InterruptedException {
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
     if (anchor != null || skipsEvents) {
       GtidEvent event = dump.findGtidEvent();
       if (event != null) {
@@ -151,7 +160,7 @@ final class TailSession {
   }
 
   private void appendTransaction(SourceTransaction transaction)
-      throws IOException, UnfollowableException, InterruptedException {
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
     SchemaChange change = transaction.change();
     // Every member would halt at such an entry.
     if (change != null
@@ -160,12 +169,37 @@ final class TailSession {
           "transaction " + transaction.gtid() + " does not apply to the history");
     }
     guard.awaitMajority(transaction.gtid(), change == null ? null : change.ddl());
+    checkOrigin(transaction.gtid());
     for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
       context.appender().append(new LogRecord.Followed(record));
       if (record.change() != null) {
         context.appender().awaitApplied();
       }
     }
+  }
+
+  /**
+   * A demoted primary relays its successor's writes before a poll shows the switchover, so the
+   * successor's history is checked before its first transaction is saved.
+   */
+  private void checkOrigin(Gtid gtid)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    if (previousGtid == null || !previousGtid.source().equals(gtid.source())) {
+      Topology topology = guard.checkSource();
+      for (int server = 0; server < topology.servers().size(); server++) {
+        ServerState state = topology.findState(server);
+        if (server != source
+            && state != null
+            && gtid.source().startsWith(state.uuid())
+            && topology.servers().get(server).problem() == null
+            && checkedOrigins.add(server)) {
+          context.appender().awaitApplied();
+          new AnchorCheck(context, server, guard)
+              .checkRetainedAnchors(requireNonNull(context.applied().get().state()));
+        }
+      }
+    }
+    previousGtid = gtid;
   }
 
   /** Logs whether the server, whose history is verified, has purged the last saved transaction. */
