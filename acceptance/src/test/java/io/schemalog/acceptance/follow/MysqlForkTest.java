@@ -29,6 +29,33 @@ final class MysqlForkTest extends FollowedShardFixture {
   }
 
   @Test
+  void injectedLastTransactionIsNoFork() throws Exception {
+    String assignment = "SET gtid_next = '" + new UUID(7, 7) + ":1'";
+    replica.execute("SET GLOBAL super_read_only = OFF", assignment, "FLUSH PRIVILEGES");
+    primary.execute(assignment, "BEGIN", "COMMIT");
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    switchPrimary(replica);
+    shard.run("cluster", "up").requireSuccess();
+
+    assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
+    assertThat(shard.readRows()).hasSize(1);
+  }
+
+  @Test
+  void emptyTransactionInPlaceOfTheLastChangeIsAFork() throws Exception {
+    replica.execute("STOP REPLICA");
+    String gtid = shard.execute("INSERT item VALUES (1, 'saved')");
+    replica.execute("SET gtid_next = '" + gtid + "'", "BEGIN", "COMMIT");
+    replica.replicateFrom(primary);
+    shard.startCluster();
+
+    switchPrimary(replica);
+
+    assertStopsAtNextWrite("another transaction than the saved one under the GTID " + gtid);
+  }
+
+  @Test
   void reusedGtidOfAFormerPrimaryIsAFork() throws Exception {
     shard.startCluster();
     String gtid = commitForkedTransaction();
@@ -128,12 +155,14 @@ final class MysqlForkTest extends FollowedShardFixture {
   }
 
   private void assertStopsAtNextWrite(String expectedCause) throws SQLException {
+    assertThat(writeAndAwaitOutcome().problem()).contains(expectedCause);
+  }
+
+  private SourceStatus writeAndAwaitOutcome() throws SQLException {
     GtidSet write = GtidSet.parse(shard.execute("INSERT item VALUES (9, 'after the fork')"));
-    SourceStatus result =
-        shard.waitForStatus(status ->
-            status.state() == SourceStatus.State.STOPPED
-                || GtidSet.parse(status.savedGtids()).containsAll(write));
-    assertThat(result.problem()).contains(expectedCause);
+    return shard.waitForStatus(status ->
+        status.state() == SourceStatus.State.STOPPED
+            || GtidSet.parse(status.savedGtids()).containsAll(write));
   }
 
   private void purgeBinaryLogs() throws Exception {

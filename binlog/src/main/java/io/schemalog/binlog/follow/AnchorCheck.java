@@ -44,9 +44,10 @@ final class AnchorCheck {
     this.guard = guard;
   }
 
-  /** Returns the last transaction of each source in {@code attached} that the primary can send. */
-  List<Anchor> readAnchors(GtidSet attached)
+  /** Returns the last transaction of each source in {@code state} that the primary can send. */
+  List<Anchor> readAnchors(SourceState state)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
+    GtidSet attached = state.executed();
     GtidSet retained;
     try (MysqlSession session = openSession(source)) {
       // With binlog_order_commits=OFF, the set can have had gaps. No anchor may follow one.
@@ -61,7 +62,9 @@ final class AnchorCheck {
       Gtid gtid = new Gtid(entry.getKey(), entry.getValue().getLast().last());
       anchors.add(
           readTransaction(
-              source, gtid, (header, _) -> new Anchor(gtid, header.commitMicros(), false)));
+              source,
+              gtid,
+              (header, dump) -> new Anchor(gtid, header.commitMicros(), hasEffect(dump, state))));
     }
     return anchors;
   }
@@ -74,7 +77,7 @@ final class AnchorCheck {
       checkPurgedAnchor(state, new Anchor(last, state.lastCommitMicros(), true));
     }
     for (Anchor anchor : state.anchors().transactions()) {
-      if (!anchor.hasOrigin(last) && !purged.contains(anchor.gtid())) {
+      if (!anchor.gtid().equals(last) && !purged.contains(anchor.gtid())) {
         checkAnchor(source, state, anchor);
       }
     }
@@ -145,8 +148,8 @@ final class AnchorCheck {
     }
   }
 
-  private boolean hasEffect(BinlogDump dump, SourceState state)
-      throws IOException, UnfollowableException {
+  /** Reads the transaction at which {@code dump} is. An untranslatable one counts as an effect. */
+  boolean hasEffect(BinlogDump dump, SourceState state) throws IOException {
     try (BinlogTranslator translator = context.createTranslator(source, state)) {
       do {
         try (SourceTransaction transaction = translator.acceptEvent(dump.getEvent())) {
@@ -156,6 +159,8 @@ final class AnchorCheck {
           }
         }
       } while (dump.readEvent());
+      return true;
+    } catch (UnfollowableException | RuntimeException _) {
       return true;
     }
   }

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * once a majority has executed it, so the socket is the only queue.
  *
  * <p>The last saved transaction, the <em>anchor</em>, is requested again. It must have the saved
- * commit time, which a reused GTID does not, and no unsaved change may precede it.
+ * commit time, which a reused GTID does not, unless neither transaction has an effect. No unsaved
+ * change may precede it.
  */
 final class TailSession {
   private static final Logger LOG = LoggerFactory.getLogger(TailSession.class);
@@ -111,7 +112,7 @@ final class TailSession {
         // The translator reads an incomplete or prepared transaction again.
         skipsEvents = isAnchor && resumeSet.contains(event.gtid());
         if (isAnchor) {
-          checkAnchor(event);
+          checkAnchor(event, dump);
         }
       }
     }
@@ -132,8 +133,14 @@ final class TailSession {
     }
   }
 
-  private void checkAnchor(GtidEvent event) throws UnfollowableException {
-    if (event.commitMicros() != start.lastCommitMicros()) {
+  private void checkAnchor(GtidEvent event, BinlogDump dump)
+      throws IOException, UnfollowableException {
+    boolean hasNoEffect =
+        skipsEvents
+            && start.anchors().transactions().stream()
+                .anyMatch(saved -> saved.gtid().equals(event.gtid()) && !saved.hasEffect());
+    if (event.commitMicros() != start.lastCommitMicros()
+        && (!hasNoEffect || new AnchorCheck(context, source, guard).hasEffect(dump, start))) {
       throw ResumeCheck.createReuseError(address, event.gtid());
     }
     anchor = null;

@@ -191,8 +191,7 @@ public final class Tailer implements AutoCloseable {
         definitions
             .state()
             .withFirstAnchors(
-                new AnchorCheck(context, source, guard)
-                    .readAnchors(definitions.state().executed()));
+                new AnchorCheck(context, source, guard).readAnchors(definitions.state()));
     guard.awaitMajority(executed -> executed.containsAll(definitions.state().executed()), null);
     SchemaChange change = definitions.change();
     boolean hasEffect = context.history().get().check(change) instanceof ChangeCheck.Applicable;
