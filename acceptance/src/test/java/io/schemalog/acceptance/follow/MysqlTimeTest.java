@@ -12,6 +12,7 @@ import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Times are those of MySQL's commits, and one that the log does not cover is refused. */
@@ -32,6 +33,30 @@ final class MysqlTimeTest extends FollowedShardFixture {
     assertThat(shard.runForJson("stream", "--from", time, "--until", "now"))
         .map(event -> event.path("after").toString())
         .containsExactly("{\"id\":2}");
+  }
+
+  @Test
+  void streamFromATimeInHistoryIsCompleteWithAFastMysqlClock() throws Exception {
+    shard.startCluster();
+    long commitMicros = Instant.now().plusSeconds(3_600).toEpochMilli() * 1_000;
+    shard.execute(
+        "SET original_commit_timestamp = " + commitMicros,
+        "ALTER TABLE item DROP name",
+        "INSERT item VALUES (1)");
+    shard.waitUntilSaved();
+
+    Instant time =
+        Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]+Z")
+            .matcher(shard.run("history", "--shard", "0", "--json").requireSuccess())
+            .results()
+            .map(match -> Instant.parse(match.group()))
+            .max(Instant::compareTo)
+            .orElseThrow();
+
+    assertThat(time).isBefore(Instant.now());
+    assertThat(shard.runForJson("stream", "--from", time.toString(), "--until", "now"))
+        .map(event -> event.path("after").toString())
+        .contains("{\"id\":1}");
   }
 
   @Test

@@ -27,9 +27,14 @@ public record SourceRecord(
     @Nullable SchemaChange change,
     byte[] context) {
 
-  /** Returns the commit time, or {@code savedMillis} if the originating server has logged none. */
+  /**
+   * Returns the commit time, or {@code savedMillis} if the originating server has logged none or a
+   * later one. Searches by time require that no transaction is saved before its commit.
+   */
   public long getCommitMillis(long savedMillis) {
-    return commitMicros == 0 ? savedMillis : TimeUnit.MICROSECONDS.toMillis(commitMicros);
+    return commitMicros == 0
+        ? savedMillis
+        : Math.min(savedMillis, TimeUnit.MICROSECONDS.toMillis(commitMicros));
   }
 
   public long countRows() {
