@@ -47,6 +47,24 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   @Test
+  void removedFilterOfAnotherDatabaseBlocksOnlyDdl() throws Exception {
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+    setFilter("REPLICATE_IGNORE_DB = (mysql)");
+    GtidSet row = GtidSet.parse(shard.execute("INSERT item VALUES (1, 'one')"));
+    String dropped = shard.execute("USE mysql", "ALTER TABLE shop.item ADD dropped INT");
+    assertPending(dropped);
+
+    setFilter("REPLICATE_IGNORE_DB = ()");
+
+    shard.waitForStatus(status -> GtidSet.parse(status.savedGtids()).containsAll(row));
+    assertPending(dropped);
+    assertThat(shard.getStatus().servers())
+        .map(server -> String.valueOf(server.problem()))
+        .anyMatch(problem -> problem.contains(dropped + " under a replication filter"));
+  }
+
+  @Test
   void filteredReplicaGivesNoSnapshot() throws Exception {
     shard.startCluster();
     setIgnoredTables("shop.item");
@@ -82,9 +100,13 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   private void setIgnoredTables(String tables) throws SQLException {
+    setFilter("REPLICATE_IGNORE_TABLE = (" + tables + ")");
+  }
+
+  private void setFilter(String filter) throws SQLException {
     replica.execute(
         "STOP REPLICA SQL_THREAD",
-        "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (" + tables + ")",
+        "CHANGE REPLICATION FILTER " + filter,
         "START REPLICA SQL_THREAD");
   }
 

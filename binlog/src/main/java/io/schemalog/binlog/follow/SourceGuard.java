@@ -86,7 +86,7 @@ final class SourceGuard {
    */
   void awaitMajority(Gtid gtid, @Nullable String ddl)
       throws IOException, UnfollowableException, InterruptedException {
-    if (switchoverEnd != null || !replicated.contains(gtid)) {
+    if (switchoverEnd != null || ddl != null || !replicated.contains(gtid)) {
       awaitMajority(executed -> executed.contains(gtid), ddl);
     }
   }
@@ -98,7 +98,7 @@ final class SourceGuard {
     try {
       while (true) {
         Topology topology = checkSource();
-        GtidSet executed = topology.findReplicaSet(source, test);
+        GtidSet executed = topology.findReplicaSet(source, test, isAttaching || ddl != null);
         if (executed != null && switchoverEnd == null) {
           replicated = executed;
           return;

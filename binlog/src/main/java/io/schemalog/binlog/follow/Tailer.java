@@ -116,7 +116,7 @@ public final class Tailer implements AutoCloseable {
             ? 0
             : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - pending.startNanos()),
         pending == null ? null : pending.ddl(),
-        topology.describeServers(source));
+        topology.describeServers(source, applied.getSavedSet()));
   }
 
   /** Returns at once. The threads end soon, and append nothing more. */

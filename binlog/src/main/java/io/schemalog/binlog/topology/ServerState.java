@@ -102,6 +102,35 @@ public record ServerState(
   }
 
   /**
+   * Returns whether a filter may drop rows of {@code database}. One that ignores other databases
+   * drops only DDL, which MySQL filters by the session's default database or by its first table.
+   */
+  boolean hasRowFilter(String database) {
+    return replicaProblems.stream()
+        .filter(problem -> problem.startsWith(ServerRequirements.FILTER_PREFIX))
+        .map(problem -> problem.substring(ServerRequirements.FILTER_PREFIX.length()).split("=", 2))
+        .anyMatch(filter -> mayDropRows(filter[0], List.of(filter[1].split(",", -1)), database));
+  }
+
+  private static boolean mayDropRows(String filter, List<String> values, String database) {
+    String prefix = database + ".";
+    return database.contains(",")
+        || switch (filter) {
+          case "replicate_do_db" -> !values.contains(database);
+          case "replicate_ignore_db" -> values.stream().anyMatch(database::equalsIgnoreCase);
+          case "replicate_ignore_table", "replicate_wild_ignore_table" ->
+              values.stream()
+                  .map(value -> value.split("[%_\\\\]", 2)[0])
+                  .anyMatch(literal -> isEitherPrefix(literal, prefix));
+          default -> true;
+        };
+  }
+
+  private static boolean isEitherPrefix(String first, String second) {
+    return first.regionMatches(true, 0, second, 0, Math.min(first.length(), second.length()));
+  }
+
+  /**
    * Returns the transactions whose changes a usable replica has. While no applier runs, it may be
    * loading a dump, which sets {@code gtid_purged} before its first table.
    */

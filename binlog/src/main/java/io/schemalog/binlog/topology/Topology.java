@@ -30,6 +30,7 @@ public record Topology(List<Observation> servers) {
    * @param tookWrites whether it has committed transactions of its own while another server was
    *     followed, for longer than a switchover takes
    * @param filtered what it has executed under a replication filter, as far as was observed
+   * @param rowFiltered the part of {@code filtered} that may lack rows, and not only DDL
    * @param problem why it does not answer, or what must be changed on it
    */
   public record Observation(
@@ -38,6 +39,7 @@ public record Topology(List<Observation> servers) {
       long connectionNumber,
       boolean tookWrites,
       GtidSet filtered,
+      GtidSet rowFiltered,
       @Nullable String problem) {}
 
   /**
@@ -65,12 +67,13 @@ public record Topology(List<Observation> servers) {
   }
 
   /** Returns the durable set of a server other than {@code source} that satisfies {@code test}. */
-  public @Nullable GtidSet findReplicaSet(int source, Predicate<GtidSet> test) {
+  public @Nullable GtidSet findReplicaSet(int source, Predicate<GtidSet> test, boolean needsDdl) {
     ServerState sourceState = findState(source);
     for (Observation server : servers) {
       ServerState state = server.state();
       if (sourceState != null && state != null && !state.uuid().equals(sourceState.uuid())) {
-        GtidSet durable = state.getDurableSet().subtract(server.filtered());
+        GtidSet durable =
+            state.getDurableSet().subtract(needsDdl ? server.filtered() : server.rowFiltered());
         if (state.isUsableReplica() && test.test(durable)) {
           return durable;
         }
@@ -106,7 +109,7 @@ public record Topology(List<Observation> servers) {
     return stopReason != null && stopReason.startsWith(SECOND_PRIMARY_PREFIX);
   }
 
-  public List<SourceStatus.Server> describeServers(int primary) {
+  public List<SourceStatus.Server> describeServers(int primary, GtidSet saved) {
     List<SourceStatus.Server> descriptions = new ArrayList<>();
     ServerState primaryState = findState(primary);
     for (int server = 0; server < servers.size(); server++) {
@@ -121,7 +124,11 @@ public record Topology(List<Observation> servers) {
         if (!diverged.isEmpty()) {
           problem = "it is writable, and has " + diverged + ", which the primary lacks";
         } else if (problem == null && server != primary) {
-          problem = state.replicationError();
+          GtidSet filtered = observation.filtered().subtract(saved);
+          problem =
+              filtered.isEmpty() || state.replicationError() != null
+                  ? state.replicationError()
+                  : "it executed " + filtered + " under a replication filter; rebuild it";
         }
         if (primaryState != null) {
           missingCount = countTransactions(primaryState.executed().subtract(state.executed()));

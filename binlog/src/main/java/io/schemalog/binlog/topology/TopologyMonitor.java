@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,9 @@ public final class TopologyMonitor implements AutoCloseable {
     this.shard = shard;
     List<Observation> unknown = new ArrayList<>();
     for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
-      unknown.add(new Observation(shard.getAddress(server), null, 0, false, GtidSet.EMPTY, null));
+      unknown.add(
+          new Observation(
+              shard.getAddress(server), null, 0, false, GtidSet.EMPTY, GtidSet.EMPTY, null));
       pollers.add(new Poller(server));
     }
     topology = new Topology(unknown);
@@ -117,6 +120,7 @@ public final class TopologyMonitor implements AutoCloseable {
     private final Semaphore requests = new Semaphore(0);
     private long connectionNumber;
     private GtidSet filtered = GtidSet.EMPTY;
+    private GtidSet rowFiltered = GtidSet.EMPTY;
     private Deadline writesEnd = Deadline.after(Duration.ZERO);
     private @Nullable Deadline switchoverEnd;
     private boolean tookWrites;
@@ -142,7 +146,13 @@ public final class TopologyMonitor implements AutoCloseable {
             publish(
                 server,
                 new Observation(
-                    address, null, connectionNumber, false, GtidSet.EMPTY, describeFailure(e)));
+                    address,
+                    null,
+                    connectionNumber,
+                    false,
+                    GtidSet.EMPTY,
+                    GtidSet.EMPTY,
+                    describeFailure(e)));
             Thread.sleep(ROLE_INTERVAL);
           }
         }
@@ -158,6 +168,7 @@ public final class TopologyMonitor implements AutoCloseable {
       List<String> problems = List.of();
       ServerState state = null;
       filtered = GtidSet.EMPTY;
+      rowFiltered = GtidSet.EMPTY;
       while (!closed && address.equals(shard.getAddress(server))) {
         if (requirementsDue.hasPassed()
             || !problems.isEmpty()
@@ -176,10 +187,12 @@ public final class TopologyMonitor implements AutoCloseable {
           ServerState previous = state;
           state = ServerState.query(session);
           recordWrites(previous == null ? state : previous, state);
-          recordFiltered(previous, state);
+          filtered = addFiltered(filtered, previous, state, ServerState::hasFilter);
+          rowFiltered = addFiltered(rowFiltered, previous, state, this::hasRowFilter);
           publish(
               server,
-              new Observation(address, state, connectionNumber, tookWrites, filtered, problem));
+              new Observation(
+                  address, state, connectionNumber, tookWrites, filtered, rowFiltered, problem));
           Thread.sleep(EXECUTED_INTERVAL);
           long waitNanos = roleDueNanos - System.nanoTime();
           if (waitNanos <= 0 || !requests.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
@@ -207,15 +220,20 @@ public final class TopologyMonitor implements AutoCloseable {
     }
 
     /** Removing a filter does not restore what it has dropped. Rebuilding the server does. */
-    private void recordFiltered(@Nullable ServerState previous, ServerState state) {
-      if (state.hasFilter() || (previous != null && previous.hasFilter())) {
-        filtered =
-            state
-                .executed()
-                .subtract(
-                    previous == null ? GtidSet.EMPTY : previous.executed().subtract(filtered));
+    private static GtidSet addFiltered(
+        GtidSet known,
+        @Nullable ServerState previous,
+        ServerState state,
+        Predicate<ServerState> hasFilter) {
+      if (hasFilter.test(state) || (previous != null && hasFilter.test(previous))) {
+        GtidSet complete = previous == null ? GtidSet.EMPTY : previous.executed().subtract(known);
+        return state.executed().subtract(complete).subtract(state.purged());
       }
-      filtered = filtered.subtract(state.purged());
+      return known.subtract(state.purged());
+    }
+
+    private boolean hasRowFilter(ServerState state) {
+      return state.hasRowFilter(shard.getDatabase());
     }
   }
 
