@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.BufferOverflowException;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
@@ -23,6 +24,7 @@ public final class ByteWriter {
   private byte[] array;
   private int size;
   private int minDeferredBytes = Integer.MAX_VALUE;
+  private int growthLimit = Integer.MAX_VALUE;
   private ByteChunks deferred = ByteChunks.EMPTY;
 
   public ByteWriter() {
@@ -37,6 +39,16 @@ public final class ByteWriter {
   public static ByteWriter createDeferring(int minBytes) {
     ByteWriter writer = new ByteWriter();
     writer.minDeferredBytes = minBytes;
+    return writer;
+  }
+
+  /**
+   * Returns a writer that throws {@link BufferOverflowException} instead of growing once it holds
+   * more than {@code growthLimit} bytes.
+   */
+  public static ByteWriter createBounded(int growthLimit) {
+    ByteWriter writer = new ByteWriter();
+    writer.growthLimit = growthLimit;
     return writer;
   }
 
@@ -201,6 +213,9 @@ public final class ByteWriter {
 
   private void ensureWritable(int length) {
     if (length > array.length - size) {
+      if (size > growthLimit) {
+        throw new BufferOverflowException();
+      }
       array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
     }
   }

@@ -81,6 +81,19 @@ final class MysqlLargeValueTest extends FollowedShardFixture {
   }
 
   @Test
+  void jsonWhoseTextExceedsTheLimitStopsTheShard() throws Exception {
+    shard.execute("CREATE TABLE segment (members JSON)");
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    shard.run("cluster", "up", "--set", "server_heap=64MB").requireSuccess();
+
+    shard.execute("INSERT segment VALUES (JSON_ARRAY(REPEAT(CHAR(1 USING utf8mb4), 3900000)))");
+
+    assertThat(shard.waitUntilStopped()).contains("`segment`", "has too many bytes");
+    assertThat(getServerStatuses()).hasSize(3);
+  }
+
+  @Test
   void jsonThatTheReplicaCannotSendIsRefused() throws Exception {
     shard.execute(
         "CREATE TABLE segment (members JSON)",

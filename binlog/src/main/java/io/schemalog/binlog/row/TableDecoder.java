@@ -19,10 +19,15 @@ import java.util.List;
 public final class TableDecoder {
   /** The buffers that the decoders of one thread share. */
   public static final class Buffers {
-    private final ByteWriter image = new ByteWriter(1024);
-    private final ByteWriter field = new ByteWriter(1024);
+    private final ByteWriter image;
+    private final ByteWriter field;
     private final ByteWriter oldKey = new ByteWriter();
     private final ByteWriter key = new ByteWriter();
+
+    public Buffers(int maxRowBytes) {
+      image = ByteWriter.createBounded(maxRowBytes);
+      field = ByteWriter.createBounded(maxRowBytes);
+    }
   }
 
   private static final int NO_PATCHES = -1;

@@ -11,6 +11,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.RowBatch;
 import java.io.IOException;
+import java.nio.BufferOverflowException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,7 +36,7 @@ final class RowEventReader {
   private final RowLimit limit;
   private final Function<String, @Nullable TableDefinition> definitions;
   private final Map<Long, MappedTable> tablesById = new HashMap<>();
-  private TableDecoder.Buffers buffers = new TableDecoder.Buffers();
+  private TableDecoder.Buffers buffers;
   private ByteWriter images = new ByteWriter();
 
   RowEventReader(
@@ -46,6 +47,7 @@ final class RowEventReader {
     this.database = database;
     this.server = server;
     this.limit = limit;
+    this.buffers = new TableDecoder.Buffers(limit.maxBytes());
     this.definitions = definitions;
   }
 
@@ -97,10 +99,13 @@ final class RowEventReader {
       }
     } catch (UnfollowableException failure) {
       throw addTable(decoder.getTable(), failure);
+    } catch (BufferOverflowException _) {
+      String message = ROW_SUBJECT + " has too many bytes, and " + limit.describeLimit();
+      throw addTable(decoder.getTable(), new UnfollowableException(message));
     }
     if (images.size() > RowSpool.BLOCK_BYTES) {
       images = new ByteWriter();
-      buffers = new TableDecoder.Buffers();
+      buffers = new TableDecoder.Buffers(limit.maxBytes());
     }
   }
 
