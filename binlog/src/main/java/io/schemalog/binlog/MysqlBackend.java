@@ -155,7 +155,7 @@ final class MysqlBackend implements ShardBackend {
     boolean isCurrent =
         status != null
             && status.state() == SourceStatus.State.FOLLOWING
-            && status.pendingGtids().isEmpty()
+            && requireNonNull(tailer).hasSavedAll()
             && status.pendingDdl() == null;
     return new TimeCoverage(
         applied.attachedIndex(),

@@ -97,6 +97,22 @@ final class MysqlTimeTest extends FollowedShardFixture {
     assertThat(showTable(readTime()).requireSuccess()).doesNotContain("`name`");
   }
 
+  @Test
+  void definitionIsRefusedWhileOnlyTheFormerPrimaryIsFollowed() throws Exception {
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    primary.execute("SET GLOBAL super_read_only = ON");
+    shard.mysql.waitForReplicas();
+    shard.mysql.promote(replica);
+    shard.execute("ALTER TABLE item DROP name");
+    replica.kill();
+    shard.run("cluster", "up").requireSuccess();
+    shard.waitForStatus(
+        status -> status.servers().stream().anyMatch(server -> server.role().equals("primary")));
+
+    assertThat(showTable(readTime()).exitStatus()).isEqualTo(3);
+  }
+
   private CommandResult showTable(String time) {
     return shard.run("schema", "show", "--table", "item", "--shard", "0", "--at", time);
   }

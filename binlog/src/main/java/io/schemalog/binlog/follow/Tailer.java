@@ -3,6 +3,7 @@ package io.schemalog.binlog.follow;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.binlog.schema.FirstDefinitions;
+import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.RowLimit;
@@ -88,6 +89,12 @@ public final class Tailer implements AutoCloseable {
   /** Reads all definitions again, unless that has been done since {@code attachedIndex}. */
   public void requestResync(long attachedIndex) {
     context.progress().setResyncIndex(attachedIndex);
+  }
+
+  /** Returns whether the log has all that MySQL is known to have committed. */
+  public boolean hasSavedAll() {
+    GtidSet saved = context.applied().get().getSavedSet();
+    return context.monitor().getTopology().isCoveredBy(saved, context.monitor().getSource());
   }
 
   public SourceStatus getStatus() {

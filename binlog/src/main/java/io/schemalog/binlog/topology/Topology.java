@@ -104,6 +104,22 @@ public record Topology(List<Observation> servers) {
     return null;
   }
 
+  /**
+   * Returns whether {@code saved} has all that MySQL is known to have committed. A read-only {@code
+   * source} may have a successor, so then every server must answer.
+   */
+  public boolean isCoveredBy(GtidSet saved, int source) {
+    ServerState primary = findState(source);
+    if (primary != null && primary.isWritable() && hasReplicas(source)) {
+      return saved.containsAll(primary.executed());
+    }
+    return primary != null
+        && servers.stream()
+            .map(Observation::state)
+            .allMatch(state ->
+                state == null ? primary.isWritable() : saved.containsAll(state.executed()));
+  }
+
   /** Returns whether {@code stopReason} is a result of {@link #findSecondPrimary}. */
   public static boolean isSecondPrimaryStop(@Nullable String stopReason) {
     return stopReason != null && stopReason.startsWith(SECOND_PRIMARY_PREFIX);
