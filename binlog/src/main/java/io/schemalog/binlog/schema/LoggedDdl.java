@@ -36,7 +36,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -360,7 +359,7 @@ public final class LoggedDdl {
   }
 
   private String foldName(String name) {
-    return foldsNames ? name.toLowerCase(Locale.ROOT) : name;
+    return foldsNames ? TableName.foldCase(name) : name;
   }
 
   private TokenCursor createCursor(String sql) {
