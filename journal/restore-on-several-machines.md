@@ -35,6 +35,10 @@ An independent tester (a model) broke the first version three times.
 - One disk that returned to the moment before the first start stopped its shard, which we had accepted as a cost. A marked server now votes if both peers have entries of
   a term after its restore. To undo a restore, two of three machines must then be missed while the third one's clock is before their last restore.
 
+A third tester (a model) let one restored disk join late. Its term was the highest, so it stopped both intact peers. A candidate now exits only at both peers' notices
+(`restoredDiskThatJoinsLateCatchesUp`). If a repeated restore reaches only one of three stopped machines, the shard waits and none exits.
+Routers still take the late disk's term for a restore, and exit.
+
 ## Test
 
 `SeveralMachinesTest`: `unrestoredServerExitsAndCanBeRebuilt`, `machinesAgreeWhateverDataTheyHadAndHoweverOftenTheyAreRestored` and `restoreIsRefusedWhileANodeRunsThatCompletesNoHandshake`.

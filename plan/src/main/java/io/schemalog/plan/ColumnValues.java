@@ -2,10 +2,14 @@ package io.schemalog.plan;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueCoercion;
+import io.schemalog.catalog.value.ValueText;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** What a column holds after an INSERT or an assignment gives it a value or its default. */
@@ -16,11 +20,28 @@ public final class ColumnValues {
     return ValueCoercion.coerce(
         switch (value) {
           case BinaryLiteral literal -> literal.resolve(column.type().family());
-          // MySQL evaluates a FLOAT as a DOUBLE, so a string gets all its digits.
-          case Float number -> Double.valueOf(number.doubleValue());
+          // MySQL evaluates a FLOAT as a DOUBLE, so a string gets all its digits that fit.
+          case Float number -> roundToLength(number.doubleValue(), column.type());
           case null, default -> value;
         },
         column);
+  }
+
+  private static Double roundToLength(double value, ColumnType type) {
+    boolean isShortString =
+        (type.family() == TypeKind.Family.STRING || type.family() == TypeKind.Family.BYTES)
+            && !type.kind().isLargeObject();
+    String text = isShortString ? ValueText.format(value) : "";
+    int pointIndex = text.indexOf('.');
+    return pointIndex < 0
+            || pointIndex + 1 >= type.length()
+            || text.length() <= type.length()
+            || text.contains("e")
+            || Math.abs(value) < 0.1
+        ? value
+        : new BigDecimal(text)
+            .setScale(type.length() - pointIndex - 1, RoundingMode.HALF_EVEN)
+            .doubleValue();
   }
 
   public static @Nullable Object getDefault(Column column, Evaluator evaluator) {

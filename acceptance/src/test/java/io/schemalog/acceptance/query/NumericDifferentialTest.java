@@ -191,6 +191,19 @@ class NumericDifferentialTest {
   }
 
   @Test
+  void floatIsRoundedToTheLengthOfAString() {
+    new InMemoryCluster(1)
+        .assertSameOutcomes(
+            """
+            CREATE TABLE tag (id INT PRIMARY KEY, price FLOAT, a VARCHAR(6), b CHAR(12), c VARBINARY(8))
+            INSERT INTO tag (id, price) VALUES (1, 19.99), (2, -3.14159), (3, 0.3), (4, 250)
+            UPDATE tag SET a = price, b = price, c = price
+            SELECT a, b, c FROM tag ORDER BY id
+            """,
+            reference);
+  }
+
+  @Test
   void stringInLiteralIsNoAlias() {
     InMemoryCluster engine = new InMemoryCluster(1);
     engine.assertSameOutcomes(

@@ -59,4 +59,24 @@ class TableSwapTest {
       assertThat(queryRows(reader, ALL_ROWS)).containsExactly("1|spare");
     }
   }
+
+  @Test
+  void truncatedTableKeepsItsIdentity() throws Exception {
+    String swap = "RENAME TABLE live TO hold, spare TO live, hold TO spare";
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      for (String shard : new String[] {"orders:0", "orders:1"}) {
+        cluster.execute(
+            shard,
+            "CREATE TABLE live (id BIGINT PRIMARY KEY, source TEXT)",
+            "CREATE TABLE spare LIKE live");
+      }
+      cluster.execute("orders", swap);
+      cluster.execute("orders:1", "TRUNCATE live");
+      assertThat(cluster.queryRows("orders", ALL_ROWS)).isEmpty();
+
+      cluster.execute("orders:0", swap);
+      assertThatThrownBy(() -> cluster.queryRows("orders", ALL_ROWS))
+          .hasMessageContaining("swapped table 'live'");
+    }
+  }
 }

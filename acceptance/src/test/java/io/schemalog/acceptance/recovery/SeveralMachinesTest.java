@@ -169,6 +169,26 @@ final class SeveralMachinesTest {
     assertThat(generations.getLast()).isGreaterThan(generations.getFirst());
   }
 
+  @Test
+  void restoredDiskThatJoinsLateCatchesUp() throws Exception {
+    machines.killAll();
+    HOSTS.subList(0, 2).forEach(host -> runRestore(host).requireSuccess());
+    Futures.sleep(Duration.ofSeconds(1)); // Gives the last machine the highest term.
+    runRestore(HOSTS.getLast()).requireSuccess();
+    Path data = machines.getPath(HOSTS.getLast()).resolve("data/shard0-c");
+    Path late = Files.move(data, root.resolve("late"));
+    machines.startAndWait();
+    machines.execute("INSERT INTO item VALUES (2)");
+
+    machines.getNodes(HOSTS.getLast()).killAll();
+    FileTrees.delete(data);
+    Files.move(late, data);
+    machines.runCommand(HOSTS.getLast(), "cluster start shard0-c").requireSuccess();
+    machines.runCommand(HOSTS.getLast(), "cluster wait --timeout 1m").requireSuccess();
+    assertThat(machines.runCommand(HOSTS.getLast(), "status").output())
+        .doesNotContainPattern("shard0-. +\\S+ +(down|recovering)");
+  }
+
   private void restoreAndStartAll() {
     machines.killAll();
     HOSTS.forEach(host -> runRestore(host).requireSuccess());

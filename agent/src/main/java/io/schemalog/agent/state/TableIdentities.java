@@ -61,7 +61,9 @@ public final class TableIdentities {
         .orElse(null);
   }
 
-  private Optional<Origin> traceOrigin(SchemaHistory history, VersionKey current, long tableId) {
+  private Optional<Origin> traceOrigin(
+      SchemaHistory history, VersionKey current, long currentTableId) {
+    long tableId = currentTableId;
     Set<String> formerNames = new LinkedHashSet<>();
     VersionKey key = current;
     for (int count = 0; count < MAX_VERSION_COUNT; count++) {
@@ -70,6 +72,11 @@ public final class TableIdentities {
         break;
       }
       VersionKey previous = findPreviousVersion(change, tableId);
+      TableVersion truncated = previous == null ? findReplacedVersion(change, key.name) : null;
+      if (truncated != null) {
+        tableId = truncated.tableId();
+        previous = new VersionKey(key.name, truncated.index());
+      }
       if (previous == null) {
         CRC32C hash = new CRC32C();
         hash.update(
@@ -81,6 +88,16 @@ public final class TableIdentities {
       key = previous;
     }
     return Optional.empty();
+  }
+
+  /** TRUNCATE gives a table a new id, but it remains the same table as on other shards. */
+  private static @Nullable TableVersion findReplacedVersion(TimedChange change, String name) {
+    for (TimedChange.Table table : change.tables()) {
+      if (table.name().equals(name)) {
+        return table.before();
+      }
+    }
+    return null;
   }
 
   private static @Nullable VersionKey findPreviousVersion(TimedChange change, long tableId) {

@@ -32,9 +32,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
       if (after != null) {
         TopicState.Removal removal = before == null ? state.findRemoval(table.name(), index) : null;
         checkKeys(change, table, after, removal);
-        if (!isTemporary
-            && !options.acceptsDdlChange().test(table.name())
-            && needsRefresh(change, table, after, removal != null, state)) {
+        if (!isTemporary && decideRefresh(change, table, after, removal != null, state)) {
           state = state.withStaleGlobs(List.of(table.name()));
         }
       }
@@ -74,6 +72,24 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
           ("The statement at position %s changes the record keys of table %s, so a sink could apply a row's changes out of order: %s."
                   + " Mirror the table again from a snapshot under a new topic.prefix; or, if topic %s has one partition and is not compacted, add the table to accept.key.changes.")
               .formatted(change.position(), name, change.ddl(), schemas.apply(name, after).topic));
+    }
+  }
+
+  /** An operator who accepts a refused statement has emptied the sinks, which need the new rows. */
+  private boolean decideRefresh(
+      ChangeEvent.SchemaChanged change,
+      ChangeEvent.ChangedTable table,
+      TableDefinition after,
+      boolean reusesName,
+      TopicState state) {
+    boolean isAccepted = options.acceptsDdlChange().test(table.name());
+    try {
+      return needsRefresh(change, table, after, reusesName, state) && !isAccepted;
+    } catch (ConnectException e) {
+      if (!isAccepted) {
+        throw e;
+      }
+      return table.rowSource() != null;
     }
   }
 

@@ -79,6 +79,19 @@ final class DdlEffectsTest {
         .hasMessageContaining("changes the record keys");
   }
 
+  @Test
+  void acceptedReplacementSendsItsRows() {
+    var accepting =
+        new RecordFactory(
+            new RecordOptions(
+                "market", "orders", true, false, _ -> true, _ -> false, _ -> true, _ -> false));
+    var table = new ChangeEvent.ChangedTable("t", TABLE, TABLE, "spare");
+    var change =
+        new ChangeEvent.SchemaChanged(
+            new LogPosition(0, 1, 1), 5, "c", "DDL", null, List.of(table), List.of());
+    assertThat(accepting.applyChange(change, state).staleGlobs()).containsExactly("t");
+  }
+
   /** Returns the stale globs after table t has got the rows of {@code rowSource}. */
   private List<String> applyChange(
       String rowSource, TableDefinition before, TableDefinition after) {

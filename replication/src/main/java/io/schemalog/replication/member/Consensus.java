@@ -7,10 +7,8 @@ import io.schemalog.replication.Role;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.message.PeerMessage;
-import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.Hello;
 import io.schemalog.replication.message.PeerMessage.NotRestored;
-import io.schemalog.replication.message.PeerMessage.RaftMessage;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
 import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftHost;
@@ -37,6 +35,9 @@ final class Consensus implements RaftHost, Peers {
 
   /** The peers whose logs have entries from after the restore of this one. */
   private final BitSet laterPeers = new BitSet();
+
+  /** The peers that have sent {@link NotRestored}. */
+  private final BitSet restoredPeers = new BitSet();
 
   private RaftNode raft;
   private boolean replayLimited;
@@ -223,22 +224,14 @@ final class Consensus implements RaftHost, Peers {
     memberFile.deleteRestoreMarker();
   }
 
-  void receive(int sender, long incarnation, RaftMessage message) {
-    RestoreMarker marker = memberFile.findRestoreMarker();
-    if (marker != null && message instanceof Append append && append.term() < marker.startTerm()) {
-      // A rejection would let this leader, which ran through the restore, win a later term.
-      send(sender, new NotRestored(incarnation));
-    } else {
-      raft.receive(sender, incarnation, message);
-    }
-  }
-
+  /** One notice may come from an old or late disk, which must not stop the other two. */
   void onNotRestored(int sender, NotRestored notice) {
     if (notice.recipientIncarnation() == raft.incarnation()) {
+      restoredPeers.set(sender);
+    }
+    if (restoredPeers.cardinality() == MEMBER_COUNT - 1) {
       throw new IllegalStateException(
-          "member "
-              + sender
-              + " was restored from a backup that ends before this log; restore the same backup here, or move the data directory aside");
+          "both peers were restored from a backup that ends before this log; restore the same backup here, or move the data directory aside");
     }
   }
 

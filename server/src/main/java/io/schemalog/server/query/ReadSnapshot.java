@@ -22,6 +22,7 @@ import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.TableView;
 import io.schemalog.server.storage.WriteSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -46,6 +47,8 @@ final class ReadSnapshot {
   /** A set entry, a key and an array header. */
   private static final int KEY_OVERHEAD_BYTES = 104;
 
+  private static final int MIN_EVICTION_THRESHOLD = 256;
+
   private final StoreSnapshot snapshot;
   private final long layoutEpoch;
   private final LayoutChanges layoutChanges;
@@ -58,6 +61,9 @@ final class ReadSnapshot {
   /** Rows share equal values, each of which is charged once. */
   private final Map<RowReads, RowReads> internedReads = new HashMap<>();
 
+  private int evictionThreshold = MIN_EVICTION_THRESHOLD;
+  private long internedBytes;
+  private long maxInternedBytes;
   private long readKeyBytes;
   private @Nullable ConvertedSnapshot lastConverted;
 
@@ -76,7 +82,7 @@ final class ReadSnapshot {
   }
 
   long getReadKeyBytes() {
-    return readKeyBytes;
+    return readKeyBytes + maxInternedBytes;
   }
 
   boolean canRead(TableLayout layout) {
@@ -136,6 +142,11 @@ final class ReadSnapshot {
     keys.forEach(key ->
         readKeys.computeIfPresent(
             key, (_, reads) -> updated.computeIfAbsent(reads, updateAndIntern)));
+    if (internedReads.size() >= evictionThreshold) {
+      internedReads.keySet().retainAll(new HashSet<>(readKeys.values()));
+      internedBytes = internedReads.keySet().stream().mapToLong(RowReads::estimateHeapBytes).sum();
+      evictionThreshold = MIN_EVICTION_THRESHOLD + 2 * internedReads.size();
+    }
   }
 
   private RowReads internReads(RowReads reads) {
@@ -143,7 +154,8 @@ final class ReadSnapshot {
     if (existing != null) {
       return existing;
     }
-    readKeyBytes += reads.estimateHeapBytes();
+    internedBytes += reads.estimateHeapBytes();
+    maxInternedBytes = Math.max(maxInternedBytes, internedBytes);
     return reads;
   }
 
