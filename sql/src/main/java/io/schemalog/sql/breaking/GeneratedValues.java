@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ public final class GeneratedValues {
   public enum Dependency {
     NONE,
     SETTING,
+    /** The time zone, if text that it converts to a time has an offset. */
+    TEXT_OFFSET,
     TIME_ZONE
   }
 
@@ -48,6 +51,13 @@ public final class GeneratedValues {
               .replaceAll("\\s+", "|"));
 
   private static final Set<String> TIME_ZONE_FUNCTIONS = Set.of("from_unixtime", "unix_timestamp");
+
+  /** The functions that convert an argument to a date or time. */
+  private static final Pattern TEMPORAL_FUNCTION =
+      Pattern.compile(
+          "\\w*(date|time|day|week|month|year)\\w*|extract|hour|minute|(micro)?second|quarter|to_seconds");
+
+  private static final Pattern OFFSET = Pattern.compile("[+-]\\d\\d:\\d\\d");
 
   private GeneratedValues() {}
 
@@ -98,10 +108,11 @@ public final class GeneratedValues {
     Predicate<IndexDefinition.KeyPart> readsTimeZone =
         part -> {
           String sql = part.expression();
-          return Dependency.TIME_ZONE
-              == (sql == null
+          Dependency dependency =
+              sql == null
                   ? dependencies.get(table.findColumnById(part.columnId()))
-                  : findDependency(sql, table, dependencies));
+                  : findDependency(sql, false, table, dependencies);
+          return dependency == Dependency.TIME_ZONE || dependency == Dependency.TEXT_OFFSET;
         };
     return table.indexes().stream()
         .filter(index -> index.parts().stream().anyMatch(readsTimeZone))
@@ -115,14 +126,19 @@ public final class GeneratedValues {
       if (sql != null) {
         dependencies.put(
             column,
-            isTimestamp(column) ? Dependency.TIME_ZONE : findDependency(sql, table, dependencies));
+            isTimestamp(column)
+                ? Dependency.TIME_ZONE
+                : findDependency(sql, isTemporal(column), table, dependencies));
       }
     }
     return dependencies;
   }
 
   private static Dependency findDependency(
-      String sql, TableDefinition table, Map<Column, Dependency> dependencies) {
+      String sql,
+      boolean hasTemporalResult,
+      TableDefinition table,
+      Map<Column, Dependency> dependencies) {
     StoredExpression expression = StoredExpression.parse(sql);
     List<Column> inputs = expression.listColumns(table);
     List<String> functions = expression.listFunctions();
@@ -132,12 +148,43 @@ public final class GeneratedValues {
                 input -> isTimestamp(input) || dependencies.get(input) == Dependency.TIME_ZONE)) {
       return Dependency.TIME_ZONE;
     }
+    if ((readsText(expression, inputs) && (hasTemporalResult || convertsToTime(expression, inputs)))
+        || inputs.stream().anyMatch(input -> dependencies.get(input) == Dependency.TEXT_OFFSET)) {
+      return Dependency.TEXT_OFFSET;
+    }
     // A quotient has the digits of div_precision_increment.
     return !expression.hasOperator("/")
             && functions.stream().allMatch(PURE_FUNCTION.asMatchPredicate())
             && inputs.stream().noneMatch(input -> dependencies.get(input) == Dependency.SETTING)
         ? Dependency.NONE
         : Dependency.SETTING;
+  }
+
+  private static boolean readsText(StoredExpression expression, List<Column> inputs) {
+    return expression.tokens().stream().anyMatch(token -> OFFSET.matcher(token.value()).find())
+        || inputs.stream()
+            .anyMatch(input ->
+                switch (input.type().family()) {
+                  case STRING, BYTES, JSON, ENUM, SET -> true;
+                  default -> false;
+                });
+  }
+
+  /** A cast, a temporal function and a comparison with a temporal column convert their operands. */
+  private static boolean convertsToTime(StoredExpression expression, List<Column> inputs) {
+    return Stream.of("DATE", "TIME", "DATETIME", "TIMESTAMP", "INTERVAL")
+            .anyMatch(expression::hasOperator)
+        || expression.listFunctions().stream().anyMatch(TEMPORAL_FUNCTION.asMatchPredicate())
+        || (inputs.stream().anyMatch(GeneratedValues::isTemporal)
+            && Stream.of("=", "<", ">", "BETWEEN", "IN", "CASE", "GREATEST", "LEAST", "NULLIF")
+                .anyMatch(expression::hasOperator));
+  }
+
+  private static boolean isTemporal(Column column) {
+    return switch (column.type().family()) {
+      case DATE, TIME, DATETIME -> true;
+      default -> false;
+    };
   }
 
   /** An expression can read a value's text, bytes, collation or label number. */
