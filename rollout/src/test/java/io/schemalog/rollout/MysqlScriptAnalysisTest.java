@@ -19,6 +19,7 @@ final class MysqlScriptAnalysisTest {
   private static final String SCHEMA =
       """
       CREATE TABLE p (id INT PRIMARY KEY);
+      CREATE TABLE purchase (state ENUM('да'), tags SET('да')) COLLATE utf8mb4_unicode_520_ci;
       CREATE TABLE legacy (n INT) ENGINE=MyISAM;
       CREATE TABLE sale (n INT, at TIMESTAMP, day DATE AS (DATE(at)) STORED);
       CREATE TABLE payment (n INT, at TIMESTAMP, code TEXT AS (CONCAT(n)));
@@ -56,6 +57,8 @@ final class MysqlScriptAnalysisTest {
           ALTER TABLE payment MODIFY n DECIMAL(20,2)           | computes column payment.code
           CREATE INDEX by_day ON payment ((DATE(at)))          | computes index by_day
           ALTER TABLE sale MODIFY n BIGINT                     | compute column sale.day again
+          ALTER TABLE purchase MODIFY state ENUM('да') CHARSET latin1 | labels of column purchase.state
+          ALTER TABLE purchase MODIFY tags SET('да') CHARSET latin2 | labels of column purchase.tags
           ALTER TABLE sale ALGORITHM=COPY                      | compute column sale.day again
           """)
   void namesBreakingChange(String sql, String description) {
@@ -94,6 +97,19 @@ final class MysqlScriptAnalysisTest {
             "CREATE TABLE u (id INT) PARTITION BY HASH (id) " + query, DdlRules.OFFLINE);
 
     assertThat(resolver.findUntrackedFeature("orders")).contains("CREATE TABLE ... SELECT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADD at DATETIME AS (body) STORED; ALTER TABLE t MODIFY b BIGINT",
+        "ADD at DATETIME AS (body->>'$.at'); ALTER TABLE t ADD KEY (at)",
+        "ADD h INT AS (HOUR(body)) STORED; ALTER TABLE t MODIFY b BIGINT",
+        "ADD KEY ((CAST(body AS DATETIME)))"
+      })
+  void computingATimeFromTextIsBreaking(String clauses) {
+    assertThat(listBreakingNotes("ALTER TABLE t " + clauses))
+        .anyMatch(note -> note.contains("in UTC"));
   }
 
   @Test

@@ -6,10 +6,12 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.sql.breaking.BreakingChange.Kind;
 import java.util.ArrayList;
@@ -189,6 +191,11 @@ public final class BreakingChanges {
           "narrows column %s from %s to %s"
               .formatted(name, old.describeType(current), current.describeType(old));
       found.add(new BreakingChange(Kind.NARROWING, description));
+    } else if (!canEncodeLabels(old.type(), current.type())) {
+      String description =
+          "may replace characters in the labels of column %s, from %s to %s"
+              .formatted(name, old.describeType(current), current.describeType(old));
+      found.add(new BreakingChange(Kind.NARROWING, description));
     } else if (hasFixedScale(old.type()) && !hasFixedScale(current.type())) {
       String description =
           "removes the scale by which column %s is compared and displayed, from %s to %s"
@@ -228,6 +235,21 @@ public final class BreakingChanges {
     return source.kind() == TypeKind.SPATIAL
         && (target.labels().equals(source.labels()) || target.labels().contains("geometry"))
         && (target.length() == source.length() || target.length() == 0);
+  }
+
+  /** MySQL stores "?" for a character that the new character set lacks, also in strict mode. */
+  private static boolean canEncodeLabels(ColumnType source, ColumnType target) {
+    Collation from = source.collation();
+    Collation to = target.collation();
+    if (from == null || to == null || from.charset().equals(to.charset())) {
+      return true;
+    }
+    try {
+      return CharacterSets.canEncode(String.join("", source.labels()), to.charset());
+    } catch (SqlException _) {
+      // Only the ASCII characters of the new character set are known.
+      return false;
+    }
   }
 
   private static boolean hasFixedScale(ColumnType type) {
