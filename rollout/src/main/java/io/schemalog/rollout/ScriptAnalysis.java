@@ -213,7 +213,7 @@ public final class ScriptAnalysis {
       }
     }
     for (TableClause clause : alter.clauses()) {
-      if (clause instanceof TableClause.ReplaceRows replace) {
+      if (clause instanceof TableClause.ReplaceRows replace && replace.canAffect(source)) {
         breakingChanges.add(
             "removes or replaces rows of table %s without events, by %s"
                 .formatted(table, replace.operation()));

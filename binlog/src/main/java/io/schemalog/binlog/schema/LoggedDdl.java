@@ -257,7 +257,13 @@ public final class LoggedDdl {
         TableName other = replace.otherTable();
         for (TableName name : List.of(table, other == null ? table : other)) {
           updateAlter(
-              name, history, changes, (_, change) -> change.markUnlogged(replace.operation()));
+              name,
+              history,
+              changes,
+              (version, change) ->
+                  replace.canAffect(version.definition())
+                      ? change.markUnlogged(replace.operation())
+                      : change);
         }
       }
     }

@@ -1,6 +1,8 @@
 package io.schemalog.sql.ddl.syntax;
 
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
 import java.math.BigInteger;
@@ -55,7 +57,21 @@ public sealed interface TableClause {
   record SetIndexVisible(String name, boolean visible) implements TableClause {}
 
   /** A clause that removes or adds rows without events, maybe of two tables. */
-  record ReplaceRows(String operation, @Nullable TableName otherTable) implements TableClause {}
+  record ReplaceRows(String operation, @Nullable TableName otherTable) implements TableClause {
+    /** MySQL refuses to shrink a range, but compares the bounds as signed numbers. */
+    static final ReplaceRows REORGANIZE_RANGE =
+        new ReplaceRows("REORGANIZE PARTITION of a range that may be unsigned", null);
+
+    /**
+     * Returns whether the clause can change rows of {@code table}, whose partitioning is not
+     * recorded.
+     */
+    public boolean canAffect(TableDefinition table) {
+      return !equals(REORGANIZE_RANGE)
+          || table.columns().stream()
+              .anyMatch(column -> column.type().unsigned() || column.type().kind() == TypeKind.BIT);
+    }
+  }
 
   /** Drops a constraint of {@code kind}; if that is null, a unique key, foreign key or check. */
   record DropConstraint(String name, Constraint.@Nullable Kind kind) implements TableClause {}

@@ -136,17 +136,24 @@ final class TableOptionParser {
             "ADD", "ANALYZE", "CHECK", "COALESCE", "OPTIMIZE", "REBUILD", "REMOVE", "REORGANIZE");
     String operation = cursor.readToken().value().toUpperCase(Locale.ROOT) + " PARTITION";
     TableName otherTable = null;
+    boolean hasNumericLastBound = false;
     while (!cursor.isAtEnd()) {
-      // MySQL refuses to shrink a range, but deletes the rows whose value no new list has.
+      // MySQL deletes the rows whose value no new list has.
       keepsRows &= !(isReorganization && cursor.isAt("VALUES", "IN"));
       if (cursor.accept("WITH", "TABLE")) {
         otherTable = cursor.readTableName();
+      } else if (cursor.accept("LESS", "THAN")) {
+        cursor.accept("(");
+        hasNumericLastBound =
+            !cursor.isAt("MAXVALUE") && cursor.peekToken(0).kind() != Token.Kind.STRING;
       } else {
         cursor.readToken();
       }
     }
     if (!keepsRows) {
       clauses.add(new TableClause.ReplaceRows(operation, otherTable));
+    } else if (isReorganization && hasNumericLastBound) {
+      clauses.add(TableClause.ReplaceRows.REORGANIZE_RANGE);
     }
   }
 

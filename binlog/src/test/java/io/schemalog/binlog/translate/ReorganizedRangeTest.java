@@ -1,0 +1,20 @@
+package io.schemalog.binlog.translate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** MySQL compares the old and the new bound of a range as signed numbers. */
+@ExtendWith(MysqlExtension.class)
+final class ReorganizedRangeTest {
+  @Test
+  void marksAnUnsignedRangeThatMayShrink(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (n BIGINT UNSIGNED) PARTITION BY RANGE (n) (PARTITION p VALUES LESS THAN (18446744073709551615))",
+        "INSERT t VALUES (1), (500)",
+        "ALTER TABLE t REORGANIZE PARTITION p INTO (PARTITION q VALUES LESS THAN (100))");
+
+    assertThat(database.unloggedCauses).singleElement().asString().contains("REORGANIZE");
+  }
+}
