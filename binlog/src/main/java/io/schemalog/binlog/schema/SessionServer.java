@@ -13,6 +13,7 @@ import io.schemalog.sql.ddl.LoggedSession.DateScan;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,6 +74,13 @@ record SessionServer(
   public String storeText(String text, String charset) {
     return server.query(
         session -> session.queryValue("SELECT CONVERT(? USING " + charset + ")", text));
+  }
+
+  @Override
+  public String decodeText(byte[] bytes, String charset) {
+    String sql =
+        "SELECT CONVERT(X'%s' USING %s)".formatted(HexFormat.of().formatHex(bytes), charset);
+    return server.query(session -> session.queryValue(sql));
   }
 
   @Override

@@ -102,18 +102,27 @@ public record ColumnResolver(
         || !(spec.defaultValue() instanceof DefaultSpec.Literal(byte[] bytes))) {
       return type;
     }
-    String text =
-        Objects.toString(
-            CharacterSets.decode(bytes, requireNonNull(type.collation()).charset()), "");
+    if (!canDecode(bytes, requireNonNull(type.collation()).charset())) {
+      return type;
+    }
     List<String> labels = new ArrayList<>(type.labels());
-    for (String label :
-        type.kind() == TypeKind.SET ? List.of(text.split(",", -1)) : List.of(text)) {
-      int index = labels.indexOf(ShownLabels.formatLabel(label));
-      if (index >= 0 && !labels.contains(label)) {
+    for (String label : splitLabels(bytes, type)) {
+      String shown = ShownLabels.formatLabel(label);
+      int index = labels.indexOf(shown);
+      if (index >= 0 && index == labels.lastIndexOf(shown) && !labels.contains(label)) {
         labels.set(index, label);
       }
     }
     return type.withLabels(labels);
+  }
+
+  private static List<String> splitLabels(Object value, ColumnType type) {
+    String text =
+        value instanceof byte[] bytes
+            ? Objects.toString(
+                CharacterSets.decode(bytes, requireNonNull(type.collation()).charset()), "")
+            : ValueText.format(value);
+    return type.kind() == TypeKind.SET ? List.of(text.split(",", -1)) : List.of(text);
   }
 
   /**
@@ -292,6 +301,13 @@ public record ColumnResolver(
   /** MySQL has accepted {@code written}, so the column's character set can hold it. */
   private static Object coerceInSession(Object written, Column column, LoggedSession session) {
     ColumnType type = column.type();
+    Collation collation = type.collation();
+    if (written instanceof byte[] bytes
+        && collation != null
+        && !canDecode(bytes, collation.charset())) {
+      return coerceInSession(
+          session.server().decodeText(bytes, collation.charset()), column, session);
+    }
     boolean hasFraction = type.kind() == TypeKind.TIME || type.family() == TypeKind.Family.DATETIME;
     Object value =
         session.truncatesFractions() && hasFraction && written instanceof String time
@@ -307,6 +323,16 @@ public record ColumnResolver(
     if (type.kind() == TypeKind.ENUM && type.labels().contains(value)) {
       return value;
     }
+    if (ShownLabels.mayBeLossy(type)) {
+      List<String> labels = splitLabels(value, type);
+      if (labels.stream()
+          .anyMatch(label ->
+              !type.labels().contains(label)
+                  && type.labels().contains(ShownLabels.formatLabel(label)))) {
+        // The default is exact, although the index of its label is unknown.
+        return String.join(",", labels);
+      }
+    }
     if (type.family() == TypeKind.Family.DATETIME
         && value instanceof String time
         && ZONED_TIME.matcher(time).find()) {
@@ -320,6 +346,16 @@ public record ColumnResolver(
     return session
         .server()
         .toUtc((LocalDateTime) ValueCoercion.coerce(value, localType, column.name()));
+  }
+
+  private static boolean canDecode(byte[] bytes, String charset) {
+    try {
+      CharacterSets.decode(bytes, charset);
+      return true;
+    } catch (SqlException _) {
+      // Only the ASCII characters of this character set are known.
+      return false;
+    }
   }
 
   private Collation resolveCollation(TypeSpec spec) {

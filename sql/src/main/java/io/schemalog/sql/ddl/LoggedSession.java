@@ -55,6 +55,9 @@ public record LoggedSession(
     /** Returns {@code text} with a question mark for each character that {@code charset} lacks. */
     String storeText(String text, String charset);
 
+    /** Returns the text that {@code bytes} encode in {@code charset}. */
+    String decodeText(byte[] bytes, String charset);
+
     /** Returns the columns of each index that {@code table} has now, after the statement. */
     Map<String, List<String>> listIndexes(String table);
 
