@@ -138,7 +138,7 @@ final class ValueConditions {
         .mapToObj(index ->
             target.kind() == TypeKind.ENUM
                 ? "%s = %d".formatted(name, index + 1)
-                : "%s >> %d & 1".formatted(name, index))
+                : "CAST(%s AS UNSIGNED) >> %d & 1".formatted(name, index))
         .toList();
   }
 

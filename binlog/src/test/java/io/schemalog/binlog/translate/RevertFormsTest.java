@@ -91,6 +91,7 @@ final class RevertFormsTest {
       textBlock =
           """
           ENUM('S', 'M', 'L') | ENUM('S', 'M', 'L', '2')                   | '2'
+          SET('a', 'b') CHARSET binary | SET('a', 'b', '1') CHARSET binary | '1'
           SET('a', 'b')       | SET('a', 'b', '3')                         | '3'
           ENUM('Mb', 'Gb')    | ENUM('Mb', 'Gb', 'MB') COLLATE utf8mb4_bin | 'MB'
           ENUM('Mb', 'Gb')    | ENUM('MB', 'Gb')                           | 'MB'
