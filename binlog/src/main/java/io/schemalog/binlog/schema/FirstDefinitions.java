@@ -9,6 +9,8 @@ import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
@@ -109,13 +111,44 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
               .getFirst()
               .get(1);
       try {
-        tables.put(table, resolver.resolveShownTable(sql));
+        tables.put(
+            table,
+            readFloatDefaults(
+                session,
+                SqlText.quoteIdentifier(database) + "." + SqlText.quoteIdentifier(table),
+                resolver.resolveShownTable(sql)));
       } catch (SqlException failure) {
         throw new UnfollowableException(
             "the definition of table `" + table + "` is unreadable: " + failure.getMessage());
       }
     }
     return tables;
+  }
+
+  /** {@code SHOW CREATE TABLE} rounds the default of a FLOAT to six digits. */
+  private static TableDefinition readFloatDefaults(
+      MysqlSession session, String quotedTable, TableDefinition shown) throws SQLException {
+    List<Column> columns = new ArrayList<>();
+    for (Column column : shown.columns()) {
+      String exact = "";
+      if (column.type().length() == 0
+          && column.defaultValue()
+              instanceof ColumnDefault.Literal(Float value, boolean isParenthesized)
+          && !isParenthesized
+          && value != 0) {
+        // The result is NULL for a NOT NULL column of an empty table. A hash join would read all
+        // rows.
+        exact =
+            session.queryValue(
+                "SELECT /*+ NO_BNL(t) */ DEFAULT(t.%s) + 0e0 FROM (SELECT 1) AS one LEFT JOIN %s AS t ON TRUE LIMIT 1"
+                    .formatted(SqlText.quoteIdentifier(column.name()), quotedTable));
+      }
+      columns.add(
+          exact.isEmpty()
+              ? column
+              : column.withDefault(new ColumnDefault.Literal(Float.valueOf(exact))));
+    }
+    return shown.withColumns(columns);
   }
 
   /**
