@@ -1,7 +1,5 @@
 package io.schemalog.sql.ddl;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
@@ -199,8 +197,15 @@ final class IndexListBuilder {
         }
         // Two old indexes have coexisted. Otherwise one has an unknown origin, so MySQL is asked.
         if (Math.max(index, otherIndex) >= oldCount) {
-          Map<String, List<String>> existing =
-              requireNonNull(rules.session()).server().listIndexes(table);
+          LoggedSession session = rules.session();
+          if (session == null) {
+            // A check precedes the statement, and assumes that an index of unknown origin stays.
+            if (spec.origin() == Origin.FOREIGN_KEY) {
+              return true;
+            }
+            continue;
+          }
+          Map<String, List<String>> existing = session.server().listIndexes(table);
           return spec.origin() == Origin.UNKNOWN
               ? isAbsent(spec, existing)
               : existing.containsKey(other.name());
