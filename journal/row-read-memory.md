@@ -16,7 +16,7 @@ They are evicted whenever their count has doubled. The charge is the highest tot
 
 ## Test
 
-`TransactionTest.manyAggregatesDoNotExhaustTheTransactionsMemory`.
+`RepeatedAggregateTest`.
 
 ## Cost
 

@@ -202,18 +202,6 @@ class TransactionTest {
   }
 
   @Test
-  void manyAggregatesDoNotExhaustTheTransactionsMemory() {
-    for (int id = 10; id < 50; id++) {
-      second.write("INSERT INTO account VALUES (%1$d, 0, %1$d)".formatted(id + 1000));
-    }
-    first.begin();
-    for (int limit = 1010; limit < 4000; limit++) {
-      assertThat(first.queryRows("SELECT SUM(balance) FROM account WHERE id <= " + limit))
-          .hasSize(1);
-    }
-  }
-
-  @Test
   void lockingAggregateOfOtherRowsDoesNotPermitWrite() {
     first.begin().queryRows("SELECT SUM(balance) FROM account WHERE id <= 1");
     second.write("UPDATE account SET balance = 50 WHERE id = 1");
