@@ -91,8 +91,15 @@ public final class ReadinessProbe {
     Map<NodeName, ControlResponse.Status> statuses =
         servers.getStatuses(
             waitingShards.stream().flatMap(shard -> NodeName.serversOf(shard).stream()).toList());
+    Map<NodeName, ControlResponse.Stall> stalls = servers.getStalls(statuses.keySet());
     List<String> problems = new ArrayList<>();
     for (int shard : List.copyOf(waitingShards)) {
+      if (NodeName.serversOf(shard).stream()
+          .map(stalls::get)
+          .anyMatch(stall -> stall != null && stall.hasCommitStall())) {
+        problems.add("shard " + shard + " does not commit its writes");
+        continue;
+      }
       List<ServerRole> roles =
           NodeName.serversOf(shard).stream()
               .map(statuses::get)

@@ -122,8 +122,10 @@ public final class RollingRestart {
   private Optional<String> findShardProblem(List<NodeName> restarted) {
     local.requireRunning(restarted);
     for (NodeName server : restarted) {
+      List<NodeName> members = NodeName.serversOf(server.shard());
       Optional<String> problem =
-          findShardProblem(server.shard(), servers.getStatuses(NodeName.serversOf(server.shard())));
+          findShardProblem(server.shard(), servers.getStatuses(members))
+              .or(() -> findStall(servers.getStalls(members)));
       if (problem.isPresent()) {
         return problem;
       }
@@ -149,6 +151,13 @@ public final class RollingRestart {
       }
     }
     return primary.isEmpty() ? Optional.of("shard " + shard + " has no primary") : Optional.empty();
+  }
+
+  private static Optional<String> findStall(Map<NodeName, ControlResponse.Stall> stalls) {
+    return stalls.entrySet().stream()
+        .filter(entry -> entry.getValue().hasSyncStall())
+        .map(entry -> "the disk of " + entry.getKey() + " does not finish a sync")
+        .findFirst();
   }
 
   private Optional<String> findRouterProblem(NodeName router) {

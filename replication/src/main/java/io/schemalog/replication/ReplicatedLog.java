@@ -89,6 +89,12 @@ public interface ReplicatedLog {
    */
   long lagMillis();
 
+  /** Returns for how long written entries have waited without any sync ending. */
+  long getSyncStallMillis();
+
+  /** Returns for how long this primary's entries have waited without any being committed. */
+  long getCommitStallMillis();
+
   /**
    * Permits deleting the entries up to and including {@code index}, which must be applied or being
    * applied. Call it when a prune floor is applied or restored. Whole segments are deleted, once a

@@ -162,6 +162,16 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   public void setApplyDelay(Duration delay) {}
 
   @Override
+  public long getSyncStallMillis() {
+    return 0;
+  }
+
+  @Override
+  public long getCommitStallMillis() {
+    return 0;
+  }
+
+  @Override
   public long lagMillis() {
     return millisWithoutLeader;
   }

@@ -141,6 +141,11 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   public boolean admitHeartbeat(Heartbeat heartbeat) {
     long termGap = highestTerm == 0 ? 0 : heartbeat.term() - highestTerm;
     if (termGap >= MIN_RESTORE_TERM_GAP) {
+      if (heartbeat.role() == ServerRole.RECOVERING
+          && links.stream().anyMatch(link -> link.getStatus().isServing())) {
+        // A restored disk that joins a serving shard adopts the term of its peers.
+        return false;
+      }
       cluster
           .getRestoreNotice()
           .complete(

@@ -187,6 +187,11 @@ final class SeveralMachinesTest {
     machines.runCommand(HOSTS.getLast(), "cluster wait --timeout 1m").requireSuccess();
     assertThat(machines.runCommand(HOSTS.getLast(), "status").output())
         .doesNotContainPattern("shard0-. +\\S+ +(down|recovering)");
+    machines.execute("INSERT INTO item VALUES (3)");
+    try (Connection connection = machines.connect()) {
+      assertThat(TestCluster.queryRows(connection, "SELECT id FROM item ORDER BY id"))
+          .containsExactly("1", "2", "3");
+    }
   }
 
   private void restoreAndStartAll() {

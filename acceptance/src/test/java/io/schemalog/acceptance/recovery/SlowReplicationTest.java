@@ -72,6 +72,26 @@ final class SlowReplicationTest {
   }
 
   @Test
+  void longTransferCostsThePrimaryItsRoleAndItsRetryGetsMoreTime() {
+    byte[] payload = new byte[20_000_000];
+    primary.propose(payload);
+    loop.runFor(Duration.ofSeconds(16));
+    List<ReplicatedLog> successors =
+        hosts.stream()
+            .map(ReplicaHost::log)
+            .filter(log -> log.canPropose() && !log.equals(primary))
+            .toList();
+    assertThat(successors).hasSize(1);
+
+    ReplicatedLog successor = successors.getFirst();
+    long term = successor.term();
+    long index = successor.propose(payload);
+    loop.runFor(Duration.ofSeconds(23));
+    assertThat(successor.appliedIndex()).isEqualTo(index);
+    assertThat(successor.term()).isEqualTo(term);
+  }
+
+  @Test
   void everyServerReportsAStallWhileBothReplicasDisksHang() {
     replicaDisksHang = true;
     primary.propose(new byte[1]);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Blocking calls to servers' control service. Thread-safe; never called on the event loop. */
@@ -107,6 +108,15 @@ public final class ControlClient {
   /** Asks all {@code servers} at once; those that do not answer are absent from the result. */
   public Map<NodeName, ControlResponse.Status> getStatuses(Collection<NodeName> servers) {
     return callAll(servers, new ControlRequest.GetStatus(), ControlResponse.Status.class);
+  }
+
+  /** Like {@link #getStatuses}, for stalls. Servers before 0.4.1 are absent from the result. */
+  public Map<NodeName, ControlResponse.Stall> getStalls(Collection<NodeName> servers) {
+    Map<NodeName, CompletableFuture<Integer>> revisions = new TreeMap<>();
+    servers.forEach(server ->
+        revisions.put(server, rpc.getPeerRevision(server, STATUS_TIMEOUT).exceptionally(_ -> 0)));
+    revisions.values().removeIf(revision -> Futures.await(revision) < 2);
+    return callAll(revisions.keySet(), new ControlRequest.GetStall(), ControlResponse.Stall.class);
   }
 
   /** Like {@link #getStatuses}, for the stream readers that each server knows of. */

@@ -100,6 +100,10 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     ShardState state = context.state();
     switch (request) {
       case ControlRequest.GetStatus _ -> responder.accept(host.getStatus());
+      case ControlRequest.GetStall _ ->
+          responder.accept(
+              new ControlResponse.Stall(
+                  context.log().getCommitStallMillis(), context.log().getSyncStallMillis()));
       case ControlRequest.GetClock _ ->
           responder.accept(new ControlResponse.Clock(context.loop().nanoTime()));
       case ControlRequest.SetApplyDelay(long delayMillis) -> {

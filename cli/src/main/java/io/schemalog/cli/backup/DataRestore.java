@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
   private static final int MAX_CONCURRENT_SERVERS = 8;
 
-  /** More elections than the original cluster can have had after the backup. */
-  private static final long TERM_GAP = 1_000_000;
-
   private static final Instant TERM_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
 
   /** Returns whether a server has ever started in the target. */
@@ -152,8 +149,9 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
    */
   private static long computeTerm(LogPosition position) {
     return Math.max(
-            position.term() + TERM_GAP, ChronoUnit.MICROS.between(TERM_EPOCH, Instant.now()))
-        + new SecureRandom().nextLong(TERM_GAP);
+            position.term() + RestoreMarker.TERM_GAP,
+            ChronoUnit.MICROS.between(TERM_EPOCH, Instant.now()))
+        + new SecureRandom().nextLong(RestoreMarker.TERM_GAP);
   }
 
   private Path getDataPath() {

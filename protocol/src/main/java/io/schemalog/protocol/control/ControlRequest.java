@@ -73,6 +73,7 @@ public sealed interface ControlRequest {
               GetDefinitionAtTime.class,
               GetDefinitionAtTime::encode,
               GetDefinitionAtTime::decode)
+          .add(63, GetStall.class, (_, _) -> {}, _ -> new GetStall())
           .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
           .add(
@@ -257,6 +258,9 @@ public sealed interface ControlRequest {
 
   /** Any server, from revision 2. Gets {@link ControlResponse.Clock}. */
   record GetClock() implements ControlRequest {}
+
+  /** From revision 2. Gets {@link ControlResponse.Stall}. */
+  record GetStall() implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Status}. */
   record GetStatus() implements ControlRequest {}

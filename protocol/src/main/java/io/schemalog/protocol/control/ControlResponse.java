@@ -84,6 +84,7 @@ public sealed interface ControlResponse {
               Clock.class,
               (response, writer) -> writer.writeLong(response.nanos()),
               reader -> new Clock(reader.readLong()))
+          .add(63, Stall.class, Stall::encode, Stall::decode)
           .build();
 
   /** The request took effect. */
@@ -91,6 +92,30 @@ public sealed interface ControlResponse {
 
   /** A reading of the server's monotonic clock. */
   record Clock(long nanos) implements ControlResponse {}
+
+  /**
+   * For how long a server's entries have waited without any commit, and without any sync ending.
+   */
+  record Stall(long commitMillis, long syncMillis) implements ControlResponse {
+    private static final long MIN_STALL_MILLIS = 1000;
+
+    public boolean hasCommitStall() {
+      return commitMillis > MIN_STALL_MILLIS;
+    }
+
+    public boolean hasSyncStall() {
+      return syncMillis > MIN_STALL_MILLIS;
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(commitMillis);
+      writer.writeVarLong(syncMillis);
+    }
+
+    private static Stall decode(ByteReader reader) {
+      return new Stall(reader.readVarLong(), reader.readVarLong());
+    }
+  }
 
   /**
    * This server is not the primary, or stopped being it before the request finished.

@@ -220,6 +220,14 @@ final class Consensus implements RaftHost, Peers {
   }
 
   @Override
+  public boolean mayDiscardTerm(long term, long peerTerm) {
+    RestoreMarker marker = memberFile.findRestoreMarker();
+    return marker != null
+        && term == marker.startTerm()
+        && peerTerm >= marker.lastTerm() + RestoreMarker.TERM_GAP;
+  }
+
+  @Override
   public void prepareVote() {
     memberFile.deleteRestoreMarker();
   }

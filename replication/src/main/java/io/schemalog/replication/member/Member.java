@@ -137,12 +137,12 @@ public final class Member implements ReplicatedLog {
     });
   }
 
-  /** Returns for how long written entries have waited without any sync ending. */
+  @Override
   public long getSyncStallMillis() {
     return syncProgress.getStallMillis(runtime.nowMillis());
   }
 
-  /** Returns for how long this primary's entries have waited without any being committed. */
+  @Override
   public long getCommitStallMillis() {
     return commitProgress.getStallMillis(runtime.nowMillis());
   }

@@ -71,7 +71,13 @@ final class Election {
     votedFor = NO_MEMBER;
     liveLeader = false;
     if (hadLeader) {
-      restartTimer();
+      restartTimer(context.getVoterTimeoutMillis());
+    }
+  }
+
+  void onPeerDisconnected(int peer) {
+    if (!liveLeader && votedFor == peer) {
+      suspectLeader();
     }
   }
 
@@ -181,7 +187,7 @@ final class Election {
       context.host.prepareVote();
       votedFor = candidate;
       phase = Phase.IDLE;
-      restartTimer();
+      restartTimer(context.getVoterTimeoutMillis());
       return true;
     }
     if (phase == Phase.VOTE && (!eligible || candidate > context.self)) {

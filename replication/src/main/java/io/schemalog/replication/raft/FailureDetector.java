@@ -21,9 +21,19 @@ final class FailureDetector {
 
   private static final int MAX_EXTRA_PING_COUNT = 20;
 
+  /** Election timeouts for which one message may occupy the link. Statements time out sooner. */
+  private static final long TRANSFER_TIMEOUTS = 8;
+
+  /** Election timeouts without a slow message, after which the transfer limit is reset. */
+  private static final long TRANSFER_RESET_TIMEOUTS = 600;
+
   private final int timeoutMillis;
   private final int intervalMillis;
   private long contactMillis;
+  private long messageMillis;
+  private long partialMessageMillis;
+  private long transferTimeouts = TRANSFER_TIMEOUTS;
+  private boolean transferOverdue;
   private long pingMillis;
   private int unansweredPingCount;
   private long clientWaitEndMillis;
@@ -41,6 +51,32 @@ final class FailureDetector {
   }
 
   void onContact(long nowMillis) {
+    messageMillis = nowMillis;
+    transferOverdue = false;
+    endSilence(nowMillis);
+  }
+
+  /** Counts an unfinished message as contact, until a leader with faster links is worth a try. */
+  void onPartialMessage(long nowMillis) {
+    if (nowMillis - partialMessageMillis > TRANSFER_RESET_TIMEOUTS * timeoutMillis) {
+      transferTimeouts = TRANSFER_TIMEOUTS;
+    }
+    partialMessageMillis = nowMillis;
+    transferOverdue = nowMillis - messageMillis > transferTimeouts * timeoutMillis;
+    if (!transferOverdue) {
+      endSilence(nowMillis);
+    }
+  }
+
+  /** All links may be slow, so the retry of an abandoned message gets twice the time. */
+  void onNewTerm() {
+    if (transferOverdue) {
+      transferTimeouts *= 2;
+      transferOverdue = false;
+    }
+  }
+
+  private void endSilence(long nowMillis) {
     requireExtraPings(2 * unansweredPingCount - MIN_PING_COUNT, nowMillis);
     unansweredPingCount = 0;
     contactMillis = nowMillis;

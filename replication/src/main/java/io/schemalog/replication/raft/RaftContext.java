@@ -7,6 +7,10 @@ import io.schemalog.replication.ReplicationSettings;
 /** The state that all roles of one {@link RaftNode} share. */
 final class RaftContext {
   private static final int MAX_BACKOFF_EXPONENT = 5;
+  private static final long MAX_SINGLE_SAVE_TIMEOUTS = 4;
+
+  /** A longer save is taken for a pause of the process, which predicts nothing. */
+  private static final long MAX_TERM_SAVE_MILLIS = 10_000;
 
   final int self;
   final int[] peers;
@@ -24,10 +28,12 @@ final class RaftContext {
   long appliedIndex;
 
   /** The consecutive terms that have ended before this member saw a commit in them. */
-  int failedTermCount;
+  private int failedTermCount;
 
   /** How long the last {@link RaftHost#saveTerm} took. */
   long termSaveMillis;
+
+  private long previousTermSaveMillis;
 
   /** The highest index that a leader is known to have applied, which every later read reflects. */
   long leaderAppliedIndex;
@@ -61,6 +67,28 @@ final class RaftContext {
    */
   long getTermStartTimeoutMillis() {
     return ((long) settings.electionTimeoutMillis() << getBackoffExponent()) + 3 * termSaveMillis;
+  }
+
+  /**
+   * Like {@link #getTermStartTimeoutMillis}, for a voter, which must notice a failed candidate. One
+   * slow save predicts little, so it counts fully only after failed terms or another slow save.
+   */
+  long getVoterTimeoutMillis() {
+    long limitMillis =
+        Math.max(
+            previousTermSaveMillis,
+            (MAX_SINGLE_SAVE_TIMEOUTS * settings.electionTimeoutMillis()) << getBackoffExponent());
+    return getTermStartTimeoutMillis() - 3 * Math.max(0, termSaveMillis - limitMillis);
+  }
+
+  /** Makes {@code newTerm} the current term, durably. */
+  void enterTerm(long newTerm) {
+    failedTermCount = hasCommittedInTerm() ? 0 : failedTermCount + 1;
+    long startMillis = nowMillis();
+    host.saveTerm(newTerm);
+    previousTermSaveMillis = termSaveMillis;
+    termSaveMillis = Math.min(nowMillis() - startMillis, MAX_TERM_SAVE_MILLIS);
+    term = newTerm;
   }
 
   long nowMillis() {

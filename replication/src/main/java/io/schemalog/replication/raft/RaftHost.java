@@ -22,6 +22,12 @@ public interface RaftHost {
   /** Returns false if {@code candidate} would bring back entries that a restore has discarded. */
   boolean admitCandidate(int candidate, long incarnation, VoteRequest request);
 
+  /**
+   * Returns whether {@code term} is the unused one that a restore gave this member, and {@code
+   * peerTerm} is from after a restore too. Routers would take a second jump for another restore.
+   */
+  boolean mayDiscardTerm(long term, long peerTerm);
+
   /** Precedes each vote of this member, which may let the log grow past a restored position. */
   void prepareVote();
 

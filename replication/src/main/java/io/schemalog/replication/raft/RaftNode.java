@@ -1,6 +1,5 @@
 package io.schemalog.replication.raft;
 
-import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static io.schemalog.replication.ReplicatedLog.NO_TERM;
 
@@ -36,15 +35,12 @@ import org.jspecify.annotations.Nullable;
  * everything it may have acknowledged: see {@link Follower} and {@link Election}.
  */
 public final class RaftNode {
-  /** A longer save is taken for a pause of the process, which predicts nothing. */
-  private static final long MAX_TERM_SAVE_MILLIS = 10_000;
 
   private final RaftContext context;
   private final Election election;
   private final FailureDetector detector;
-  private final boolean[] probeAnswered = new boolean[MEMBER_COUNT];
+  private final TermProbe probe;
   private boolean probing = true;
-  private long probeDeadlineMillis;
 
   /** Exists once a leader of the current term has been heard. */
   private @Nullable Follower follower;
@@ -74,7 +70,7 @@ public final class RaftNode {
     context.commitIndex = commitIndex;
     election = new Election(context, random);
     detector = new FailureDetector(settings, context.nowMillis());
-    probeDeadlineMillis = context.nowMillis();
+    probe = new TermProbe(context);
     lastLeaderContactMillis = context.nowMillis();
   }
 
@@ -198,7 +194,7 @@ public final class RaftNode {
   /** Repeats at once what {@code peer} may have missed while it had no connection. */
   public void onPeerConnected(int peer) {
     if (probing) {
-      probeDeadlineMillis = context.nowMillis();
+      probe.retryNow();
     } else if (leader != null) {
       leader.sendHeartbeat(peer);
     }
@@ -206,8 +202,8 @@ public final class RaftNode {
 
   /** Treats the bytes of the leader's unfinished message as the heartbeats that wait behind it. */
   public void onPartialMessage(int peer) {
-    if (follower != null && leaderMember() == peer) {
-      detector.onContact(context.nowMillis());
+    if (follower != null && follower.leaderMember() == peer) {
+      detector.onPartialMessage(context.nowMillis());
       follower.repeatReply();
     }
   }
@@ -228,6 +224,7 @@ public final class RaftNode {
 
   /** Treats a closed connection as a sign that {@code peer} has stopped. */
   public void onPeerDisconnected(int peer) {
+    election.onPeerDisconnected(peer);
     suspectIfLeader(peer);
   }
 
@@ -237,7 +234,7 @@ public final class RaftNode {
    * on the strength of anything that happened before the fence.
    */
   public void onPeerFenced(int peer) {
-    probeAnswered[peer] = false;
+    probe.discardReply(peer);
     dropRole();
     election.suspectLeader();
   }
@@ -246,7 +243,7 @@ public final class RaftNode {
   public void advance() {
     context.applyLag.update(context.appliedIndex, context.commitIndex, context.nowMillis());
     if (probing) {
-      sendProbesIfDue();
+      probe.sendIfDue();
       return;
     }
     if (leader != null) {
@@ -267,7 +264,7 @@ public final class RaftNode {
 
   public long nextDeadlineMillis() {
     if (probing) {
-      return probeDeadlineMillis;
+      return probe.getDeadlineMillis();
     }
     if (leader != null) {
       return leader.nextDeadlineMillis();
@@ -283,23 +280,12 @@ public final class RaftNode {
     boolean mayBeStartingTerm =
         !context.hasCommittedInTerm()
             && nowMillis - lastLeaderContactMillis
-                < context.getTermStartTimeoutMillis() - context.settings.electionTimeoutMillis();
+                < context.getVoterTimeoutMillis() - context.settings.electionTimeoutMillis();
     if (detector.hasExpired(nowMillis) && !mayBeStartingTerm) {
       election.suspectLeader();
     } else {
       detector.onPingSent(nowMillis);
       context.host.send(leaderMember(), new Ping());
-    }
-  }
-
-  private void sendProbesIfDue() {
-    if (context.nowMillis() >= probeDeadlineMillis) {
-      probeDeadlineMillis = context.nowMillis() + context.settings.heartbeatMillis();
-      for (int peer : context.peers) {
-        if (!probeAnswered[peer]) {
-          context.host.send(peer, new Probe());
-        }
-      }
     }
   }
 
@@ -312,8 +298,11 @@ public final class RaftNode {
       return;
     }
     adoptTerm(Math.max(reply.term(), context.log.lastTerm()));
-    probeAnswered[sender] = true;
-    if (probeAnswered[context.peers[0]] && probeAnswered[context.peers[1]]) {
+    if (probe.recordReply(sender, reply.term())) {
+      if (probe.getHigherTerm() < context.term
+          && context.host.mayDiscardTerm(context.term, probe.getLowerTerm())) {
+        context.enterTerm(probe.getHigherTerm());
+      }
       probing = false;
       election.abstainInCurrentTerm();
       election.suspectLeader();
@@ -375,12 +364,9 @@ public final class RaftNode {
   /** Moves to {@code term} if it is higher, and returns whether it is now the current term. */
   private boolean adoptTerm(long term) {
     if (term > context.term) {
-      context.failedTermCount = context.hasCommittedInTerm() ? 0 : context.failedTermCount + 1;
-      long startMillis = context.nowMillis();
-      context.host.saveTerm(term);
-      context.termSaveMillis = Math.min(context.nowMillis() - startMillis, MAX_TERM_SAVE_MILLIS);
-      context.term = term;
+      context.enterTerm(term);
       election.onNewTerm(leaderMember() != NO_MEMBER);
+      detector.onNewTerm();
       dropRole();
     }
     return term == context.term;

@@ -141,8 +141,13 @@ public final class LocalDisk implements Disk {
     public void write(long position, byte[] source, int offset, int length) {
       try {
         for (int total = 0; total < length; ) {
+          // No slice ends inside a page, which the repair of an unreadable one must write whole.
+          int maxCount =
+              MAX_TRANSFER_BYTES - (int) ((position + total) % RecordOverwriter.PAGE_BYTES);
           total +=
-              channel.write(wrapSlice(source, offset + total, length - total), position + total);
+              channel.write(
+                  wrapSlice(source, offset + total, Math.min(maxCount, length - total)),
+                  position + total);
         }
       } catch (IOException e) {
         throw wrapFailure("write", path, e);

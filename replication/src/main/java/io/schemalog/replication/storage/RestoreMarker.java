@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param startTerm the term that the restore gave this member
  */
 public record RestoreMarker(long lastIndex, long lastTerm, long startTerm) {
+  /** More elections than the original cluster can have had after the backup. */
+  public static final long TERM_GAP = 1_000_000;
+
   private static final Pattern NAME_PATTERN =
       Pattern.compile("restored-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 

@@ -6,7 +6,6 @@ import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.raft.RaftLog;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -266,25 +265,9 @@ public final class SegmentLog implements RaftLog {
           RecordScanner.writeRecord(entry, records);
         }
       }
-      overwriteAndSync(file, scanner.nextOffset(), records);
+      RecordOverwriter.overwriteAndSync(file, syncs, scanner.nextOffset(), records);
     }
     disk.syncDirectory();
-  }
-
-  /**
-   * Restores the damaged bytes if the sync fails. Linux would keep the new bytes cached in clean
-   * pages, and the next process would not detect the damage that is still on the disk.
-   */
-  private void overwriteAndSync(DiskFile file, long position, ByteWriter records) {
-    byte[] damagedBytes = new byte[records.size()];
-    file.readUntilError(position, damagedBytes, 0, damagedBytes.length);
-    file.write(position, records.array(), 0, records.size());
-    try {
-      syncs.sync(file);
-    } catch (UncheckedIOException e) {
-      file.write(position, damagedBytes, 0, damagedBytes.length);
-      throw e;
-    }
   }
 
   /** Closes the active segment once the running sync has ended. */

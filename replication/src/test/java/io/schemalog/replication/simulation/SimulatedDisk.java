@@ -36,7 +36,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Fails reads of one byte until it is written, and returns a test of whether that is over. */
-  BooleanSupplier makeUnreadable(String name, int position) {
+  public BooleanSupplier makeUnreadable(String name, int position) {
     SimulatedFile file = files.get(name);
     file.unreadableBytes.set(position);
     return () -> !files.containsValue(file) || file.unreadableBytes.isEmpty();

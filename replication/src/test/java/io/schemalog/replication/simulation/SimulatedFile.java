@@ -36,6 +36,8 @@ final class SimulatedFile {
   }
 
   void write(long position, byte[] source, int offset, int length) {
+    requireOutsideUnreadableRange((int) position);
+    requireOutsideUnreadableRange((int) position + length);
     if (sharesContent || position + length > content.length) {
       content = Arrays.copyOf(content, Math.max(content.length, (int) position + length));
       sharesContent = false;
@@ -43,6 +45,13 @@ final class SimulatedFile {
     System.arraycopy(source, offset, content, (int) position, length);
     unwrittenBytes.clear((int) position, (int) position + length);
     unreadableBytes.clear((int) position, (int) position + length);
+  }
+
+  /** Linux must read a page before it can write a part of it. */
+  private void requireOutsideUnreadableRange(int boundary) {
+    if (boundary > 0 && unreadableBytes.get(boundary - 1) && unreadableBytes.get(boundary)) {
+      throw new UncheckedIOException(new IOException("unreadable sector"));
+    }
   }
 
   void truncate(long size) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,30 @@ final class SlowMemberTest extends ScriptedScenario {
         delaySyncs(startAgain(process), syncMillis);
       }
       assertThat(measureMillisUntilCommit()).isLessThan(100L * TIMEOUT);
+    });
+  }
+
+  @Test
+  void oneLongSyncDoesNotDelayTheElectionAfterAFailedCandidate() {
+    runScenario(() -> {
+      SimulatedProcess candidate = replicas.getFirst();
+      List<SimulatedProcess> voters = List.of(primary, replicas.getLast());
+      long term = primary.member().term();
+      primary.member().transferLeadership(candidate.memberIndex(), _ -> {});
+      simulation.runUntil("the campaign", () -> candidate.member().term() > term);
+      for (SimulatedProcess voter : voters) {
+        delaySyncs(voter, 10 * TIMEOUT);
+        simulation.network().setBlocked(voter.memberIndex(), candidate.memberIndex(), true);
+      }
+      simulation.runUntil(
+          "the votes", () -> voters.stream().allMatch(voter -> voter.member().term() > term));
+      simulation.removeProcess(candidate);
+      for (SimulatedProcess voter : voters) {
+        delaySyncs(voter, 0);
+        voter.member().onPeerDisconnected(candidate.memberIndex());
+      }
+
+      assertThat(measureMillisUntilCommit()).isLessThan(10L * TIMEOUT);
     });
   }
 

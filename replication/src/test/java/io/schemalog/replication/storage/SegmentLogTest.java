@@ -13,10 +13,12 @@ import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.simulation.SimulatedDisk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -61,6 +63,29 @@ final class SegmentLogTest {
 
     assertThat(openLog(disk).durableIndex()).isEqualTo(5);
     assertHoldsEntries(openLog(disk.losePower(new SplittableRandom(1))), 1, 5);
+  }
+
+  @Test
+  void repairsAnUnreadablePageThatSeveralEntriesShare() {
+    SimulatedDisk disk = new SimulatedDisk();
+    ReplicationSettings settings =
+        ReplicationSettings.withTimeouts(Duration.ofSeconds(1), Duration.ZERO);
+    SegmentLog log = new SegmentLog(disk, settings, Runnable::run, reportedDamage::add);
+    List<LogEntry> entries =
+        LongStream.rangeClosed(1, 5)
+            .mapToObj(index -> new LogEntry(1, index, 1, new byte[3000]))
+            .toList();
+    entries.forEach(log::append);
+    syncLog(log);
+    String name = SegmentList.listSegments(disk).getFirst().fileName;
+    IntStream.range(4096, 8192).forEach(position -> disk.makeUnreadable(name, position));
+    assertThat(log.isDamaged(2)).isTrue();
+
+    log.repair(List.of(entries.get(1)));
+    assertThat(log.isDamaged(3)).isTrue();
+    log.repair(List.of(entries.get(2)));
+
+    assertThat(entries).noneMatch(entry -> log.isDamaged(entry.index()));
   }
 
   @Test
