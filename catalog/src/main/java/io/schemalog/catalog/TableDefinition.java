@@ -20,6 +20,11 @@ public final class TableDefinition {
   private static final int LEGACY_FORMAT_VERSION = 1;
 
   private static final int FORMAT_VERSION = 2;
+  private static final int COLUMN_OR_INDEX_BYTES = 150;
+
+  /** The string, the array and the reference of one ENUM or SET label, without its text. */
+  private static final int LABEL_BYTES = 52;
+
   private static final Interner<Fingerprint, TableDefinition> DEFINITIONS = new Interner<>();
   private static final Interner<Column, Column> COLUMNS = new Interner<>();
   private static final Interner<IndexDefinition, IndexDefinition> INDEXES = new Interner<>();
@@ -36,6 +41,9 @@ public final class TableDefinition {
   private final List<ColumnType> columnTypes;
   private final List<Integer> primaryKeyOrdinals;
   private final Fingerprint fingerprint;
+
+  /** 0 until {@link #estimateHeapBytes} has computed it. */
+  private volatile long heapBytes;
 
   private TableDefinition(
       List<Column> columns,
@@ -215,6 +223,19 @@ public final class TableDefinition {
 
   public int maxColumnId() {
     return columns.stream().mapToInt(Column::id).max().orElse(0);
+  }
+
+  /** Estimates the heap that this definition retains if it shares no column with another. */
+  public long estimateHeapBytes() {
+    if (heapBytes == 0) {
+      ByteWriter encoded = new ByteWriter();
+      encode(encoded);
+      long partCount = (long) columns.size() + indexes.size();
+      long labelCount = columnTypes.stream().mapToLong(type -> type.labels().size()).sum();
+      heapBytes =
+          partCount * COLUMN_OR_INDEX_BYTES + labelCount * LABEL_BYTES + 2L * encoded.size();
+    }
+    return heapBytes;
   }
 
   /** Writes the canonical encoding, which the fingerprint covers. */

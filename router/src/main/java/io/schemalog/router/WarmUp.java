@@ -3,7 +3,9 @@ package io.schemalog.router;
 import static io.schemalog.protocol.cluster.ClusterDirectory.DATABASE;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.client.StatementException;
@@ -112,6 +114,13 @@ final class WarmUp {
     }
   }
 
+  /** The warm-up's sessions hold their results outside the router's memory budget. */
+  private static boolean allowsLargeRows(TableDefinition table) {
+    return table.columnTypes().stream()
+        .map(ColumnType::kind)
+        .anyMatch(kind -> kind.isLargeObject() || kind == TypeKind.JSON);
+  }
+
   /** Finds a key on one shard, and reads its row from the primary and from a replica. */
   private void readRow(BlockingSession session, int shard, String name) {
     ShardView shardView = view.getShardView(shard);
@@ -132,12 +141,14 @@ final class WarmUp {
                   + " LIMIT 1");
       // Only digits are copied into a statement.
       if (!keys.isEmpty()
+          && table.getShardingColumn().type().family() == TypeKind.Family.INTEGER
           && keys.getFirst().getFirst().matches("\\d+")
           && table.primaryKeyOrdinals().size() == 1) {
         String row =
             quoteIdentifier(name) + " WHERE " + column + " = " + keys.getFirst().getFirst();
-        session.execute("SELECT *" + from.formatted("") + row);
-        session.execute("SELECT *" + from.formatted("@replica") + row);
+        String select = "SELECT " + (allowsLargeRows(table) ? column : "*");
+        session.execute(select + from.formatted("") + row);
+        session.execute(select + from.formatted("@replica") + row);
       }
     } catch (StatementException e) {
       LOG.debug("the warm-up cannot read table {}", name, e);

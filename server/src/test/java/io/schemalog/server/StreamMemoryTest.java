@@ -47,11 +47,26 @@ class StreamMemoryTest {
     assertThat(budget.getReservedBytes()).isZero();
   }
 
+  @Test
+  void silentReaderLosesItsLargeBatch() {
+    SlowReader reader = new SlowReader();
+    reader.mayClose = true;
+    server.runUntilIdle();
+    new RouterFixture(server).write("INSERT INTO page VALUES (1, '" + "x".repeat(ROW_BYTES) + "')");
+    server.loop.runFor(Duration.ofSeconds(1));
+    assertThat(server.context.memory().getReservedBytes()).isGreaterThan(ROW_BYTES);
+
+    server.loop.runFor(Duration.ofSeconds(11));
+
+    assertThat(server.context.memory().getReservedBytes()).isZero();
+  }
+
   /** A subscribed connection whose send queue keeps a large batch until it is drained. */
   private final class SlowReader implements Connection<StreamMessage> {
     private final ConnectionHandler<StreamMessage> handler =
         server.machine.getStreams().newHandler();
     private int largeBatchCount;
+    private boolean mayClose;
     private boolean writable = true;
 
     SlowReader() {
@@ -91,7 +106,7 @@ class StreamMemoryTest {
 
     @Override
     public void close() {
-      throw new AssertionError("the server closed the connection");
+      assertThat(mayClose).as("the server may close the connection").isTrue();
     }
 
     @Override

@@ -26,6 +26,9 @@ final class ObjectStore {
    */
   private static final int SPARE_DEFINITION_COUNT = 4096;
 
+  /** The same limit for their estimated size. */
+  private static final long SPARE_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   /** Holds the catalogs that every shard announces while 10,000 tables are altered. */
   private static final int SPARE_SUBTREE_COUNT = 16_384;
 
@@ -43,6 +46,9 @@ final class ObjectStore {
   private int subtreeLimit = SPARE_SUBTREE_COUNT;
   private int definitionLimit = SPARE_DEFINITION_COUNT;
 
+  /** The size of the definitions that were added since unused ones were last dropped. */
+  private long addedDefinitionBytes;
+
   Map<Fingerprint, TableDefinition> getDefinitions() {
     return definitions;
   }
@@ -50,7 +56,9 @@ final class ObjectStore {
   /** Files objects under the hashes of their content, so a wrong reply can satisfy no request. */
   void add(Fetched reply) {
     for (TableDefinition definition : reply.definitions()) {
-      definitions.put(definition.fingerprint(), definition);
+      if (definitions.put(definition.fingerprint(), definition) == null) {
+        addedDefinitionBytes += definition.estimateHeapBytes();
+      }
       fingerprintsByPrefix.put(
           CompactDelta.getPrefix(definition.fingerprint()), definition.fingerprint());
     }
@@ -148,7 +156,11 @@ final class ObjectStore {
       manifests.clear();
     }
     int slack = fetching ? 16 : 1;
-    if (subtrees.size() / slack <= subtreeLimit && definitions.size() / slack <= definitionLimit) {
+    // A catalog may exceed any limit in bytes, and its fetch must still finish.
+    boolean exceedsSpareBytes = !fetching && addedDefinitionBytes > SPARE_DEFINITION_BYTES;
+    if (!exceedsSpareBytes
+        && subtrees.size() / slack <= subtreeLimit
+        && definitions.size() / slack <= definitionLimit) {
       return;
     }
     subtrees = new HashMap<>(Map.of(Catalog.EMPTY.hash(), Catalog.EMPTY));
@@ -159,7 +171,7 @@ final class ObjectStore {
       }
     }
     subtreeLimit = 2 * subtrees.size() + SPARE_SUBTREE_COUNT;
-    if (definitions.size() > definitionLimit) {
+    if (exceedsSpareBytes || definitions.size() > definitionLimit) {
       Set<Fingerprint> used = new HashSet<>();
       subtrees
           .values()
@@ -168,6 +180,7 @@ final class ObjectStore {
       definitions.keySet().retainAll(used);
       fingerprintsByPrefix.values().retainAll(used);
       definitionLimit = used.size() + SPARE_DEFINITION_COUNT;
+      addedDefinitionBytes = 0;
     }
   }
 

@@ -10,7 +10,6 @@ import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
-import io.schemalog.codec.ByteWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,8 +23,6 @@ public final class HistorySize {
 
   /** A version in the history, with its table's layout in the store. */
   private static final int VERSION_BYTES = 600;
-
-  private static final int COLUMN_OR_INDEX_BYTES = 150;
 
   private HistorySize() {}
 
@@ -89,14 +86,7 @@ public final class HistorySize {
   }
 
   private static long estimateVersion(TableDefinition definition, boolean newDefinition) {
-    return VERSION_BYTES + (newDefinition ? estimateDefinition(definition) : 0);
-  }
-
-  static long estimateDefinition(TableDefinition definition) {
-    ByteWriter encoded = new ByteWriter();
-    definition.encode(encoded);
-    long partCount = (long) definition.columns().size() + definition.indexes().size();
-    return partCount * COLUMN_OR_INDEX_BYTES + 2L * encoded.size();
+    return VERSION_BYTES + (newDefinition ? definition.estimateHeapBytes() : 0);
   }
 
   /** A converter holds a second, encoded copy of each value. */

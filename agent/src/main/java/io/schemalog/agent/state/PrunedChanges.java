@@ -63,7 +63,7 @@ record PrunedChanges(
                 ? counts.minus(before.fingerprint())
                 : counts.plus(before.fingerprint(), newCount);
         if (oldCount == 0 || newCount == 0) {
-          changeBytes += HistorySize.estimateDefinition(before.definition());
+          changeBytes += before.definition().estimateHeapBytes();
         }
       }
     }

@@ -180,8 +180,12 @@ final class LiveTail {
     if (reader.getIndex() >= lastPosition.index()) {
       return true;
     }
-    return reader.trySendSlice(
-        slices.computeIfAbsent(new SliceKey(reader.getIndex(), reader.getFilter()), this::encode));
+    SliceKey key = new SliceKey(reader.getIndex(), reader.getFilter());
+    if (!slices.containsKey(key)) {
+      // No budget covers these copies, so at most one large slice is retained at a time.
+      slices.values().removeIf(slice -> slice.records().length > MAX_PENDING_BYTES);
+    }
+    return reader.trySendSlice(slices.computeIfAbsent(key, this::encode));
   }
 
   private Slice encode(SliceKey key) {

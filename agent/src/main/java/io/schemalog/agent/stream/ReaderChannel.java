@@ -38,6 +38,11 @@ final class ReaderChannel {
     return connection.getPeerRevision() >= 1;
   }
 
+  /** Returns whether an unsent batch holds some of the server's working memory. */
+  boolean holdsWorkingMemory() {
+    return reservedBytes > 0;
+  }
+
   boolean canSendBatch() {
     return !closed && getCredit() > 0 && connection.isWritable();
   }

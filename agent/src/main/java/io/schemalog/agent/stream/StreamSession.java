@@ -47,9 +47,11 @@ final class StreamSession {
   private static final Duration APPLY_WAIT = Duration.ofMillis(20);
 
   // How long a reader may be silent. A paused process stays subscribed for long, so that its lag is
-  // reported, unless it pins a snapshot. A request whose disk read hangs ends soon.
+  // reported, unless it pins a snapshot or a large batch. A request whose disk read hangs ends
+  // soon.
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration SNAPSHOT_SILENCE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration LARGE_BATCH_SILENCE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SILENCE_TIMEOUT = Duration.ofHours(1);
 
   /** The reader asks again for the definitions that a response leaves out. */
@@ -112,10 +114,7 @@ final class StreamSession {
   }
 
   void onTick() {
-    Duration timeout =
-        subscription == null
-            ? REQUEST_TIMEOUT
-            : subscription.holdsSnapshot() ? SNAPSHOT_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
+    Duration timeout = getSilenceTimeout();
     if (StreamService.TICK_INTERVAL.multipliedBy(++silentTicks).compareTo(timeout) > 0) {
       decline("no request for " + timeout.toSeconds() + " s");
     }
@@ -123,6 +122,16 @@ final class StreamSession {
       subscription.onTick();
     }
     channel.onTick();
+  }
+
+  private Duration getSilenceTimeout() {
+    if (subscription == null) {
+      return REQUEST_TIMEOUT;
+    } else if (subscription.holdsSnapshot()) {
+      return SNAPSHOT_SILENCE_TIMEOUT;
+    }
+    // A reader on a slow link is not silent: it sends credit while a batch arrives.
+    return channel.holdsWorkingMemory() ? LARGE_BATCH_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
   }
 
   void onClosed() {

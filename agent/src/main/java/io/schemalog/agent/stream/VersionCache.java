@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.protocol.change.RowBatch;
+import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class VersionCache {
   private static final int SLOT_COUNT = 4_096;
 
-  private record Slot(String table, long versionIndex, TableVersion version) {}
+  /** The reference is weak, because no budget covers a version that the history has pruned. */
+  private record Slot(String table, long versionIndex, WeakReference<TableVersion> version) {}
 
   private final @Nullable Slot[] slots = new Slot[SLOT_COUNT];
 
@@ -32,7 +34,10 @@ final class VersionCache {
     if (slot != null
         && slot.versionIndex() == batch.versionIndex()
         && slot.table().equals(batch.table())) {
-      return slot.version();
+      TableVersion cached = slot.version().get();
+      if (cached != null) {
+        return cached;
+      }
     }
     VersionLookup lookup = history.findVersion(batch.table(), position.index());
     if (!(lookup instanceof VersionLookup.Found(TableVersion version))
@@ -41,7 +46,7 @@ final class VersionCache {
           "entry %s names version %d of %s, but the history has %s"
               .formatted(position, batch.versionIndex(), batch.table(), lookup));
     }
-    slots[slotIndex] = new Slot(batch.table(), version.index(), version);
+    slots[slotIndex] = new Slot(batch.table(), version.index(), new WeakReference<>(version));
     return version;
   }
 }

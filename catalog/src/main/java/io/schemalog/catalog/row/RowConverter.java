@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowConverter {
   private static final byte[] NULL_FIELD = {0};
+  private static final int FIELD_OR_STEP_BYTES = 48;
 
   /** One change of a column's type or nullability that can alter or refuse a value. */
   private record Step(Column source, Column target, boolean mustBeExact) {
@@ -141,6 +142,17 @@ public final class RowConverter {
 
   public TableDefinition target() {
     return target;
+  }
+
+  /** Estimates the heap that this converter retains, with both definitions. */
+  public long estimateHeapBytes() {
+    long byteCount = source.estimateHeapBytes() + target.estimateHeapBytes();
+    for (Field field : fields) {
+      byte[] fill = field.fill();
+      byteCount +=
+          FIELD_OR_STEP_BYTES * (1L + field.steps().size()) + (fill == null ? 0 : fill.length);
+    }
+    return byteCount;
   }
 
   /** Returns whether every row keeps its bytes. */

@@ -1,7 +1,10 @@
 package io.schemalog.server.execution;
 
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +24,19 @@ final class CompiledPlanCache {
 
   private static final int MAX_CACHED_PLAN_BYTES = 256;
 
+  /** A plan retains its definition, which the history's budget covers only until it is pruned. */
+  private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private static final ThreadLocal<CompiledPlanCache> INSTANCES =
       ThreadLocal.withInitial(() -> new CompiledPlanCache(DEFAULT_SLOT_COUNT));
 
   private final @Nullable CompiledPlan[] plans;
   private final byte[] missCounts;
+
+  /** The definitions of all plans that were cached since the cache was last cleared. */
+  private final Set<Fingerprint> chargedDefinitions = new HashSet<>();
+
+  private long definitionBytes;
 
   CompiledPlanCache(int slotCount) {
     plans = new CompiledPlan[slotCount];
@@ -49,9 +60,21 @@ final class CompiledPlanCache {
     CompiledPlan compiled = CompiledPlan.compile(bytes, definition);
     if (bytes.length <= MAX_CACHED_PLAN_BYTES
         && (cached == null || ++missCounts[slot] == MISSES_PER_EVICTION)) {
+      chargeDefinition(definition);
       plans[slot] = compiled;
       missCounts[slot] = 0;
     }
     return compiled;
+  }
+
+  private void chargeDefinition(TableDefinition definition) {
+    if (definitionBytes > MAX_DEFINITION_BYTES) {
+      Arrays.fill(plans, null);
+      chargedDefinitions.clear();
+      definitionBytes = 0;
+    }
+    if (chargedDefinitions.add(definition.fingerprint())) {
+      definitionBytes += definition.estimateHeapBytes();
+    }
   }
 }

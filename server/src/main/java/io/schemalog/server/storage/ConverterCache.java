@@ -20,6 +20,13 @@ final class ConverterCache {
   private record Chain(RowConverter first, RowConverter second) {}
 
   private final Map<Record, RowConverter> converters = new HashMap<>();
+  private final long maxBytes;
+  private long retainedBytes;
+
+  /** The cache is cleared when its converters retain more than {@code maxBytes}. */
+  ConverterCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   RowConverter getConverter(TableDefinition source, TableChange.Alter alter) {
     return get(
@@ -32,9 +39,16 @@ final class ConverterCache {
   }
 
   private RowConverter get(Record key, Supplier<RowConverter> factory) {
-    if (converters.size() >= MAX_ENTRIES) {
-      converters.clear();
+    RowConverter converter = converters.get(key);
+    if (converter == null) {
+      if (converters.size() >= MAX_ENTRIES || retainedBytes > maxBytes) {
+        converters.clear();
+        retainedBytes = 0;
+      }
+      converter = factory.get();
+      converters.put(key, converter);
+      retainedBytes += converter.estimateHeapBytes();
     }
-    return converters.computeIfAbsent(key, _ -> factory.get());
+    return converter;
   }
 }

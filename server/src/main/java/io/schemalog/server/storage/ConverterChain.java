@@ -19,6 +19,7 @@ final class ConverterChain {
   private final int formatNumber;
 
   private final int length;
+  private final long retainedBytes;
   private final @Nullable Edge previous;
   private final @Nullable Edge jump;
 
@@ -33,9 +34,28 @@ final class ConverterChain {
     this.length = length;
     this.previous = previous;
     this.jump = jump;
+    this.retainedBytes =
+        previous == null
+            ? 0
+            : previous.source().retainedBytes + previous.converter().estimateHeapBytes();
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
   }
 
   ConverterChain append(RowConverter change, int nextFormatNumber, ConverterCache converters) {
+    if (previous != null && nextFormatNumber == formatNumber) {
+      // Conversions start at the last link of a format, so the new link replaces this one.
+      return previous
+          .source()
+          .append(
+              converters.concatenate(previous.converter(), change), nextFormatNumber, converters);
+    }
     Edge step = new Edge(this, change);
     Edge nextJump = step;
     if (jump != null) {

@@ -20,6 +20,9 @@ final class RowFormats {
    */
   private static final int TYPE_CHANGES_PER_COMPACTION = 16;
 
+  /** Keeps a shard with very many tables from rewriting their rows at every change. */
+  private static final int MIN_FORMATS_PER_COMPACTION = 8;
+
   private static final int MAX_CACHED_CONVERTERS = 256;
 
   /** Shared by all versions of the table. */
@@ -75,6 +78,13 @@ final class RowFormats {
   /** Returns whether the change that made these formats should start a rewrite of the old rows. */
   boolean needsCompaction() {
     return typeChangeCount == TYPE_CHANGES_PER_COMPACTION;
+  }
+
+  /**
+   * Returns whether old rows should be rewritten since their converters exceed {@code maxBytes}.
+   */
+  boolean exceedsConverterLimit(long maxBytes) {
+    return chain.getLength() >= MIN_FORMATS_PER_COMPACTION && chain.getRetainedBytes() > maxBytes;
   }
 
   /** Returns the stored value for a row in the current definition. */

@@ -34,7 +34,11 @@ public final class RowStore {
   private final LargeWrites largeWrites;
   private final int maxRowBytes;
   private final Map<String, StoredTable> tables = new HashMap<>();
-  private final ConverterCache converters = new ConverterCache();
+  private final ConverterCache converters;
+
+  /** For the converters of all tables' old rows, which outlive the pruned history. */
+  private final long maxConverterBytes;
+
   private final EventLoop loop;
   private final SliceScheduler slices;
   private long layoutEpoch;
@@ -46,6 +50,8 @@ public final class RowStore {
     this.budget = new StorageBudget(map, loop, slices, limits);
     this.maxRowBytes = limits.statementBytes() - ROW_KEY_ALLOWANCE_BYTES;
     this.largeWrites = new LargeWrites(map, budget, loop, slices, tables::get);
+    this.converters = new ConverterCache(limits.storageBytes() / 32);
+    this.maxConverterBytes = limits.storageBytes() / 8;
     this.loop = loop;
     this.slices = slices;
   }
@@ -303,7 +309,9 @@ public final class RowStore {
             indexes,
             rekeying));
     table.recordConversion(plan);
-    if (table.getLayout().getFormats().needsCompaction()) {
+    RowFormats formats = table.getLayout().getFormats();
+    if (formats.needsCompaction()
+        || formats.exceedsConverterLimit(maxConverterBytes / (tables.size() + 1))) {
       startCompaction(table);
     }
     if (needsBuild) {

@@ -24,6 +24,9 @@ public final class PlanCache {
   /** Includes the column's encoded definition, which lives as long as the plan. */
   private static final int BYTES_PER_RESULT_COLUMN = 256;
 
+  /** A plan keeps a superseded definition reachable, and is charged this share of it. */
+  private static final int PLANS_PER_DEFINITION = 4;
+
   /** Bounds the plans of a long prepared statement, which outlives schema changes. */
   private static final int MAX_OWN_PLAN_COUNT = 4;
 
@@ -101,6 +104,7 @@ public final class PlanCache {
   private static int estimatePlanBytes(PlanKey key, QueryPlan plan) {
     return BYTES_PER_ENTRY
         + BYTES_PER_TEXT_BYTE * key.shape().getTextLength()
-        + BYTES_PER_RESULT_COLUMN * plan.columns().size();
+        + BYTES_PER_RESULT_COLUMN * plan.columns().size()
+        + (int) (key.definition().estimateHeapBytes() / PLANS_PER_DEFINITION);
   }
 }
