@@ -1,3 +1,3 @@
-issue: 'Many readers with distinct filters can exhaust a server''s heap; queued large rollouts, or large rows at warm-up, a router''s.'
+issue: 'Queued large rollouts can exhaust a router''s heap.'
 failure: 'actual \[''router'
 racy: true
