@@ -16,7 +16,7 @@ At most one large copy is retained at a time.
 
 ## Test
 
-The tester's script, which passes with the fix. There is no quick test.
+`StreamMemoryTest.readersWithDistinctFiltersDoNotHoldOneCopyEach`, seen to fail without the fix.
 
 ## Cost
 

@@ -16,7 +16,7 @@ It reads only the key of a table with a large-object or JSON column, and looks u
 
 ## Test
 
-The tester's two scripts, which pass with the fix. There is no quick test.
+`WarmUpTest.textKeysOfDigitsCauseNoError`, seen to fail without the fix. Large rows have no quick test; the tester's script passed 20 starts with the fix.
 
 ## Cost
 

@@ -9,8 +9,11 @@ import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class StreamMemoryTest {
@@ -61,6 +64,29 @@ class StreamMemoryTest {
     assertThat(server.context.memory().getReservedBytes()).isZero();
   }
 
+  @Test
+  void readersWithDistinctFiltersDoNotHoldOneCopyEach() {
+    List<WeakReference<byte[]>> copies = new ArrayList<>();
+    List<Long> retainedCounts = new ArrayList<>();
+    List<SlowReader> readers = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      SlowReader reader = new SlowReader(new TableFilter(List.of("page", "other" + index)));
+      readers.add(reader);
+      reader.batchListener =
+          records -> {
+            copies.add(new WeakReference<>(records));
+            System.gc();
+            retainedCounts.add(copies.stream().filter(copy -> !copy.refersTo(null)).count());
+          };
+    }
+    server.runUntilIdle();
+    new RouterFixture(server).write("INSERT INTO page VALUES (1, '" + "x".repeat(ROW_BYTES) + "')");
+    server.loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(retainedCounts).containsExactly(1L, 1L, 1L, 1L);
+    readers.forEach(SlowReader::drain);
+  }
+
   /** A subscribed connection whose send queue keeps a large batch until it is drained. */
   private final class SlowReader implements Connection<StreamMessage> {
     private final ConnectionHandler<StreamMessage> handler =
@@ -69,7 +95,13 @@ class StreamMemoryTest {
     private boolean mayClose;
     private boolean writable = true;
 
+    private Consumer<byte[]> batchListener = _ -> {};
+
     SlowReader() {
+      this(TableFilter.ALL);
+    }
+
+    SlowReader(TableFilter filter) {
       handler.onOpen(this);
       handler.onMessage(
           this,
@@ -77,7 +109,7 @@ class StreamMemoryTest {
               "slow",
               StreamMessage.Origin.POSITION,
               new LogMark(server.state.getAppliedPosition(), LogMark.NO_CHECKSUM),
-              TableFilter.ALL,
+              filter,
               Long.MAX_VALUE,
               true,
               false));
@@ -92,6 +124,7 @@ class StreamMemoryTest {
     public void send(StreamMessage message) {
       if (message instanceof StreamMessage.Batch batch && batch.cost() > ROW_BYTES) {
         largeBatchCount++;
+        batchListener.accept(batch.records());
         writable = false;
       }
     }

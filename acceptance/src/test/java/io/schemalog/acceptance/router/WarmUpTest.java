@@ -43,6 +43,20 @@ final class WarmUpTest {
     }
   }
 
+  @Test
+  void textKeysOfDigitsCauseNoError() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1)) {
+      for (int index = 0; index < 100; index++) {
+        cluster.execute("orders:0", "CREATE TABLE t" + index + " (code VARCHAR(20) PRIMARY KEY)");
+      }
+      cluster.execute("orders", "INSERT INTO t0 VALUES ('1000')");
+      assertThat(restartRouterAndReadMetrics(cluster).lines())
+          .filteredOn(line -> line.startsWith("schemalog_router_errors_total"))
+          .isNotEmpty()
+          .allMatch(line -> line.endsWith(" 0.0"));
+    }
+  }
+
   private static String restartRouterAndReadMetrics(TestCluster cluster) throws Exception {
     NodeName router = NodeName.router(0);
     cluster.getNodes().stop(router);
