@@ -1,7 +1,9 @@
 package io.schemalog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.protocol.admin.RouterRequest;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,29 @@ final class RemovalGuardTest extends RolloutFixture {
     run("rollout complete --require-unused-for 1s", id).requireSuccess();
     assertThat(listColumns("bill")).containsOnly("id,total,fax");
     assertThat(run("rollout list").requireSuccess()).doesNotContain("schemalog rollout complete");
+  }
+
+  @Test
+  void resumeRepeatsTheCheck() throws Exception {
+    cluster.execute("orders", "CREATE TABLE receipt (id INT PRIMARY KEY, memo INT)");
+    String id =
+        run(
+                "rollout start --allow-breaking --require-unused-for 0s --pause-after 1 --duration 0s --wait --sql",
+                "ALTER TABLE receipt DROP memo")
+            .requireSuccess()
+            .strip();
+    cluster.execute("orders:1", "UPDATE receipt SET memo = 1");
+
+    assertRefused(
+        run("rollout resume --require-unused-for 1h", id), "column receipt.memo was used at");
+    assertThatThrownBy(() -> rollouts.sendCommand(new RouterRequest.ResumeRollout(id, null, null)))
+        .hasMessageContaining("does not check again");
+    assertThat(listColumns("receipt")).contains("id,memo");
+
+    CommandResult resumed = run("rollout resume --wait", id);
+    resumed.requireSuccess();
+    assertThat(resumed.errors()).contains("column receipt.memo: last used");
+    assertThat(listColumns("receipt")).containsOnly("id");
   }
 
   private static void assertRefused(CommandResult result, String reason) {

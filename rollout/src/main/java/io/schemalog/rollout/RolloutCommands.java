@@ -10,6 +10,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What operators and sessions can do to rollouts. Every method blocks. */
 final class RolloutCommands {
@@ -30,15 +32,36 @@ final class RolloutCommands {
   private final RolloutStore store;
   private final RolloutController controller;
   private final int shardCount;
+  private final @Nullable UsageRequirement usageRequirement;
 
   RolloutCommands(RolloutContext context, RolloutStore store, RolloutController controller) {
+    this(context, store, controller, null);
+  }
+
+  private RolloutCommands(
+      RolloutContext context,
+      RolloutStore store,
+      RolloutController controller,
+      @Nullable UsageRequirement usageRequirement) {
+    this.usageRequirement = usageRequirement;
     this.context = context;
     this.store = store;
     this.controller = controller;
     this.shardCount = context.shardCount();
   }
 
+  /** Returns the commands of a sender that has found {@code requirement} met. */
+  RolloutCommands withUsageRequirement(UsageRequirement requirement) {
+    return new RolloutCommands(context, store, controller, requirement);
+  }
+
   RouterResponse.Rollouts start(RouterRequest.StartRollout request) {
+    return controller
+        .getScriptBudget()
+        .runParsingCommand(request.script().length(), () -> startScript(request));
+  }
+
+  private RouterResponse.Rollouts startScript(RouterRequest.StartRollout request) {
     // An estimate of the statement count, since splitting the script is part of the work.
     OptimizerScheduler.recordSchemaChanges(
         (int) request.script().chars().filter(unit -> unit == ';').count());
@@ -82,7 +105,7 @@ final class RolloutCommands {
     }
     RouterResponse.Rollouts submitted =
         controller.submit(
-            plan,
+            plan.withUsageRequirement(usageRequirement),
             (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql(),
             request.requestId(),
             request.mayQueue());
@@ -166,6 +189,11 @@ final class RolloutCommands {
   Rollout resume(RouterRequest.ResumeRollout request) {
     String id = request.id();
     store.requireNotReverted(id);
+    if (usageRequirement == null && store.findUsageRequirement(id).isPresent()) {
+      throw new RolloutException(
+          "rollout %s was started with --require-unused-for, which a command before release 0.4.1 does not check again; resume it with a later one"
+              .formatted(id));
+    }
     Function<Rollout, RolloutStatus> transition =
         rollout -> getResumedStatus(rollout, request.observedEpoch());
     if (request.duration() == null && request.maxReplicaLag() == null) {
@@ -229,7 +257,8 @@ final class RolloutCommands {
     }
     RolloutPlan completion = RolloutPlan.createCompletion(removal, context);
     if (!dryRun) {
-      return controller.submit(completion, "completion of " + id, null, mayQueue);
+      return controller.submit(
+          completion.withUsageRequirement(usageRequirement), "completion of " + id, null, mayQueue);
     }
     RolloutCheck check = RolloutCheck.runDry(context, completion);
     controller.checkQueue(completion, mayQueue);
@@ -269,7 +298,8 @@ final class RolloutCommands {
           controller
               .submit(
                   plan.createRevert(
-                      stopped, check.listChangedShards(), duration, allowBreaking, context),
+                          stopped, check.listChangedShards(), duration, allowBreaking, context)
+                      .withUsageRequirement(usageRequirement),
                   "revert of " + id + ": " + stopped.summary(),
                   null,
                   /* mayQueue= */ true)

@@ -35,6 +35,7 @@ final class RolloutController {
   private final RolloutContext context;
   private final Scheduler scheduler;
   private final RolloutStore store;
+  private final ScriptBudget scriptBudget;
   private final String routerName;
   private final Map<String, RolloutDriver> drivers = new ConcurrentHashMap<>();
 
@@ -44,11 +45,16 @@ final class RolloutController {
   private final RolloutMetrics metrics = new RolloutMetrics();
   private final AtomicLong createdCount = new AtomicLong();
 
-  RolloutController(RolloutContext context, RolloutStore store, NodeName router) {
+  RolloutController(RolloutContext context, RolloutStore store, NodeName router, long heapBytes) {
+    this.scriptBudget = new ScriptBudget(store, context.scheduler(), heapBytes);
     this.context = context;
     this.scheduler = context.scheduler();
     this.store = store;
     this.routerName = router.toString();
+  }
+
+  ScriptBudget getScriptBudget() {
+    return scriptBudget;
   }
 
   RolloutMetrics getMetrics() {
@@ -138,9 +144,12 @@ final class RolloutController {
                     1,
                     shards,
                     null),
-            plan.spec(),
+            plan,
             requestId,
-            () -> checkQueue(plan, mayQueue));
+            () -> {
+              checkQueue(plan, mayQueue);
+              scriptBudget.requireCapacity(plan.spec());
+            });
     if (createdCount.getAndIncrement() % CLEANUP_PERIOD == 0) {
       scheduler.startThread("rollout-cleanup", new RolloutCleanup(context, store));
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutPace;
+import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link RolloutSpec} with the parsed script of each shard. */
 record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scriptsByShard) {
@@ -62,7 +64,8 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             rules.databaseCollation(),
             null,
             0,
-            aliases),
+            aliases,
+            null),
         scriptsByShard);
   }
 
@@ -101,7 +104,8 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             spec.defaultCollation(),
             reverted.id(),
             reverted.epoch(),
-            RolloutAliases.NONE),
+            RolloutAliases.NONE,
+            null),
         context);
   }
 
@@ -120,8 +124,13 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             context.fetchDefaultCollation(),
             null,
             0,
-            removal),
+            removal,
+            null),
         context);
+  }
+
+  RolloutPlan withUsageRequirement(@Nullable UsageRequirement requirement) {
+    return new RolloutPlan(spec.withUsageRequirement(requirement), scriptsByShard);
   }
 
   /** Returns how many shards can be asked at once for all of the plan's tables. */

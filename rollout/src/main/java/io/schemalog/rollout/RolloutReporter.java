@@ -4,6 +4,7 @@ import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.rollout.RolloutReport.NextStep;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,6 +31,12 @@ public final class RolloutReporter {
   /** Returns the unfinished and the recent rollouts, oldest first. */
   public static List<RolloutReport> listReports(ControlClient control) {
     return listReports(control::callPrimary);
+  }
+
+  /** Returns the {@code --require-unused-for} of rollout {@code id}, if that is unfinished. */
+  public static Optional<UsageRequirement> findUsageRequirement(ControlClient control, String id) {
+    return new RolloutStore(control::callPrimary, new VirtualThreadScheduler())
+        .findUsageRequirement(id);
   }
 
   static List<RolloutReport> listReports(PrimaryCaller control) {

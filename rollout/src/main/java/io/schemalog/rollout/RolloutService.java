@@ -65,7 +65,7 @@ public final class RolloutService implements SchemaChangeService {
             controlLoop.getDirectory().config().shardCount(),
             mysql == null ? null : mysql.database());
     store = new RolloutStore(context);
-    controller = new RolloutController(context, store, router);
+    controller = new RolloutController(context, store, router, Runtime.getRuntime().maxMemory());
     commands = new RolloutCommands(context, store, controller);
   }
 
@@ -166,23 +166,7 @@ public final class RolloutService implements SchemaChangeService {
 
   private RouterResponse handleCommand(RouterRequest request) {
     try {
-      return switch (request) {
-        case RouterRequest.StartRollout start -> commands.start(start);
-        case RouterRequest.ListRollouts _ -> new RouterResponse.Rollouts(store.list(), List.of());
-        case RouterRequest.GetRollout get -> describe(store.get(get.id()).rollout());
-        case RouterRequest.PauseRollout pause -> describe(commands.pause(pause.id()));
-        case RouterRequest.ResumeRollout resume -> describe(commands.resume(resume));
-        case RouterRequest.CancelRollout cancel -> describe(commands.cancel(cancel.id()));
-        case RouterRequest.RevertRollout revert ->
-            commands.revert(
-                revert.id(), revert.duration(), revert.allowBreaking(), revert.observedEpoch());
-        case RouterRequest.CompleteRollout complete ->
-            commands.complete(complete.id(), complete.dryRun(), complete.mayQueue());
-        case RouterRequest.PreviewRevert preview ->
-            commands.previewRevert(preview.id(), preview.allowBreaking());
-        case RouterRequest.GetUsage get -> usageSource.apply(get.subjects());
-        case RouterRequest.GetStatus _ -> throw new AssertionError("answered on the loop");
-      };
+      return dispatchCommand(request, commands);
     } catch (RolloutException e) {
       return new RouterResponse.Failed(String.valueOf(e.getMessage()), e.getAffected());
     } catch (SqlException | UncheckedIOException e) {
@@ -191,6 +175,29 @@ public final class RolloutService implements SchemaChangeService {
       LOG.error("a rollout command failed", e);
       return new RouterResponse.Failed(e.toString());
     }
+  }
+
+  private RouterResponse dispatchCommand(RouterRequest request, RolloutCommands handler) {
+    return switch (request) {
+      case RouterRequest.StartRollout start -> handler.start(start);
+      case RouterRequest.ListRollouts _ -> new RouterResponse.Rollouts(store.list(), List.of());
+      case RouterRequest.GetRollout get -> describe(store.get(get.id()).rollout());
+      case RouterRequest.PauseRollout pause -> describe(handler.pause(pause.id()));
+      case RouterRequest.ResumeRollout resume -> describe(handler.resume(resume));
+      case RouterRequest.CancelRollout cancel -> describe(handler.cancel(cancel.id()));
+      case RouterRequest.RevertRollout revert ->
+          handler.revert(
+              revert.id(), revert.duration(), revert.allowBreaking(), revert.observedEpoch());
+      case RouterRequest.CompleteRollout complete ->
+          handler.complete(complete.id(), complete.dryRun(), complete.mayQueue());
+      case RouterRequest.PreviewRevert preview ->
+          handler.previewRevert(preview.id(), preview.allowBreaking());
+      case RouterRequest.UsageChecked checked ->
+          dispatchCommand(checked.command(), handler.withUsageRequirement(checked.requirement()));
+      case RouterRequest.GetUsage get -> usageSource.apply(get.subjects());
+      case RouterRequest.GetStatus _ ->
+          throw new IllegalArgumentException("GetStatus is not a command");
+    };
   }
 
   private static RouterResponse describe(Rollout rollout) {

@@ -4,8 +4,11 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.admin.RolloutPace;
+import io.schemalog.protocol.admin.UsageRequirement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultCollation the collation of a new table that declares none
  * @param revertedId the rollout that it undoes. Such a revert has shards, but no statements.
  * @param revertedEpoch the epoch of that rollout in which the revert was checked
+ * @param usageRequirement what {@code resume} must check again; {@link SpecFormat} stores it
  */
 record RolloutSpec(
     Origin origin,
@@ -28,7 +32,8 @@ record RolloutSpec(
     Collation defaultCollation,
     @Nullable String revertedId,
     long revertedEpoch,
-    RolloutAliases aliases) {
+    RolloutAliases aliases,
+    @Nullable UsageRequirement usageRequirement) {
   private static final Collation FORMAT_1_COLLATION = new Collation("utf8mb4_0900_bin");
 
   /** Who started the rollout. */
@@ -67,6 +72,39 @@ record RolloutSpec(
     return origin == Origin.REVERT && revertedId == null;
   }
 
+  /** Replaces the text of each statement, in order. */
+  RolloutSpec mapStatements(Function<Statement, String> mapper) {
+    List<Script> mapped = new ArrayList<>();
+    for (Script script : scripts) {
+      mapped.add(
+          new Script(
+              script.shards(),
+              script.statements().stream()
+                  .map(statement -> new Statement(statement.line(), mapper.apply(statement)))
+                  .toList()));
+    }
+    return copyWith(mapped, usageRequirement);
+  }
+
+  RolloutSpec withUsageRequirement(@Nullable UsageRequirement requirement) {
+    return copyWith(scripts, requirement);
+  }
+
+  private RolloutSpec copyWith(List<Script> newScripts, @Nullable UsageRequirement requirement) {
+    return new RolloutSpec(
+        origin,
+        newScripts,
+        tables,
+        pace,
+        pauseAfter,
+        allowBreaking,
+        defaultCollation,
+        revertedId,
+        revertedEpoch,
+        aliases,
+        requirement);
+  }
+
   void encode(ByteWriter writer) {
     writer.writeString(origin.name());
     writer.writeList(scripts, Script::encode);
@@ -93,6 +131,7 @@ record RolloutSpec(
         formatVersion == 1 ? FORMAT_1_COLLATION : new Collation(reader.readString()),
         formatVersion == 1 ? null : reader.readNullableString(),
         formatVersion == 1 ? 0 : reader.readVarLong(),
-        formatVersion == 1 ? RolloutAliases.NONE : RolloutAliases.decode(reader));
+        formatVersion == 1 ? RolloutAliases.NONE : RolloutAliases.decode(reader),
+        null);
   }
 }

@@ -14,6 +14,7 @@ import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.RecordUpdate;
@@ -24,7 +25,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,8 +68,9 @@ final class RolloutStore {
    * A rollout that is not final.
    *
    * @param tables the tables that it touches, or none if only its spec lists them
+   * @param scriptSize as {@link ScriptBudget} counts it; null if a release before 0.4.1 stored it
    */
-  record QueueEntry(String id, List<String> tables) {}
+  record QueueEntry(String id, List<String> tables, @Nullable Long scriptSize) {}
 
   private final PrimaryCaller control;
 
@@ -95,18 +96,18 @@ final class RolloutStore {
    */
   Creation create(
       Function<String, Rollout> factory,
-      RolloutSpec spec,
+      RolloutPlan plan,
       @Nullable Long requestId,
       Runnable precondition) {
-    // The random suffix tells this creation from another router's with the same statements.
-    byte[] specValue =
-        encode(writer -> {
-          spec.encode(writer);
-          writer.writeString(UUID.randomUUID().toString());
-        });
+    RolloutSpec spec = plan.spec();
+    byte[] specValue = SpecFormat.encodeSpec(plan);
     List<String> queueTables =
         spec.tables().size() <= MAX_QUEUE_ENTRY_TABLES ? spec.tables() : List.of();
-    byte[] queueValue = encode(writer -> writer.writeStrings(queueTables));
+    byte[] queueValue =
+        encode(writer -> {
+          writer.writeStrings(queueTables);
+          writer.writeVarLong(ScriptBudget.computeSize(spec));
+        });
     String revertedId = spec.revertedId();
     return creationLock.callExclusively(() -> {
       while (true) {
@@ -263,7 +264,14 @@ final class RolloutStore {
 
   Optional<RolloutSpec> findSpec(String id) {
     return findRecord(RecordKind.SPEC, id)
-        .map(record -> decodeVersioned(record, RolloutSpec::decode));
+        .map(record -> decodeVersioned(record, SpecFormat::decodeSpec));
+  }
+
+  /** Returns what a {@code resume} must check, unless rollout {@code id} cannot be resumed. */
+  Optional<UsageRequirement> findUsageRequirement(String id) {
+    return findRecord(RecordKind.ACTIVE, id)
+        .flatMap(_ -> findSpec(id))
+        .map(RolloutSpec::usageRequirement);
   }
 
   /** Returns the rollouts that are not final, in queue order. */
@@ -271,8 +279,13 @@ final class RolloutStore {
     return readRecords(RecordKind.ACTIVE.getPrefix()).stream()
         .sorted(Comparator.comparingLong(SystemRecord::version))
         .map(record ->
-            new QueueEntry(
-                RecordKind.ACTIVE.parseId(record), decode(record, reader -> reader.readStrings())))
+            decode(
+                record,
+                reader ->
+                    new QueueEntry(
+                        RecordKind.ACTIVE.parseId(record),
+                        reader.readStrings(),
+                        reader.remaining() == 0 ? null : reader.readVarLong())))
         .toList();
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The rollout code of several routers, with simulated shards, network and time. */
 final class SimulatedCluster {
   static final int SHARD_COUNT = 3;
+  private static final long ROUTER_HEAP_BYTES = 64 << 20;
 
   /** One router process. */
   record Router(
@@ -85,7 +86,7 @@ final class SimulatedCluster {
             this::callPrimary, _ -> Map.of(), this::findDefinition, process, SHARD_COUNT, null);
     RolloutStore store = new RolloutStore(context);
     RolloutController controller =
-        new RolloutController(context, store, NodeName.router(routerCount++));
+        new RolloutController(context, store, NodeName.router(routerCount++), ROUTER_HEAP_BYTES);
     controller.startWatchingLeases();
     return new Router(process, store, new RolloutCommands(context, store, controller));
   }

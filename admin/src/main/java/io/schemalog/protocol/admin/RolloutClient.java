@@ -71,8 +71,10 @@ public final class RolloutClient {
    */
   public RouterResponse.Rollouts sendCommand(RouterRequest request) {
     NodeName router = getRouter(getMinRevision(request));
+    RouterRequest command =
+        request instanceof RouterRequest.UsageChecked checked ? checked.command() : request;
     try {
-      return request instanceof RouterRequest.StartRollout
+      return command instanceof RouterRequest.StartRollout
           ? callWithFailover(router, request, COMMAND_TIMEOUT)
           : awaitRollouts(rpc.call(router, addObservedEpoch(router, request), COMMAND_TIMEOUT));
     } catch (UncheckedIOException e) {
@@ -112,10 +114,15 @@ public final class RolloutClient {
     }
   }
 
+  /** Returns {@code resume} in the form that any later {@code pause} invalidates. */
+  public RouterRequest addObservedEpoch(RouterRequest.ResumeRollout resume) {
+    return addObservedEpoch(getRouter(getMinRevision(resume)), resume);
+  }
+
   /** A request can wait in its router for any time, and outlast this client. */
   private RouterRequest addObservedEpoch(NodeName router, RouterRequest request) {
     return switch (request) {
-      case RouterRequest.ResumeRollout resume ->
+      case RouterRequest.ResumeRollout resume when resume.observedEpoch() == 0 ->
           new RouterRequest.ResumeRollout(
               resume.id(),
               resume.duration(),
@@ -127,6 +134,9 @@ public final class RolloutClient {
               revert.duration(),
               revert.allowBreaking(),
               fetchEpoch(router, revert.id()));
+      case RouterRequest.UsageChecked checked ->
+          new RouterRequest.UsageChecked(
+              checked.requirement(), addObservedEpoch(router, checked.command()));
       default -> request;
     };
   }

@@ -42,6 +42,7 @@ public sealed interface RouterRequest {
               GetUsage.class,
               (request, writer) -> writer.writeList(request.subjects(), UsageSubject::encode),
               reader -> new GetUsage(reader.readList(UsageSubject::decode)))
+          .add(75, UsageChecked.class, UsageChecked::encode, UsageChecked::decode)
           .build();
 
   RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
@@ -258,6 +259,22 @@ public sealed interface RouterRequest {
           Duration.ofMillis(reader.readVarLong()),
           reader.readBoolean(),
           reader.remaining() == 0 ? 0 : reader.readVarLong());
+    }
+  }
+
+  /**
+   * From revision 2. A {@code command} whose sender has found {@code requirement} met. A rollout
+   * that it creates stores the requirement, and is resumed only by such a request.
+   */
+  record UsageChecked(UsageRequirement requirement, RouterRequest command)
+      implements RouterRequest {
+    private void encode(ByteWriter writer) {
+      requirement.encode(writer);
+      CODEC.encode(command, writer);
+    }
+
+    private static UsageChecked decode(ByteReader reader) {
+      return new UsageChecked(UsageRequirement.decode(reader), CODEC.decode(reader));
     }
   }
 }

@@ -20,7 +20,10 @@ import org.pcollections.TreePMap;
 
 /**
  * The changes of rollouts that one shard has pruned from its history. They stay until their rollout
- * is released, so pruning affects neither the progress of a rollout nor its revert. Immutable.
+ * is released, so pruning affects neither the progress of a rollout nor its revert.
+ *
+ * <p>A revert follows table ids, which a TRUNCATE renews. So the archive also has the later
+ * truncations of those tables, with consecutive ones merged. Immutable.
  */
 public final class RolloutArchive {
   public static final RolloutArchive EMPTY = new RolloutArchive(0);
@@ -58,32 +61,76 @@ public final class RolloutArchive {
 
   /** Adds the rollouts' changes through {@code index}. Precedes pruning {@code history} there. */
   public RolloutArchive addThrough(SchemaHistory history, long index) {
-    return new RolloutArchive(
-            changes, changesByVersion, changePositions, Math.max(floorIndex, index))
+    RolloutArchive archive =
+        new RolloutArchive(changes, changesByVersion, changePositions, Math.max(floorIndex, index));
+    for (SavedChange change : history.getChangesAfter(floorIndex)) {
+      if (change.index() > index) {
+        break;
+      }
+      archive =
+          change.rolloutId() != null
+              ? archive.addAll(List.of(abbreviateDdl(change)))
+              : archive.addIfTruncation(change);
+    }
+    return archive;
+  }
+
+  private RolloutArchive addIfTruncation(SavedChange change) {
+    TableTransition table = change.tables().getFirst();
+    boolean isTruncation =
+        change.tables().size() == 1
+            && table.sourceName() == null
+            && table.before() != null
+            && table.after() != null
+            && table.before().definition().equals(table.after().definition());
+    SavedChange previous = isTruncation ? findPredecessor(change) : null;
+    if (previous == null) {
+      return this;
+    } else if (previous.rolloutId() != null) {
+      return addAll(List.of(abbreviateDdl(change)));
+    }
+    TableTransition merged =
+        new TableTransition(
+            table.name(), previous.tables().getFirst().before(), table.after(), null, List.of());
+    return removeChange(previous)
         .addAll(
-            history.getChangesAfter(floorIndex).stream()
-                .takeWhile(change -> change.index() <= index)
-                .filter(change -> change.rolloutId() != null)
-                .map(RolloutArchive::abbreviateDdl)
-                .toList());
+            List.of(
+                abbreviateDdl(
+                    new SavedChange(
+                        change.position(),
+                        change.changeId(),
+                        change.ddl(),
+                        null,
+                        List.of(merged)))));
+  }
+
+  private @Nullable SavedChange findPredecessor(SavedChange truncation) {
+    TableVersion before = truncation.tables().getFirst().before();
+    return before == null ? null : findLatestChange(before);
+  }
+
+  private RolloutArchive removeChange(SavedChange change) {
+    return new RolloutArchive(
+        changes.minus(change.index()),
+        changesByVersion.minusAll(listVersionKeys(change)),
+        change.position().equals(changePositions.get(change.requestedId()))
+            ? changePositions.minus(change.requestedId())
+            : changePositions,
+        floorIndex);
   }
 
   /** Removes the changes of {@code rolloutIds}, which can no longer be resumed or reverted. */
   public RolloutArchive release(Collection<String> rolloutIds) {
     Set<String> released = new HashSet<>(rolloutIds);
-    PSortedMap<Long, SavedChange> nextChanges = changes;
-    PSortedMap<VersionKey, SavedChange> nextByVersion = changesByVersion;
-    PMap<String, LogPosition> nextPositions = changePositions;
+    RolloutArchive archive = this;
     for (SavedChange change : changes.values()) {
-      if (released.contains(change.rolloutId())) {
-        nextChanges = nextChanges.minus(change.index());
-        nextByVersion = nextByVersion.minusAll(listVersionKeys(change));
-        if (change.position().equals(nextPositions.get(change.requestedId()))) {
-          nextPositions = nextPositions.minus(change.requestedId());
-        }
+      if (change.rolloutId() == null
+          ? archive.findPredecessor(change) == null
+          : released.contains(change.rolloutId())) {
+        archive = archive.removeChange(change);
       }
     }
-    return new RolloutArchive(nextChanges, nextByVersion, nextPositions, floorIndex);
+    return archive;
   }
 
   public Collection<SavedChange> getChanges() {
@@ -106,7 +153,8 @@ public final class RolloutArchive {
 
   /**
    * Returns the changes of rollout {@code rolloutId} and the later changes of the table names that
-   * it touched, oldest first and with abbreviated DDL. Pruned changes of no rollout are absent.
+   * it touched, oldest first and with abbreviated DDL. Of the pruned changes of no rollout, only
+   * truncations remain.
    */
   public List<SavedChange> listChangesSince(SchemaHistory history, String rolloutId) {
     List<SavedChange> known =

@@ -84,13 +84,13 @@ public final class RolloutCommand {
     /** Sends the request that {@code requests} gives for a dry run, for a real one, or both. */
     private int launch(
         RolloutLauncher launcher, WaitOption wait, Function<Boolean, RouterRequest> requests) {
-      if (dryRun || unusedFor != null) {
-        RolloutLauncher.Preview preview = preview(launcher, requests.apply(true));
-        if (dryRun) {
-          return preview.printNotes();
-        }
+      if (!dryRun && unusedFor == null) {
+        return launcher.launch(requests.apply(false), wait.enabled);
       }
-      return launcher.launch(requests.apply(false), wait.enabled);
+      RolloutLauncher.Preview preview = preview(launcher, requests.apply(true));
+      return dryRun
+          ? preview.printNotes()
+          : launcher.launch(preview.addRequirement(requests.apply(false)), wait.enabled);
     }
   }
 
@@ -211,10 +211,18 @@ public final class RolloutCommand {
           @Nullable Duration duration,
       @Option(names = "--max-replica-lag", paramLabel = "DURATION", description = LAG_HELP)
           @Nullable Duration maxReplicaLag,
+      @Option(
+              names = "--require-unused-for",
+              paramLabel = "DURATION",
+              description =
+                  "For a rollout that was started with this option, the period to check now (default: the same).")
+          @Nullable Duration unusedFor,
       @Mixin WaitOption wait) {
     try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
       return launcher.launch(
-          new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag), wait.enabled);
+          launcher.checkResume(
+              new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag), unusedFor),
+          wait.enabled);
     }
   }
 
@@ -250,7 +258,8 @@ public final class RolloutCommand {
       return evidence.dryRun
           ? preview.printNotes()
           : launcher.launch(
-              new RouterRequest.CompleteRollout(target.id, /* dryRun= */ false, mayQueue),
+              preview.addRequirement(
+                  new RouterRequest.CompleteRollout(target.id, /* dryRun= */ false, mayQueue)),
               /* waits= */ true);
     }
   }

@@ -3,17 +3,22 @@ package io.schemalog.cli.schema;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.ProgressReporter;
+import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.admin.UsageRequirement;
+import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.rollout.RolloutReporter;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One command's connection to a cluster: checks the evidence for a rollout, and starts it. */
@@ -51,16 +56,52 @@ final class RolloutLauncher implements AutoCloseable {
       UsageReport.collect(loop, e.getAffected()).getLines().forEach(output::println);
       throw e;
     }
-    UsageReport usage = UsageReport.collect(loop, response.affected());
+    return new Preview(
+        response.notes(),
+        checkUsage(response.affected(), unusedFor, output),
+        unusedFor == null ? null : new UsageRequirement(unusedFor, response.affected()));
+  }
+
+  /**
+   * Repeats the check of {@code --require-unused-for}, if the rollout was started with it, and
+   * returns the request to send.
+   *
+   * @param unusedFor replaces the rollout's period in this check, unless it is null
+   */
+  RouterRequest checkResume(RouterRequest.ResumeRollout resume, @Nullable Duration unusedFor) {
+    // A pause during the check must invalidate this command.
+    RouterRequest command = client.addObservedEpoch(resume);
+    UsageRequirement requirement =
+        RolloutReporter.findUsageRequirement(new ControlClient(loop), resume.id()).orElse(null);
+    if (requirement != null) {
+      checkUsage(
+          requirement.subjects(),
+          Objects.requireNonNullElse(unusedFor, requirement.period()),
+          System.err);
+      return new RouterRequest.UsageChecked(requirement, command);
+    } else if (unusedFor != null) {
+      throw new RolloutException(
+          resume.id() + " is not an unfinished rollout that was started with --require-unused-for");
+    }
+    return command;
+  }
+
+  private UsageReport checkUsage(
+      List<UsageSubject> subjects, @Nullable Duration unusedFor, PrintStream output) {
+    UsageReport usage = UsageReport.collect(loop, subjects);
     usage.getLines().forEach(output::println);
     if (unusedFor != null) {
       usage.requireUnusedFor(unusedFor);
     }
-    return new Preview(response.notes(), usage);
+    return usage;
   }
 
-  /** The result of a dry run. */
-  record Preview(List<String> notes, UsageReport usage) {
+  /** The result of a dry run, which has found {@code requirement} met. */
+  record Preview(List<String> notes, UsageReport usage, @Nullable UsageRequirement requirement) {
+    RouterRequest addRequirement(RouterRequest command) {
+      return requirement == null ? command : new RouterRequest.UsageChecked(requirement, command);
+    }
+
     int printNotes() {
       notes.forEach(System.out::println);
       return ExitStatus.SUCCESS;

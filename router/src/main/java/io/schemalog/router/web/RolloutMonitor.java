@@ -76,11 +76,15 @@ final class RolloutMonitor {
     return new Rollouts(summaries);
   }
 
-  private static Summary summarizeRollout(RolloutReport report) {
+  static Summary summarizeRollout(RolloutReport report) {
     Rollout rollout = report.rollout();
     Map<GroupKey, List<Integer>> shardsByKey = new LinkedHashMap<>();
     for (ShardProgress progress : rollout.shards()) {
-      GroupKey key = new GroupKey(report.getShardState(progress), progress.reason());
+      String reason = progress.reason();
+      GroupKey key =
+          new GroupKey(
+              report.getShardState(progress),
+              reason == null ? null : RowValueRedactor.redactValues(reason));
       shardsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(progress.shard());
     }
     List<ShardGroup> groups = new ArrayList<>();
@@ -97,7 +101,7 @@ final class RolloutMonitor {
         report.updatedMillis() == null ? null : new Since(report.updatedMillis(), true),
         rollout.summary(),
         report.state(),
-        report.detail(),
+        RowValueRedactor.redactValues(report.detail()),
         report.nextSteps().stream()
             .map(step -> Problem.Step.of(step.purpose(), step.arguments().toArray(String[]::new)))
             .toList(),
