@@ -1,6 +1,7 @@
 package io.schemalog.plan;
 
 import io.schemalog.catalog.Collation;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregate functions, as folds over values. Ordinals are encoded: only append constants. */
@@ -25,7 +26,8 @@ public enum AggregateFunction {
   public @Nullable Object combine(
       @Nullable Object left, @Nullable Object right, Collation collation) {
     if (left == null || right == null) {
-      return left == null ? right : left;
+      Object only = left == null ? right : left;
+      return this == SUM && only instanceof Long integer ? BigDecimal.valueOf(integer) : only;
     }
     return switch (this) {
       case COUNT -> Long.valueOf((Long) left + (Long) right);

@@ -32,6 +32,9 @@ public record ColumnCondition(
     if (operator != Operator.IN && !KeyValues.supportsRanges(type)) {
       return null;
     }
+    if (type.family() == TypeKind.Family.DATE || type.family() == TypeKind.Family.DATETIME) {
+      checkListedDates(conjunct, evaluator);
+    }
     List<Object> keyValues = new ArrayList<>(values.size());
     for (Expression value : values) {
       if (type.kind() == TypeKind.DOUBLE
@@ -48,6 +51,19 @@ public record ColumnCondition(
       }
     }
     return KeyValues.hasBoundedKeys(keyValues, type) ? keyValues : null;
+  }
+
+  private static void checkListedDates(Expression condition, Evaluator evaluator) {
+    if (!(condition instanceof Expression.Call(Operator junction, List<Expression> operands, _))) {
+      return;
+    }
+    if (junction == Operator.OR) {
+      operands.forEach(operand -> checkListedDates(operand, evaluator));
+    } else if (junction == Operator.IN && operands.size() > 2) {
+      for (Expression value : operands.subList(1, operands.size())) {
+        Comparisons.checkListedDate(evaluator.evaluate(value, FieldValues.NONE));
+      }
+    }
   }
 
   private static List<ColumnCondition> extract(Expression conjunct) {

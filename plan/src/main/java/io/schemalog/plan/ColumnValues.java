@@ -33,14 +33,16 @@ public final class ColumnValues {
             && !type.kind().isLargeObject();
     String text = isShortString ? ValueText.format(value) : "";
     int pointIndex = text.indexOf('.');
+    // Below this magnitude, MySQL can prefer exponent notation.
+    double minMagnitude = type.length() >= 6 ? 0.001 : 0.1;
     return pointIndex < 0
-            || pointIndex + 1 >= type.length()
+            || pointIndex + (Math.abs(value) < 1 ? 2 : 0) > type.length()
             || text.length() <= type.length()
             || text.contains("e")
-            || Math.abs(value) < 0.1
+            || Math.abs(value) < minMagnitude
         ? value
         : new BigDecimal(text)
-            .setScale(type.length() - pointIndex - 1, RoundingMode.HALF_EVEN)
+            .setScale(Math.max(0, type.length() - pointIndex - 1), RoundingMode.HALF_EVEN)
             .doubleValue();
   }
 

@@ -11,12 +11,16 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** MySQL's comparison of two values, which may be of different types. */
 final class Comparisons {
   private static final ColumnType DATETIME = ColumnType.of(TypeKind.DATETIME, 0, 6);
   private static final ColumnType TIME = ColumnType.of(TypeKind.TIME, 0, 6);
+  private static final Pattern NONZERO_OFFSET = Pattern.compile("[+-](?!00:00)\\d\\d:\\d\\d\\s*$");
+  private static final Pattern SUFFIXED_DATE =
+      Pattern.compile("\\s*+\\d[\\d\\p{Punct} T]{5,40}[A-Za-z]++\\s*+");
 
   /** The kinds of value that compare with each other without a conversion. */
   private enum Category {
@@ -109,12 +113,24 @@ final class Comparisons {
     return converted;
   }
 
+  /** Refuses a date among several values of IN that has a time-zone offset, which MySQL ignores. */
+  static void checkListedDate(@Nullable Object value) {
+    if (value instanceof String text && NONZERO_OFFSET.matcher(text).find()) {
+      throw Refusals.create("a time-zone offset among several values of IN; use OR");
+    }
+  }
+
   private static Object parse(String text, ColumnType type) {
+    if (type.kind() == TypeKind.TIME && text.isBlank()) {
+      throw Refusals.create("comparing a TIME with an empty string");
+    }
     try {
       return ValueCoercion.coerce(text, type, "");
     } catch (SqlException invalid) {
       if (type.kind() == TypeKind.TIME) {
         throw Refusals.create("comparing a TIME with a string that is not one");
+      } else if (SUFFIXED_DATE.matcher(text).matches()) {
+        throw Refusals.create("comparing a date with a string that has a suffix such as Z or UTC");
       }
       throw new SqlException(
           SqlError.WRONG_VALUE,

@@ -4,12 +4,12 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.MalformedDataException;
 import java.math.BigInteger;
 import java.time.LocalDateTime;
+import java.time.temporal.Temporal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ public final class Evaluator {
 
   private static final Long TRUE = 1L;
   private static final Long FALSE = 0L;
-  private static final int MAX_TIME_SCALE = 6;
+  static final int MAX_TIME_SCALE = 6;
 
   /** The work of evaluating one node of an expression, in {@link WorkMeter}'s units. */
   private static final int WORK_PER_NODE = 16;
@@ -42,7 +42,7 @@ public final class Evaluator {
   /** Division by zero is an error in a write ({@code strict}), and NULL in a read. */
   public Evaluator(Parameters parameters, boolean strict, WorkMeter meter, StatementMemory memory) {
     this.parameters = parameters;
-    this.strict = strict;
+    this.strict = strict && !parameters.allowsDivisionByZero();
     this.meter = meter;
     this.memory = memory;
   }
@@ -109,16 +109,6 @@ public final class Evaluator {
     // Charged here for the operator that is about to process the value.
     meter.addWork((long) WORK_PER_NODE + WorkMeter.measureValue(value));
     return value;
-  }
-
-  /** Like {@link #evaluate}, for a value that a column of type {@code target} will store. */
-  public @Nullable Object evaluateAssignment(
-      Expression expression, ColumnType target, FieldValues row) {
-    ScalarFunctions functions = new ScalarFunctions(this);
-    return (target.collation() != null || target.family() == TypeKind.Family.BYTES)
-            && functions.isStringCoalesce(expression)
-        ? functions.evaluateCoalesceAsText(expression, row)
-        : evaluate(expression, row);
   }
 
   NumericScale inferScale(Expression expression) {
@@ -204,7 +194,7 @@ public final class Evaluator {
         Number result = evaluateNumber(call, row);
         yield result instanceof BigInteger unsigned ? Values.fromInteger(unsigned) : result;
       }
-      case COALESCE -> new ScalarFunctions(this).evaluateCoalesce(operands, row);
+      case COALESCE -> new ScalarFunctions(this).evaluateCoalesce(call, row);
       case CONCAT -> new ScalarFunctions(this).evaluateConcat(operands, row);
       case NOW -> getCurrentTime(evaluateTimeScale(operands.get(0), row));
       case CURRENT_DATE -> getCurrentTime(0).toLocalDate();
@@ -244,6 +234,9 @@ public final class Evaluator {
     Object right = evaluate(operands.get(rightIndex), row);
     if (left == null || right == null) {
       return operator == Operator.NULL_SAFE_EQUAL ? toTruth(left == null && right == null) : null;
+    }
+    if (call.operator() == Operator.IN && operands.size() > 2 && left instanceof Temporal) {
+      Comparisons.checkListedDate(right);
     }
     int order =
         Comparisons.compare(
@@ -333,7 +326,7 @@ public final class Evaluator {
     return result;
   }
 
-  private int evaluateTimeScale(Expression expression, FieldValues row) {
+  int evaluateTimeScale(Expression expression, FieldValues row) {
     if (evaluate(expression, row) instanceof Long scale && scale >= 0 && scale <= MAX_TIME_SCALE) {
       return scale.intValue();
     }

@@ -1,6 +1,7 @@
 package io.schemalog.plan;
 
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
 import java.math.BigDecimal;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record NumericScale(boolean isApproximate, int digitCount) {
   private static final NumericScale INTEGER = new NumericScale(false, 0);
   private static final NumericScale FLOATING = new NumericScale(true, ColumnType.MAX_SCALE + 1);
+
+  /** The digits before the point of {@link Double#MAX_VALUE}. */
+  private static final int MAX_DOUBLE_DIGITS = 309;
 
   public static NumericScale inferScale(
       Expression expression, Function<Expression.Parameter, @Nullable Object> parameterValues) {
@@ -41,6 +45,13 @@ public record NumericScale(boolean isApproximate, int digitCount) {
       case FLOAT, DOUBLE -> type.length() > 0 ? new NumericScale(true, type.scale()) : FLOATING;
       default -> FLOATING;
     };
+  }
+
+  /** Returns the type of a DOUBLE with this scale. */
+  public ColumnType toApproximateType() {
+    return isFixed()
+        ? ColumnType.of(TypeKind.DOUBLE, MAX_DOUBLE_DIGITS + digitCount, digitCount)
+        : ColumnType.DOUBLE;
   }
 
   public boolean isFixed() {

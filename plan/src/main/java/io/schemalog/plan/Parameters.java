@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param countFoundRows whether the affected-row count includes matched rows that did not change
  * @param storesZeroKey whether 0 is an ordinary value of an AUTO_INCREMENT column, as under the SQL
  *     mode {@code NO_AUTO_VALUE_ON_ZERO}
+ * @param allowsDivisionByZero whether it gives NULL in a write, as without the SQL mode {@code
+ *     ERROR_FOR_DIVISION_BY_ZERO}
  */
 public record Parameters(
     @Nullable Object[] values,
@@ -28,7 +30,8 @@ public record Parameters(
     long timestampMicros,
     Collation connectionCollation,
     boolean countFoundRows,
-    boolean storesZeroKey) {
+    boolean storesZeroKey,
+    boolean allowsDivisionByZero) {
   /** The keyword DEFAULT in a row of an INSERT. */
   public static final Object DEFAULT = new Object();
 
@@ -36,6 +39,9 @@ public record Parameters(
   private static final int BINARY_LITERAL_TAG = 1;
   private static final int DEFAULT_TAG = 2;
   private static final int ENCODED_TEXT_TAG = 3;
+
+  /** Replaces the collation's index, and precedes its name. 0.4.0 reads only the name from it. */
+  private static final int ALLOWS_DIVISION_BY_ZERO = 64;
 
   /** The drivers' default collations are encoded as their index here, and others by name. */
   private static final List<Collation> COMMON_COLLATIONS =
@@ -57,7 +63,19 @@ public record Parameters(
         timestampMicros,
         connectionCollation,
         /* countFoundRows= */ false,
-        /* storesZeroKey= */ false);
+        /* storesZeroKey= */ false,
+        /* allowsDivisionByZero= */ false);
+  }
+
+  public Parameters withValues(@Nullable Object[] newValues, List<@Nullable Object[]> newRows) {
+    return new Parameters(
+        newValues,
+        newRows,
+        timestampMicros,
+        connectionCollation,
+        countFoundRows,
+        storesZeroKey,
+        allowsDivisionByZero);
   }
 
   /** The format is covered by the version of the plan that it accompanies. */
@@ -67,8 +85,11 @@ public record Parameters(
     writer.writeBoolean(storesZeroKey);
     writer.writeLong(timestampMicros);
     int collationIndex = COMMON_COLLATIONS.indexOf(connectionCollation);
-    writer.writeByte(collationIndex < 0 ? COMMON_COLLATIONS.size() : collationIndex);
-    if (collationIndex < 0) {
+    if (allowsDivisionByZero || collationIndex < 0) {
+      collationIndex = allowsDivisionByZero ? ALLOWS_DIVISION_BY_ZERO : COMMON_COLLATIONS.size();
+    }
+    writer.writeByte(collationIndex);
+    if (collationIndex >= COMMON_COLLATIONS.size()) {
       writer.writeString(connectionCollation.name());
     }
     encodeValues(values, writer);
@@ -95,7 +116,14 @@ public record Parameters(
     List<@Nullable Object[]> rows =
         reader.readList(input -> decodeValues(input, true, beforeValues));
     reader.requireEnd();
-    return new Parameters(values, rows, timestampMicros, collation, countFoundRows, storesZeroKey);
+    return new Parameters(
+        values,
+        rows,
+        timestampMicros,
+        collation,
+        countFoundRows,
+        storesZeroKey,
+        collationIndex == ALLOWS_DIVISION_BY_ZERO);
   }
 
   private static void encodeValues(@Nullable Object[] values, ByteWriter writer) {

@@ -3,10 +3,11 @@ package io.schemalog.plan;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueCoercion;
-import io.schemalog.catalog.value.ValueText;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,53 +17,22 @@ record ScalarFunctions(Evaluator evaluator) {
   /** The longest result of CONCAT, in characters. */
   private static final int MAX_CONCAT_LENGTH = 16 * 1024 * 1024;
 
-  @Nullable Object evaluateCoalesce(List<Expression> operands, FieldValues row) {
-    for (Expression operand : operands) {
+  /** Returns the first value that is not NULL, in the common type of all operands. */
+  @Nullable Object evaluateCoalesce(Expression.Call call, FieldValues row) {
+    for (Expression operand : call.operands()) {
       Object value = evaluator.evaluate(operand, row);
-      if (value != null) {
-        return value instanceof Number number ? widenNumber(number, operands, row) : value;
+      if (value instanceof Number || value instanceof Temporal || value instanceof Duration) {
+        return switch (OperandKind.inferKind(call, evaluator)) {
+          case STRING -> new OperandText(evaluator).formatValue(value, operand);
+          case NUMBER -> widenNumber((Number) value, call.operands(), row);
+          case DATETIME -> value instanceof LocalDate date ? date.atStartOfDay() : value;
+          case DATE, TIME, NULL -> value;
+        };
+      } else if (value != null) {
+        return value;
       }
     }
     return null;
-  }
-
-  /** Returns whether {@code expression} is a COALESCE that has a character string operand. */
-  boolean isStringCoalesce(Expression expression) {
-    return expression instanceof Expression.Call call
-        && call.operator() == Operator.COALESCE
-        && call.operands().stream().anyMatch(this::isString);
-  }
-
-  /**
-   * Evaluates a COALESCE or one of its operands, and formats a number as its column displays it.
-   */
-  @Nullable Object evaluateCoalesceAsText(Expression expression, FieldValues row) {
-    if (expression instanceof Expression.Call call && isStringCoalesce(call)) {
-      for (Expression operand : call.operands()) {
-        Object value = evaluateCoalesceAsText(operand, row);
-        if (value != null) {
-          return value;
-        }
-      }
-      return null;
-    }
-    Object value = evaluator.evaluate(expression, row);
-    if (!(value instanceof Number)) {
-      return value;
-    }
-    ColumnType type = Evaluator.findType(expression);
-    return type == null || type.kind() == TypeKind.BIT
-        ? ValueText.format(
-            value instanceof Float number ? Double.valueOf(number.doubleValue()) : value)
-        : ValueText.format(value, type);
-  }
-
-  private boolean isString(Expression operand) {
-    return switch (operand) {
-      case Expression.Field field -> field.type().collation() != null;
-      case Expression.Call call -> call.operator() == Operator.CONCAT || isStringCoalesce(call);
-      default -> evaluator.evaluate(operand, FieldValues.NONE) instanceof String;
-    };
   }
 
   @Nullable String evaluateConcat(List<Expression> operands, FieldValues row) {
@@ -73,12 +43,10 @@ record ScalarFunctions(Evaluator evaluator) {
       if (value == null) {
         return null;
       }
-      ColumnType type = Evaluator.findType(operand);
-      if (!(value instanceof String || value instanceof Long)
-          || (type != null && type.kind() == TypeKind.BIT)) {
-        throw Refusals.create("CONCAT of anything but strings and integers");
+      if (!(value instanceof String || value instanceof Number)) {
+        throw Refusals.create("CONCAT of anything but strings and numbers");
       }
-      parts.add(type == null ? value.toString() : ValueText.format(value, type));
+      parts.add(new OperandText(evaluator).formatValue(value, operand));
       length += parts.getLast().length();
       if (length > MAX_CONCAT_LENGTH) {
         throw new SqlException(
@@ -98,7 +66,9 @@ record ScalarFunctions(Evaluator evaluator) {
       if (operand instanceof Expression.Call call) {
         // Evaluating an operand that is not needed could fail, so its own operands stand for it.
         widened =
-            call.operator().isArithmetic() ? widenNumber(widened, call.operands(), row) : widened;
+            call.operator().isArithmetic() || call.operator() == Operator.COALESCE
+                ? widenNumber(widened, call.operands(), row)
+                : widened;
         continue;
       }
       Object sample =

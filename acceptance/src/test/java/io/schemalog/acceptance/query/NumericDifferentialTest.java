@@ -13,6 +13,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -196,7 +197,7 @@ class NumericDifferentialTest {
         .assertSameOutcomes(
             """
             CREATE TABLE tag (id INT PRIMARY KEY, price FLOAT, a VARCHAR(6), b CHAR(12), c VARBINARY(8))
-            INSERT INTO tag (id, price) VALUES (1, 19.99), (2, -3.14159), (3, 0.3), (4, 250)
+            INSERT INTO tag (id, price) VALUES (1, 19.99), (2, -3.14159), (3, 0.3), (4, 250), (5, 0.05), (6, -0.0123), (7, 12345.678), (8, 99999.99)
             UPDATE tag SET a = price, b = price, c = price
             SELECT a, b, c FROM tag ORDER BY id
             """,
@@ -274,6 +275,99 @@ class NumericDifferentialTest {
         UPDATE offer SET price = exact, cost = exact
         """
             .formatted(priceType),
+        reference);
+    return engine;
+  }
+
+  @Test
+  void coalesceAndConcatConvertOperandsAsMySqlDoes() {
+    createSamples(1)
+        .assertSameOutcomes(
+            """
+            SELECT id FROM sample WHERE COALESCE(stock, '9') < '10'
+            SELECT id FROM sample WHERE COALESCE(stock, '9') < 10
+            SELECT id FROM sample WHERE IFNULL(fee, '') = '3'
+            SELECT id FROM sample WHERE IFNULL(fee, label) LIKE '3.0%'
+            SELECT id FROM sample WHERE COALESCE(stock / 7, '') = '0.4286'
+            SELECT id FROM sample WHERE COALESCE(day, '2000-01-01') >= '2020-01-02 00:00:00'
+            SELECT id FROM sample WHERE COALESCE(day, '2000-01-01') > added
+            SELECT id FROM sample WHERE COALESCE(day, '') <> ''
+            SELECT id FROM sample WHERE COALESCE(added, '') = '2020-01-01 10:00:00'
+            SELECT id FROM sample WHERE COALESCE(opens, '') IN ('1:00', '')
+            SELECT id FROM sample WHERE COALESCE(day, 0) = '2020-1-2'
+            SELECT id FROM sample WHERE COALESCE(stock, COALESCE(fee, 1e0)) / 7 = 3e0 / 7
+            UPDATE sample SET grade = IFNULL(1, grade), label = COALESCE(COALESCE(day, added), '')
+            SELECT grade, label FROM sample
+            SELECT CONCAT('x', fee), CONCAT(fee / 7), CONCAT(stock / 7), CONCAT(fee * fee, 1.50) FROM sample
+            SELECT CONCAT(weight), CONCAT(weight * 3), CONCAT(COALESCE(stock, fee)), CONCAT(1e0 / 3) FROM sample
+            SELECT CONCAT(SUM(fee)), CONCAT(SUM(stock)), CONCAT(MAX(weight)), CONCAT(COUNT(*)) FROM sample
+            """,
+            reference);
+  }
+
+  @Test
+  void stringArgumentOfCoalesceTakesTheTypeOfTheColumn() {
+    InMemoryCluster engine = createSamples(1);
+    Map.<String, List<Object>>of(
+            "COALESCE(stock, ?) < ?", List.of("9", "10"),
+            "IFNULL(IFNULL(fee + 1, stock), ?) < ?", List.of("9", "10"),
+            "COALESCE(day, ?) >= ?", List.of("2000-01-01", "2020-01-02 00:00:00"),
+            "COALESCE(added, ?) = ?", List.of("2000-01-01", "2020-01-01 10:00:00"))
+        .forEach((condition, arguments) -> {
+          String sql = "SELECT id FROM sample WHERE " + condition;
+          assertThat(engine.execute(sql, arguments))
+              .as(sql)
+              .isEqualTo(reference.execute(sql, arguments));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void unusualStatementsAgreeWithMySql(int shardCount) {
+    createSamples(shardCount)
+        .assertSameOutcomes(
+            """
+            SELECT SUM(serial) * 2 FROM sample WHERE id = 1
+            SELECT *, id AS stock FROM sample ORDER BY stock
+            SELECT id AS STOCK, sample.* FROM sample ORDER BY (stock) DESC
+            SELECT *, -id AS stock FROM sample ORDER BY stock LIMIT 1
+            SELECT *, stock, id AS other FROM sample ORDER BY stock, other LIMIT 1
+            INSERT INTO sample (id, stock) VALUES (1, 7) AS proposed ON DUPLICATE KEY UPDATE proposed.stock = 4
+            SELECT id FROM sample WHERE added = '2020-01-01 12:00:00+02:00' OR added = '2021-01-01'
+            SELECT id FROM sample WHERE added IN ('2020-01-01 10:00:00+00:00', '2021-01-01')
+            SELECT id FROM sample WHERE (id = 1 AND stock = 4) OR stock IS NULL
+            SELECT id FROM sample WHERE (id = 1 AND stock = 3) OR (stock IS NULL AND id <=> 2)
+            SELECT id FROM sample WHERE NOT (id <=> 1) OR id <=> NULL
+            UPDATE sample SET id = 1, label = 'b' WHERE id <=> 1
+            DELETE FROM sample WHERE (id = 1 AND stock = 3) OR (stock = 4 AND ID = 1)
+            """,
+            reference);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "opens = ''",
+        "opens > ' '",
+        "added IN ('2020-01-01 12:00:00+02:00', '2021-01-01')",
+        "added NOT IN ('2020-01-01 12:00:00+02:00', '2021-01-01')",
+        "added > '2020-01-01T00:00:00.000Z'",
+        "COALESCE(opens, day) IS NULL"
+      })
+  void unimplementedConversionsAreRefused(String condition) {
+    assertThat(createSamples(1).execute("SELECT id FROM sample WHERE " + condition))
+        .isEqualTo(StatementOutcome.ofError(1235));
+  }
+
+  private static InMemoryCluster createSamples(int shardCount) {
+    InMemoryCluster engine = new InMemoryCluster(shardCount);
+    engine.assertSameOutcomes(
+        """
+        DROP TABLE IF EXISTS sample
+        CREATE TABLE sample (id INT PRIMARY KEY, stock INT, fee DECIMAL(12,2), weight FLOAT, serial BIGINT, day DATE, added DATETIME(3), opens TIME, label VARCHAR(40), grade ENUM('a', 'b', '1'), KEY (added))
+        INSERT INTO sample VALUES (1, 3, 3, 1.1, 9223372036854775807, '2020-01-02', '2020-01-01 10:00:00', '01:00:00', 'x', 'b')
+        INSERT INTO sample (id) VALUES (2)
+        """,
         reference);
     return engine;
   }

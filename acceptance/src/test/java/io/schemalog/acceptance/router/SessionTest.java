@@ -76,6 +76,7 @@ class SessionTest {
       textBlock =
           """
           orders         | SELECT $$                                       | SYNTAX_ERROR
+          orders         | (SELECT id FROM account)                        | NOT_SUPPORTED
           orders         | SELECT 2 * 3                                    | NOT_SUPPORTED
           orders         | SELECT @@no_such_variable                       | UNKNOWN_SYSTEM_VARIABLE
           orders         | SET sql_mode = ''                               | WRONG_VALUE_FOR_VARIABLE

@@ -16,7 +16,8 @@ import java.util.Locale;
 public enum CharacterSet {
   /** Also serves utf8mb3, its subset: supplementary characters pass through unchanged. */
   UTF8MB4(45, 4),
-  LATIN1(8, 1);
+  LATIN1(8, 1),
+  ASCII(11, 1);
 
   private final int collationId;
   private final int maxBytesPerCharacter;
@@ -30,7 +31,8 @@ public enum CharacterSet {
   public static CharacterSet forName(String name) {
     return switch (name.toLowerCase(Locale.ROOT)) {
       case "utf8mb4", "utf8mb3", "utf8", "binary" -> UTF8MB4;
-      case "latin1", "ascii" -> LATIN1;
+      case "latin1" -> LATIN1;
+      case "ascii" -> ASCII;
       default -> throw createUnsupportedError("character set '" + name + "'");
     };
   }
@@ -54,7 +56,7 @@ public enum CharacterSet {
 
   /** Returns whether the bytes denote the same text in this character set and in UTF-8. */
   boolean isSameInUtf8(byte[] bytes, int offset, int length) {
-    if (this == LATIN1) {
+    if (this != UTF8MB4) {
       for (int index = offset; index < offset + length; index++) {
         if (bytes[index] < 0) {
           return false;
@@ -65,6 +67,11 @@ public enum CharacterSet {
   }
 
   String decode(byte[] bytes, int offset, int length) {
+    if (this == ASCII && !isSameInUtf8(bytes, offset, length)) {
+      throw new SqlException(
+          SqlError.INCORRECT_VALUE,
+          "The connection's character set is ascii, but the statement has other bytes; use utf8mb4");
+    }
     return this == UTF8MB4
         ? new String(bytes, offset, length, UTF_8)
         : requireNonNull(
@@ -79,8 +86,9 @@ public enum CharacterSet {
     if (!CharacterSets.canEncode(text, getName())) {
       throw new SqlException(
           SqlError.INCORRECT_VALUE,
-          "The connection's character set latin1 cannot represent U+%04X; use utf8mb4"
+          "The connection's character set %s cannot represent U+%04X; use utf8mb4"
               .formatted(
+                  getName(),
                   text.codePoints().filter(point -> !canEncode(point)).findFirst().orElseThrow()));
     }
     return CharacterSets.encode(text, getName());
@@ -106,6 +114,6 @@ public enum CharacterSet {
   static SqlException createUnsupportedError(String subject) {
     return new SqlException(
         SqlError.UNKNOWN_CHARACTER_SET,
-        "Connections support utf8mb4, utf8mb3 and latin1, not " + subject);
+        "Connections support utf8mb4, utf8mb3, latin1 and ascii, not " + subject);
   }
 }

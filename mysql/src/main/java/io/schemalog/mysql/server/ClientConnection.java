@@ -157,10 +157,27 @@ public final class ClientConnection {
     }
   }
 
+  /** Answers an UPDATE. Drivers read the count that is not {@code affectedRows} from the text. */
+  public void sendUpdateCounts(long affectedRows, long unchangedRows) {
+    long matchedRows = countsFoundRows() ? affectedRows : affectedRows + unchangedRows;
+    sendOk(
+        affectedRows,
+        0,
+        "Rows matched: "
+            + matchedRows
+            + "  Changed: "
+            + (matchedRows - unchangedRows)
+            + "  Warnings: 0");
+  }
+
   public void sendOk(long affectedRows, long lastInsertId) {
+    sendOk(affectedRows, lastInsertId, "");
+  }
+
+  private void sendOk(long affectedRows, long lastInsertId, String info) {
     lastAffectedRows = affectedRows;
     PacketWriter writer = beginReply();
-    StatusPackets.writeOk(writer, affectedRows, lastInsertId, getStatusFlags());
+    StatusPackets.writeOk(writer, affectedRows, lastInsertId, getStatusFlags(), info);
     finishReply(writer);
   }
 
@@ -179,8 +196,7 @@ public final class ClientConnection {
    *
    * @param rows each row as a varint length and the row, in the row codec with the layout's types
    */
-  public void sendRows(
-      ResultLayout layout, String databaseName, String tableName, int rowCount, byte[] rows) {
+  public void sendRows(ResultLayout layout, ResultTable table, int rowCount, byte[] rows) {
     SqlException mismatch =
         binaryRows && cachesColumnNames()
             ? commands.getStatements().checkColumnNames(layout)
@@ -195,13 +211,11 @@ public final class ClientConnection {
     long requiredBytes = 2 * ConnectionBudget.estimateArrayBytes(rows.length);
     if (rows.length <= MAX_INLINE_ROW_BYTES) {
       PacketWriter writer = beginReply();
-      finishRows(
-          writer, encodeRows(writer, layout, databaseName, tableName, rowCount, rows, status));
+      finishRows(writer, encodeRows(writer, layout, table, rowCount, rows, status));
     } else if (budget.tryReserve(requiredBytes)) {
       PacketWriter writer = new PacketWriter().setSequence(firstSequence);
       CompletableFuture.supplyAsync(
-              () -> encodeRows(writer, layout, databaseName, tableName, rowCount, rows, status),
-              encodingExecutor)
+              () -> encodeRows(writer, layout, table, rowCount, rows, status), encodingExecutor)
           .whenCompleteAsync(
               (encodingError, failure) -> {
                 // Not sooner: the encoding stays in the heap until the loop has taken it.
@@ -224,15 +238,14 @@ public final class ClientConnection {
   private @Nullable SqlException encodeRows(
       PacketWriter writer,
       ResultLayout layout,
-      String databaseName,
-      String tableName,
+      ResultTable table,
       int rowCount,
       byte[] rows,
       int status) {
     try {
 
       writer.beginPacket().writeLengthEncodedInteger(layout.getTypes().size()).endPacket();
-      layout.writeDefinitions(writer, resultCharacterSet, databaseName, tableName);
+      layout.writeDefinitions(writer, resultCharacterSet, table);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, status);
       new RowTranscoder(writer)
           .writeRows(layout.getTypes(), resultCharacterSet, binaryRows, rowCount, rows);
@@ -317,7 +330,7 @@ public final class ClientConnection {
       StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
     }
     if (columns != null) {
-      columns.writeDefinitions(writer, resultCharacterSet, "", "");
+      columns.writeDefinitions(writer, resultCharacterSet, ResultTable.NONE);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
     }
     finishReply(writer);

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultLayout {
   private static final byte[] CATALOG_NAME = {'d', 'e', 'f'};
-  private static final byte[] NO_TABLE_PREFIX = encodePrefix(new byte[0], new byte[0]);
+  private static final byte[] NO_TABLE_PREFIX =
+      encodePrefix(ResultTable.NONE, CharacterSet.UTF8MB4);
   private static final byte[] PARAMETER_DEFINITION =
       ResultField.of("?", ColumnType.of(TypeKind.VARBINARY)).encode(CharacterSet.UTF8MB4);
 
@@ -61,15 +62,13 @@ public final class ResultLayout {
     }
   }
 
-  void writeDefinitions(
-      PacketWriter writer, CharacterSet characterSet, String databaseName, String tableName) {
+  void writeDefinitions(PacketWriter writer, CharacterSet characterSet, ResultTable table) {
     ByteReader definitions =
         new ByteReader(
             characterSet == CharacterSet.UTF8MB4
                 ? utf8Definitions
                 : encodeDefinitions(characterSet));
-    byte[] tablePrefix =
-        encodePrefix(characterSet.encode(databaseName), characterSet.encode(tableName));
+    byte[] tablePrefix = encodePrefix(table, characterSet);
     while (definitions.remaining() > 0) {
       writer.beginPacket().writeBytes(definitions.readBoolean() ? tablePrefix : NO_TABLE_PREFIX);
       int length = definitions.readVarInt();
@@ -86,9 +85,12 @@ public final class ResultLayout {
     return writer.toByteArray();
   }
 
-  private static byte[] encodePrefix(byte[] database, byte[] table) {
-    PacketWriter writer = new PacketWriter(8 + database.length + 2 * table.length);
-    writer.writeLengthEncodedBytes(CATALOG_NAME).writeLengthEncodedBytes(database);
-    return writer.writeLengthEncodedBytes(table).writeLengthEncodedBytes(table).toByteArray();
+  private static byte[] encodePrefix(ResultTable table, CharacterSet characterSet) {
+    return new PacketWriter(64)
+        .writeLengthEncodedBytes(CATALOG_NAME)
+        .writeLengthEncodedBytes(characterSet.encode(table.databaseName()))
+        .writeLengthEncodedBytes(characterSet.encode(table.alias()))
+        .writeLengthEncodedBytes(characterSet.encode(table.name()))
+        .toByteArray();
   }
 }

@@ -12,9 +12,18 @@ final class StatusPackets {
   private StatusPackets() {}
 
   static void writeOk(PacketWriter writer, long affectedRows, long lastInsertId, int status) {
+    writeOk(writer, affectedRows, lastInsertId, status, "");
+  }
+
+  static void writeOk(
+      PacketWriter writer, long affectedRows, long lastInsertId, int status, String info) {
     writer.beginPacket().writeInt1(Marker.OK);
     writer.writeLengthEncodedInteger(affectedRows).writeLengthEncodedInteger(lastInsertId);
-    writer.writeInt2(status).writeInt2(0).endPacket();
+    writer.writeInt2(status).writeInt2(0);
+    if (!info.isEmpty()) {
+      writer.writeLengthEncodedBytes(CharacterSet.UTF8MB4.encode(info));
+    }
+    writer.endPacket();
   }
 
   /** Writes the packet that ends column definitions, for a client that expects one. */

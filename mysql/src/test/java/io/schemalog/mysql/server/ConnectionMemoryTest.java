@@ -170,7 +170,7 @@ class ConnectionMemoryTest {
     ResultLayout layout =
         new ResultLayout(Collections.nCopies(1000, ResultField.of("a", ColumnType.INT)));
     client.sendQuery(ScriptedClient.SLOW_STATEMENT);
-    client.connection.sendRows(layout, "", "", 0, new byte[0]);
+    client.connection.sendRows(layout, ResultTable.NONE, 0, new byte[0]);
     assertClosedOnceStalled(client, () -> writes.getFirst().tryProgress(1, -1));
   }
 

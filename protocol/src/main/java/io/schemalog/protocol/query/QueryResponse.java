@@ -74,6 +74,8 @@ public sealed interface QueryResponse extends QueryMessage {
   /**
    * The result of a write or a commit. Outside a transaction, the write survives a failover.
    *
+   * @param lastInsertId for an UPDATE, 1 plus the count of matched rows that did not change, or 0
+   *     before revision 2. The log keeps this field, so the count survives a failover.
    * @param isMatchOnly from revision 2: {@code affectedRows} is positive, but no row has changed
    */
   record Written(long correlationId, long affectedRows, long lastInsertId, boolean isMatchOnly)

@@ -18,11 +18,31 @@ public sealed interface Outcome extends CallOutcome {
   /**
    * {@code isInsertIdGenerated} is whether {@code lastInsertId} also sets {@code LAST_INSERT_ID()}.
    * {@code hasChangedRow} can be false while {@code affectedRows} counts matched rows.
+   *
+   * @param unchangedRows those that an UPDATE matched but did not change; negative if unknown
    */
   record Written(
-      long affectedRows, long lastInsertId, boolean isInsertIdGenerated, boolean hasChangedRow)
+      long affectedRows,
+      long lastInsertId,
+      boolean isInsertIdGenerated,
+      boolean hasChangedRow,
+      long unchangedRows)
       implements Outcome {
     public static final Written NOTHING = new Written(0, 0);
+
+    static Written ofUpdate(QueryResponse.Written response) {
+      return new Written(
+          response.affectedRows(),
+          0,
+          false,
+          response.affectedRows() > 0 && !response.isMatchOnly(),
+          response.lastInsertId() - 1);
+    }
+
+    Written(
+        long affectedRows, long lastInsertId, boolean isInsertIdGenerated, boolean hasChangedRow) {
+      this(affectedRows, lastInsertId, isInsertIdGenerated, hasChangedRow, -1);
+    }
 
     Written(long affectedRows, long lastInsertId) {
       this(affectedRows, lastInsertId, false, affectedRows > 0);

@@ -8,6 +8,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanCost;
+import io.schemalog.plan.PlanKind;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
@@ -150,6 +151,11 @@ abstract class PlannedCall extends ShardCall {
     switch (response) {
       case QueryResponse.Rows rows -> finishWithRows(rows);
       case QueryResponse.RouterBehind behind -> catchUp(behind.schemaIndex());
+      case QueryResponse.Written written
+          when written.lastInsertId() != 0 && part.query().getKind() == PlanKind.UPDATE -> {
+        shard.markAvailable();
+        finish(Outcome.Written.ofUpdate(written));
+      }
       case QueryResponse.Written written when written.lastInsertId() != 0 -> {
         shard.markAvailable();
         boolean generated =

@@ -49,12 +49,17 @@ final class WriteGatherer {
 
   private CallOutcome combineOutcomes() {
     long affectedRows = 0;
+    long unchangedRows = 0;
     long generatedId = 0;
     boolean hasChangedRow = false;
     List<CallOutcome> failures = new ArrayList<>();
     for (CallOutcome outcome : outcomes) {
       if (outcome instanceof Outcome.Written written) {
         affectedRows += written.affectedRows();
+        unchangedRows =
+            Math.min(unchangedRows, written.unchangedRows()) < 0
+                ? -1
+                : unchangedRows + written.unchangedRows();
         hasChangedRow |= written.hasChangedRow();
         if (generatedId == 0 && written.isInsertIdGenerated()) {
           generatedId = written.lastInsertId();
@@ -69,7 +74,8 @@ final class WriteGatherer {
     if (failures.isEmpty()) {
       return scope == Scope.COMMIT
           ? Outcome.Written.NOTHING
-          : new Outcome.Written(affectedRows, generatedId, generatedId != 0, hasChangedRow);
+          : new Outcome.Written(
+              affectedRows, generatedId, generatedId != 0, hasChangedRow, unchangedRows);
     }
     // A retryable failure may have rolled back a branch, and then rolls back all the others.
     Optional<CallOutcome> retryable =

@@ -9,6 +9,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultField;
 import io.schemalog.mysql.server.ResultLayout;
+import io.schemalog.mysql.server.ResultTable;
 import io.schemalog.router.metadata.MetadataResult;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -51,7 +52,8 @@ final class LocalResult {
 
   void sendTo(ClientConnection connection) {
     MetadataResult result = encode();
-    connection.sendRows(new ResultLayout(result.fields()), "", "", rows.size(), result.rows());
+    connection.sendRows(
+        new ResultLayout(result.fields()), ResultTable.NONE, rows.size(), result.rows());
   }
 
   private List<ResultField> listFields() {

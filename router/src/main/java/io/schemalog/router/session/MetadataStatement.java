@@ -4,6 +4,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultLayout;
+import io.schemalog.mysql.server.ResultTable;
 import io.schemalog.router.metadata.MetadataQuery;
 import io.schemalog.router.metadata.MetadataResult;
 import io.schemalog.router.metadata.SchemaSnapshot;
@@ -58,7 +59,8 @@ record MetadataStatement(
             return;
           }
           int rowCount = (int) Math.min(result.rowCount(), maxRowCount);
-          connection.sendRows(new ResultLayout(result.fields()), "", "", rowCount, result.rows());
+          connection.sendRows(
+              new ResultLayout(result.fields()), ResultTable.NONE, rowCount, result.rows());
         };
     context
         .getRouter()

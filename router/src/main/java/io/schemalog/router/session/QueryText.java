@@ -1,6 +1,5 @@
 package io.schemalog.router.session;
 
-import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.router.metadata.MetadataQuery;
 import io.schemalog.sql.query.PreparedQuery;
@@ -15,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 record QueryText<Q>(@Nullable Q query, @Nullable MetadataQuery metadata) {
   static QueryText<Query> parse(
-      QueryParser parser, byte[] sql, int offset, int length, Collation collation) {
+      QueryParser parser, byte[] sql, int offset, int length, SessionVariables variables) {
     Query query;
     try {
-      query = parser.parse(sql, offset, length, collation);
+      query =
+          parser.parse(
+              sql, offset, length, variables.getCollation(), variables.allowsDivisionByZero());
     } catch (SqlException refusal) {
       return requireMetadataQuery(sql, offset, length, () -> refusal);
     }

@@ -2,13 +2,12 @@ package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultLayout;
+import io.schemalog.mysql.server.ResultTable;
 import io.schemalog.mysql.server.SessionHandler;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
@@ -64,17 +63,17 @@ final class Session implements SessionHandler {
 
   @Override
   public void execute(byte[] sql, int offset, int length) {
-    Collation collation = state.getVariables().getCollation();
+    SessionVariables variables = state.getVariables();
     if (length <= BackgroundParser.MAX_INLINE_TEXT_BYTES) {
       executeParsed(
-          QueryText.parse(context.getParser(), sql, offset, length, collation),
+          QueryText.parse(context.getParser(), sql, offset, length, variables),
           sql,
           offset,
           length);
       return;
     }
     backgroundParser.parseText(
-        parser -> QueryText.parse(parser, sql, offset, length, collation),
+        parser -> QueryText.parse(parser, sql, offset, length, variables),
         parsed -> executeParsed(parsed, sql, offset, length));
   }
 
@@ -111,7 +110,10 @@ final class Session implements SessionHandler {
   public void execute(Statement statement, @Nullable Object[] arguments) {
     if (statement instanceof QueryStatement prepared) {
       executeQuery(
-          prepared.query().bind(arguments, prepared.collation()), prepared.defaultTarget());
+          prepared
+              .query()
+              .bind(arguments, prepared.collation(), state.getVariables().allowsDivisionByZero()),
+          prepared.defaultTarget());
     } else {
       ((OtherStatement) statement).action().accept(arguments);
     }
@@ -197,7 +199,7 @@ final class Session implements SessionHandler {
       requireWritable(target);
     }
     if (connection.isStatementTranscoded()) {
-      requireNoBinaryColumn(query.getTableName());
+      requireNoBinaryColumn(query, target);
     }
     connection.reserveCommandMemory(query.estimateHeapBytes());
     Transaction transaction = state.joinTransaction();
@@ -244,6 +246,8 @@ final class Session implements SessionHandler {
               query,
               merged.rowCount(),
               merged.rows());
+      case Outcome.Written written when written.unchangedRows() >= 0 ->
+          connection.sendUpdateCounts(written.affectedRows(), written.unchangedRows());
       case Outcome.Written written -> {
         if (written.isInsertIdGenerated()) {
           state.setLastInsertId(written.lastInsertId());
@@ -256,7 +260,11 @@ final class Session implements SessionHandler {
 
   private void sendRows(ResultLayout layout, Query query, int rowCount, byte[] rows) {
     connection.sendRows(
-        layout, context.getSettings().database(), query.getTableName(), rowCount, rows);
+        layout,
+        new ResultTable(
+            context.getSettings().database(), query.getTableAlias(), query.getTableName()),
+        rowCount,
+        rows);
   }
 
   /** As in MySQL, a schema change first commits the open transaction, unless it does not parse. */
@@ -302,14 +310,14 @@ final class Session implements SessionHandler {
     }
   }
 
-  private void requireNoBinaryColumn(String table) {
-    TableDefinition definition = context.getRouter().findDefinition(table);
-    if (definition != null
-        && definition.columnTypes().stream()
-            .anyMatch(type -> type.family() == TypeKind.Family.BYTES)) {
+  private void requireNoBinaryColumn(Query query, Target target) {
+    if (context.getRouter().listDefinitions(query.getTableName(), target).stream()
+        .flatMap(definition -> definition.columns().stream())
+        .anyMatch(column ->
+            column.type().family() == TypeKind.Family.BYTES && query.usesColumn(column))) {
       throw new SqlException(
           SqlError.NOT_SUPPORTED,
-          "On a latin1 connection, a statement on a table with binary columns must be ASCII; use utf8mb4");
+          "On a latin1 connection, a statement that uses a binary column must be ASCII; use utf8mb4");
     }
   }
 

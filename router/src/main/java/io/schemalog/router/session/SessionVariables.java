@@ -43,6 +43,7 @@ final class SessionVariables {
   private final boolean needsGeneratedKeys;
   private final boolean storesZeroKey;
   private final boolean pipesConcatenate;
+  private final boolean allowsDivisionByZero;
   private final Collation collation;
 
   private SessionVariables(Map<String, @Nullable Object> assigned) {
@@ -55,6 +56,7 @@ final class SessionVariables {
     this.needsGeneratedKeys = getNumber(NEEDS_GENERATED_KEYS) == 1;
     this.storesZeroKey = hasMode(SqlMode.NO_AUTO_VALUE_ON_ZERO);
     this.pipesConcatenate = hasMode(SqlMode.PIPES_AS_CONCAT);
+    this.allowsDivisionByZero = !hasMode(SqlMode.ERROR_FOR_DIVISION_BY_ZERO);
   }
 
   /** Returns the variables of a new connection. */
@@ -118,6 +120,10 @@ final class SessionVariables {
 
   boolean storesZeroKey() {
     return storesZeroKey;
+  }
+
+  boolean allowsDivisionByZero() {
+    return allowsDivisionByZero;
   }
 
   boolean doPipesConcatenate() {

@@ -19,17 +19,23 @@ enum SqlMode {
   ERROR_FOR_DIVISION_BY_ZERO,
   NO_ENGINE_SUBSTITUTION;
 
-  /** The value of {@code sql_mode} in a new session. These modes cannot be turned off. */
-  static final String DEFAULT = format(listFixedModes());
+  /** The value of {@code sql_mode} in a new session. */
+  static final String DEFAULT = format(listDefaultModes());
 
   /** Returns the modes in effect after {@code SET sql_mode = text}, or null to refuse it. */
   static @Nullable String normalize(String text) {
-    Set<SqlMode> modes = listFixedModes();
+    Set<SqlMode> modes = listDefaultModes();
+    // The other default modes stay on: they reject only what Schemalog cannot store or run.
+    modes.remove(ERROR_FOR_DIVISION_BY_ZERO);
     boolean isStrict = false;
     for (String name : text.toUpperCase(Locale.ROOT).split(",", -1)) {
       switch (name) {
         case "" -> {}
-        case "STRICT_TRANS_TABLES", "STRICT_ALL_TABLES", "TRADITIONAL" -> isStrict = true;
+        case "STRICT_TRANS_TABLES", "STRICT_ALL_TABLES" -> isStrict = true;
+        case "TRADITIONAL" -> {
+          isStrict = true;
+          modes.add(ERROR_FOR_DIVISION_BY_ZERO);
+        }
         default -> {
           if (Stream.of(values()).noneMatch(mode -> mode.name().equals(name))) {
             return null;
@@ -41,7 +47,7 @@ enum SqlMode {
     return isStrict ? format(modes) : null;
   }
 
-  private static Set<SqlMode> listFixedModes() {
+  private static Set<SqlMode> listDefaultModes() {
     return EnumSet.complementOf(EnumSet.of(PIPES_AS_CONCAT, NO_AUTO_VALUE_ON_ZERO));
   }
 

@@ -16,6 +16,7 @@ public sealed interface ExecutionResult {
    * The result of a write.
    *
    * @param changes in statement order; a key may recur, and a changed key is a delete and an insert
+   * @param lastInsertId for an UPDATE, 1 plus the count of matched rows that did not change
    * @param highestAutoIncrement the table's counter after the changes
    * @param lockedKeys of every row that was matched or written, whether or not it changed
    */

@@ -35,7 +35,9 @@ final class ModifyExecution implements Execution, RowSelector.Sink {
   @Override
   public @Nullable ExecutionResult resume(int rowBudget) {
     return selector.feedRows(this, rowBudget)
-        ? changes.finish(countFoundRows ? matchedRows : changedRows, 0)
+        ? changes.finish(
+            countFoundRows ? matchedRows : changedRows,
+            updater == null ? 0 : 1 + matchedRows - changedRows)
         : null;
   }
 

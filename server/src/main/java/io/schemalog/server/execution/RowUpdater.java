@@ -77,7 +77,7 @@ final class RowUpdater implements FieldValues {
     if (expression == null) {
       return ColumnValues.getDefault(column, evaluator);
     }
-    Object value = evaluator.evaluateAssignment(expression, column.type(), this);
+    Object value = evaluator.evaluate(expression, this);
     evaluator
         .getMeter()
         .addWork((long) WORK_PER_ASSIGNED_CHARACTER * WorkMeter.measureValue(value));

@@ -360,7 +360,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
         new QueryResponse.Written(
             request.correlationId(),
             result.affectedRows(),
-            result.lastInsertId(),
+            kind == PlanKind.UPDATE && connection.getPeerRevision() < 2 ? 0 : result.lastInsertId(),
             changes.isEmpty() && result.affectedRows() > 0 && connection.getPeerRevision() >= 2);
     if (transaction == null && changes.isEmpty()) {
       memory.close();

@@ -62,7 +62,13 @@ final class ExpressionParser {
   }
 
   String parseColumnName() {
-    return parseColumn().name();
+    Expression.Name column = parseColumn();
+    if (column.source() == Expression.Source.INSERTED) {
+      throw new SqlException(
+          SqlError.UNKNOWN_COLUMN,
+          "Unknown column '%s': a row alias cannot be assigned".formatted(column.name()));
+    }
+    return column.name();
   }
 
   /** Consumes {@code *} or {@code table.*} if it is next. */

@@ -23,6 +23,10 @@ final class NameScope {
     tableAlias = alias;
   }
 
+  @Nullable String getTableAlias() {
+    return tableAlias;
+  }
+
   void setRowAlias(String alias) {
     rowAlias = alias;
   }

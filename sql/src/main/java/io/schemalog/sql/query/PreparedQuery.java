@@ -1,17 +1,20 @@
 package io.schemalog.sql.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
-import io.schemalog.plan.Arithmetic;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.InstantSource;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +30,17 @@ public final class PreparedQuery {
 
   private static final TableDefinition UNKNOWN_TABLE = TableDefinition.of(List.of(), List.of());
 
-  /** The result of {@link ExactParameters} for the definitions that have {@code fingerprints}. */
-  private record ExactValues(List<Fingerprint> fingerprints, BitSet indexes) {}
+  /**
+   * The results of {@link ExactParameters} and {@link CoalescedParameters} for the definitions that
+   * have {@code fingerprints}.
+   */
+  private record ExactValues(
+      List<Fingerprint> fingerprints, BitSet indexes, Map<Integer, ColumnType> coalescedTypes) {
+    Object convertArgument(String text, int index) {
+      ColumnType type = indexes.get(index) ? ColumnType.BIGINT : coalescedTypes.get(index);
+      return type == null ? text : CoalescedParameters.convertArgument(text, type);
+    }
+  }
 
   private final Shape shape;
   private final ScannedStatement scanned;
@@ -82,11 +94,12 @@ public final class PreparedQuery {
 
   /** Returns one execution. Arguments are as in {@link Values}, or {@link BigInteger}s. */
   public Query bind(@Nullable Object[] arguments) {
-    return bind(arguments, Collation.SERVER_DEFAULT);
+    return bind(arguments, Collation.SERVER_DEFAULT, false);
   }
 
-  /** Like {@link #bind(Object[])}, for a connection that has another collation. */
-  public Query bind(@Nullable Object[] arguments, Collation connectionCollation) {
+  /** Like {@link #bind(Object[])}, for a connection that has other settings. */
+  public Query bind(
+      @Nullable Object[] arguments, Collation connectionCollation, boolean allowsDivisionByZero) {
     if (arguments.length != parameterCount()) {
       throw new SqlException(
           SqlError.WRONG_ARGUMENTS,
@@ -94,34 +107,44 @@ public final class PreparedQuery {
     }
     @Nullable Object[] values = scanned.values().clone();
     int argumentIndex = 0;
-    BitSet exactIndexes = null;
+    ExactValues conversions = null;
     for (int index = 0; index < values.length; index++) {
       if (ScannedStatement.PLACEHOLDER.equals(values[index])) {
         Object argument = arguments[argumentIndex++];
         if (argument instanceof String text) {
-          exactIndexes = exactIndexes == null ? findExactIndexes() : exactIndexes;
-          argument = exactIndexes.get(index) ? Arithmetic.toExactOperand(text) : text;
+          conversions = conversions == null ? findConversions() : conversions;
+          argument = conversions.convertArgument(text, index);
         }
         values[index] = normalizeArgument(argument);
       }
     }
-    return Query.create(shape, scanned, values, clock.instant(), connectionCollation);
+    return Query.create(
+        shape, scanned, values, clock.instant(), connectionCollation, allowsDivisionByZero);
   }
 
-  /** While the shards differ, an argument is exact if it is so on any of them. */
-  private BitSet findExactIndexes() {
+  /**
+   * While the shards differ, an argument is exact if it is so on any of them, and is otherwise
+   * converted only if all convert it.
+   */
+  private ExactValues findConversions() {
     List<TableDefinition> known = definitions.get();
     List<Fingerprint> fingerprints = known.stream().map(TableDefinition::fingerprint).toList();
     ExactValues cached = exactValues;
     if (cached == null || !cached.fingerprints().equals(fingerprints)) {
       BitSet indexes = new BitSet();
+      Map<Integer, ColumnType> coalescedTypes = null;
       for (TableDefinition definition : known.isEmpty() ? List.of(UNKNOWN_TABLE) : known) {
         indexes.or(ExactParameters.findValueIndexes(shape, scanned, definition));
+        Map<Integer, ColumnType> types = CoalescedParameters.findTypes(shape, scanned, definition);
+        if (coalescedTypes != null) {
+          types.entrySet().retainAll(coalescedTypes.entrySet());
+        }
+        coalescedTypes = types;
       }
-      cached = new ExactValues(fingerprints, indexes);
+      cached = new ExactValues(fingerprints, indexes, Map.copyOf(requireNonNull(coalescedTypes)));
       exactValues = cached;
     }
-    return cached.indexes();
+    return cached;
   }
 
   private static @Nullable Object normalizeArgument(@Nullable Object argument) {

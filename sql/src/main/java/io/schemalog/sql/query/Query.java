@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,14 +61,23 @@ public final class Query {
       ScannedStatement scanned,
       @Nullable Object[] values,
       Instant now,
-      Collation connectionCollation) {
+      Collation connectionCollation,
+      boolean allowsDivisionByZero) {
     long timestampMicros = now.getEpochSecond() * Values.MICROS_PER_SECOND + now.getNano() / 1000;
     Collation introduced = scanned.introducedCollation();
     Collation collation =
         introduced == null || introduced.equals(connectionCollation)
             ? connectionCollation
             : CollationRules.INTRODUCED;
-    Parameters parameters = new Parameters(values, List.of(), timestampMicros, collation);
+    Parameters parameters =
+        new Parameters(
+            values,
+            List.of(),
+            timestampMicros,
+            collation,
+            /* countFoundRows= */ false,
+            /* storesZeroKey= */ false,
+            allowsDivisionByZero);
     if (shape.getStatement() instanceof Statement.Insert insert) {
       parameters =
           evaluateRows(insert, shape.getParameterCount(), scanned.rowTemplates(), parameters);
@@ -83,6 +93,17 @@ public final class Query {
 
   public String getTableName() {
     return tableName;
+  }
+
+  /** Returns the name that the statement gives its table. */
+  public String getTableAlias() {
+    return Objects.requireNonNullElse(shape.getTableAlias(), tableName);
+  }
+
+  /** Returns whether the statement's values can be stored in or compared with {@code column}. */
+  public boolean usesColumn(Column column) {
+    return (shape.getStatement() instanceof Statement.Insert insert && insert.columns() == null)
+        || shape.getColumnNames().stream().anyMatch(column::hasName);
   }
 
   public PlanKind getKind() {
@@ -137,9 +158,7 @@ public final class Query {
     }
     @Nullable Object[] values = Arrays.copyOf(parameters.values(), shape.getParameterCount() + 1);
     values[shape.getParameterCount()] = rowCount;
-    Parameters extended =
-        new Parameters(
-            values, List.of(), parameters.timestampMicros(), parameters.connectionCollation());
+    Parameters extended = parameters.withValues(values, List.of());
     return new Query(shape.getLimitedShape(), databaseName, tableName, extended, keyGeneration);
   }
 
@@ -182,7 +201,8 @@ public final class Query {
             parameters.timestampMicros(),
             parameters.connectionCollation(),
             countFoundRows,
-            keyGeneration.storesZero())
+            keyGeneration.storesZero(),
+            parameters.allowsDivisionByZero())
         .toBytes();
   }
 
@@ -277,12 +297,7 @@ public final class Query {
   }
 
   Query withRows(List<@Nullable Object[]> rows) {
-    Parameters subset =
-        new Parameters(
-            parameters.values(),
-            rows,
-            parameters.timestampMicros(),
-            parameters.connectionCollation());
+    Parameters subset = parameters.withValues(parameters.values(), rows);
     return new Query(shape, databaseName, tableName, subset, keyGeneration);
   }
 
@@ -293,11 +308,7 @@ public final class Query {
   private static Parameters evaluateRows(
       Statement.Insert insert, int parameterCount, int[] rowTemplates, Parameters lifted) {
     @Nullable Object[] slots = new Object[parameterCount];
-    Evaluator evaluator =
-        new Evaluator(
-            new Parameters(
-                slots, List.of(), lifted.timestampMicros(), lifted.connectionCollation()),
-            true);
+    Evaluator evaluator = new Evaluator(lifted.withValues(slots, List.of()), true);
     List<@Nullable Object[]> rows = new ArrayList<>(rowTemplates.length);
     int position = 0;
     for (int templateIndex : rowTemplates) {
@@ -315,10 +326,6 @@ public final class Query {
     Arrays.fill(slots, null);
     System.arraycopy(
         lifted.values(), position, slots, parameterCount - remainingCount, remainingCount);
-    return new Parameters(
-        remainingCount == 0 ? NO_VALUES : slots,
-        rows,
-        lifted.timestampMicros(),
-        lifted.connectionCollation());
+    return lifted.withValues(remainingCount == 0 ? NO_VALUES : slots, rows);
   }
 }

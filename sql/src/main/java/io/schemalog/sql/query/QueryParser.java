@@ -39,16 +39,26 @@ public final class QueryParser {
 
   /** Parses a UTF-8 statement. Returns null if it is not a query on a table. */
   public @Nullable Query parse(byte[] sql, int offset, int length) {
-    return parse(sql, offset, length, Collation.SERVER_DEFAULT);
+    return parse(sql, offset, length, Collation.SERVER_DEFAULT, false);
   }
 
-  /** Like {@link #parse(byte[], int, int)}, for a connection that has another collation. */
-  public @Nullable Query parse(byte[] sql, int offset, int length, Collation connectionCollation) {
+  /** Like {@link #parse(byte[], int, int)}, for a connection that has other settings. */
+  public @Nullable Query parse(
+      byte[] sql,
+      int offset,
+      int length,
+      Collation connectionCollation,
+      boolean allowsDivisionByZero) {
     ScannedStatement scanned = scanner.scan(sql, offset, length, false);
     return scanned == null
         ? null
         : Query.create(
-            getShape(scanned), scanned, scanned.values(), clock.instant(), connectionCollation);
+            getShape(scanned),
+            scanned,
+            scanned.values(),
+            clock.instant(),
+            connectionCollation,
+            allowsDivisionByZero);
   }
 
   /** Like {@link #parse}, for a statement that may contain {@code ?}. */

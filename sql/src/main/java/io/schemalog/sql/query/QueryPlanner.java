@@ -163,6 +163,14 @@ final class QueryPlanner {
               ? findOutput((Expression.Constant) ordering.expression())
               : binder.bind(ordering.expression(), ORDER_CLAUSE);
       binder.checkComparable(key);
+      if (ordering.columnAlias() instanceof String alias
+          && key instanceof Expression.Field field
+          && definition.columns().stream()
+              .anyMatch(column ->
+                  column.id() != field.columnId()
+                      && column.visibleName().equalsIgnoreCase(alias))) {
+        throw StatementParser.createAmbiguousOrderError(alias);
+      }
       order.add(new Plan.SortKey(key, ordering.descending()));
     }
     return new Plan.Selection(conditions, order, selection.offset(), selection.limit());

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class ResultTypes {
   private static final ColumnType TEXT = ColumnType.of(TypeKind.MEDIUMTEXT);
 
-  /** The digits before the point of {@link Double#MAX_VALUE}. */
-  private static final int MAX_DOUBLE_DIGITS = 309;
-
   private ResultTypes() {}
 
   static ColumnType inferType(Plan.Aggregate aggregate) {
@@ -60,10 +57,7 @@ final class ResultTypes {
     if (type.kind() != TypeKind.DOUBLE) {
       return type;
     }
-    NumericScale scale = NumericScale.inferScale(expression, _ -> null);
-    return scale.isFixed()
-        ? ColumnType.of(TypeKind.DOUBLE, MAX_DOUBLE_DIGITS + scale.digitCount(), scale.digitCount())
-        : ColumnType.DOUBLE;
+    return NumericScale.inferScale(expression, _ -> null).toApproximateType();
   }
 
   private static ColumnType applyCollation(ColumnType type, Expression expression) {

@@ -3,7 +3,6 @@ package io.schemalog.sql.query;
 import io.schemalog.catalog.Column;
 import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.Expression;
-import io.schemalog.plan.Operator;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import java.util.Collection;
@@ -28,6 +27,7 @@ final class Shape {
   private final List<String> columnNames;
   private final ColumnReferences columnReferences;
   private final List<String> qualifiers;
+  private final @Nullable String tableAlias;
   private final List<ColumnCondition> equalities;
 
   /** Null if the shape is cacheable. Otherwise its plans are kept here, and end with it. */
@@ -45,7 +45,9 @@ final class Shape {
       String text,
       int parameterCount,
       Collection<String> columnNames,
-      Collection<String> qualifiers) {
+      Collection<String> qualifiers,
+      @Nullable String tableAlias) {
+    this.tableAlias = tableAlias;
     this.statement = statement;
     this.textLength = text.length();
     this.ownPlans = textLength <= MAX_CACHED_TEXT_BYTES ? null : new ConcurrentHashMap<>();
@@ -61,10 +63,7 @@ final class Shape {
           case Statement.Delete delete -> delete.selection().conditions();
           case Statement.Insert _ -> List.of();
         };
-    this.equalities =
-        ColumnCondition.findAll(conditions).stream()
-            .filter(condition -> condition.operator() == Operator.IN)
-            .toList();
+    this.equalities = ImpliedEqualities.findAll(conditions);
   }
 
   private Shape(Shape unlimited, Statement.Select select) {
@@ -84,6 +83,7 @@ final class Shape {
     this.columnNames = unlimited.columnNames;
     this.columnReferences = unlimited.columnReferences;
     this.qualifiers = unlimited.qualifiers;
+    this.tableAlias = unlimited.tableAlias;
     this.equalities = unlimited.equalities;
   }
 
@@ -99,6 +99,10 @@ final class Shape {
 
   Statement getStatement() {
     return statement;
+  }
+
+  @Nullable String getTableAlias() {
+    return tableAlias;
   }
 
   int getTextLength() {

@@ -80,6 +80,12 @@ final class ShapeScanner {
     } else if (lexer.isKeyword("REPLACE") || lexer.isKeyword("WITH")) {
       throw Refusals.create(Literals.decodeIdentifier(lexer).toUpperCase(Locale.ROOT));
     } else {
+      while (lexer.isSymbol('(')) {
+        lexer.advance();
+      }
+      if (lexer.isKeyword("SELECT") || lexer.isKeyword("WITH")) {
+        throw Refusals.create("a query in parentheses");
+      }
       return null;
     }
     String tableName = liftTableName();

@@ -71,8 +71,16 @@ sealed interface Statement {
       @Nullable Expression offset,
       @Nullable Expression limit) {}
 
-  /** A sort key. If {@code positional}, it is the constant number of a result column. */
-  record Ordering(Expression expression, boolean positional, boolean descending) {}
+  /**
+   * A sort key. If {@code positional}, it is the constant number of a result column.
+   *
+   * @param columnAlias the alias by which it names a selected column, if {@code *} is selected too
+   */
+  record Ordering(
+      Expression expression,
+      boolean positional,
+      boolean descending,
+      @Nullable String columnAlias) {}
 
   /** A null {@code value} is DEFAULT. */
   record Assignment(String column, @Nullable Expression value) {}

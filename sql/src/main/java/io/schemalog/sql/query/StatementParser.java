@@ -53,7 +53,8 @@ final class StatementParser {
         text,
         parser.expressions.getParameterCount(),
         parser.scope.getColumnNames(),
-        parser.scope.resolveQualifiers());
+        parser.scope.resolveQualifiers(),
+        parser.scope.getTableAlias());
   }
 
   private Statement parseStatement() {
@@ -247,7 +248,11 @@ final class StatementParser {
       depth += tokens.readToken().matches("(") ? 1 : 0;
     }
     boolean isNumber = tokens.isAt(Token.Kind.NUMBER);
+    String name = tokens.peekToken(0).value();
     Expression expression = tokens.isAtIdentifier() ? readAlias(items, depth) : null;
+    boolean isAliasBesideStar =
+        expression instanceof Expression.Name
+            && items.stream().anyMatch(item -> item.expression() == null);
     if (expression == null) {
       tokens.rewindTo(start);
       expression = expressions.parseExpression();
@@ -255,7 +260,8 @@ final class StatementParser {
     boolean descending = tokens.isAt("DESC");
     tokens.acceptAny("ASC", "DESC");
     boolean positional = isNumber && expression instanceof Expression.Constant(Long _);
-    return new Statement.Ordering(expression, positional, descending);
+    return new Statement.Ordering(
+        expression, positional, descending, isAliasBesideStar ? name : null);
   }
 
   /** A sort key that is a bare name means a result column before it means a table's column. */
@@ -279,13 +285,17 @@ final class StatementParser {
         return item.expression();
       }
       if (column != null && !column.name().equalsIgnoreCase(name.name())) {
-        throw new SqlException(
-            SqlError.AMBIGUOUS_COLUMN, "Column '" + alias + "' in order clause is ambiguous");
+        throw createAmbiguousOrderError(alias);
       }
       column = name;
     }
 
     return column;
+  }
+
+  static SqlException createAmbiguousOrderError(String alias) {
+    return new SqlException(
+        SqlError.AMBIGUOUS_COLUMN, "Column '" + alias + "' in order clause is ambiguous");
   }
 
   private static void collectConjuncts(Expression condition, List<Expression> conjuncts) {

@@ -1,2 +1,0 @@
-issue: 'An `UPDATE` reports no changed rows to `mysql2`, and result columns lack their table''s alias.'
-failure: 'actual: +\(''purchase'', ''purchase''\)'

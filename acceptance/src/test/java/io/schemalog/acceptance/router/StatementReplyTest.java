@@ -1,0 +1,131 @@
+package io.schemalog.acceptance.router;
+
+import static io.schemalog.acceptance.TestCluster.queryRows;
+import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
+import static io.schemalog.acceptance.router.RouterFixtures.execute;
+import static io.schemalog.acceptance.router.RouterFixtures.runMysqlClient;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.catalog.SqlError;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The parts of replies that drivers interpret, and the session settings that change replies. */
+class StatementReplyTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start(2, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void updateReportsMatchedAndChangedRows() throws SQLException {
+    createLines("counted");
+    String update = "UPDATE counted SET amount = 5 WHERE id = 1;";
+    assertThat(
+            runMysqlClient(
+                    cluster, "-vv", "--execute", "BEGIN;" + update + "ROLLBACK;" + update + update)
+                .requireSuccess())
+        .containsSubsequence(
+            "Rows matched: 2  Changed: 1",
+            "Rows matched: 2  Changed: 1",
+            "Rows matched: 2  Changed: 0");
+  }
+
+  @Test
+  void resultColumnsHaveTheTableAlias() throws SQLException {
+    createLines("aliased");
+    try (Connection connection = cluster.connect("orders");
+        Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("SELECT a.amount FROM aliased a WHERE line = 1")) {
+      row.next();
+      assertThat(row.getInt("a.amount")).isEqualTo(5);
+      assertThat(row.getMetaData().getTableName(1)).isEqualTo("aliased");
+    }
+  }
+
+  @Test
+  void writesThatImplyOneShardingValueUseOneShard() throws SQLException {
+    createLines("implied");
+    try (Connection connection = cluster.connect("orders");
+        Statement statement =
+            connection.createStatement(
+                ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_UPDATABLE);
+        ResultSet row = statement.executeQuery("SELECT * FROM implied WHERE id = 1 AND line = 1")) {
+      row.next();
+      row.updateInt("amount", 9);
+      row.updateRow();
+      execute(
+          connection, "DELETE FROM implied WHERE (id = 1 AND line = 2) OR (id = 1 AND line = 3)");
+      assertThat(queryRows(connection, "SELECT amount FROM implied")).containsExactly("9");
+    }
+  }
+
+  @Test
+  void latin1StatementIsRefusedOnlyIfItUsesABinaryColumn() throws SQLException {
+    createLines("encoded");
+    cluster.execute("orders:1", "ALTER TABLE encoded ADD photo BLOB");
+    try (Connection connection = cluster.connect("orders", "characterEncoding=Cp1252")) {
+      assertFails(
+          SqlError.NOT_SUPPORTED,
+          () -> execute(connection, "SELECT id FROM encoded WHERE photo = 'é'"));
+      cluster.execute("orders:0", "ALTER TABLE encoded ADD photo BLOB");
+      execute(connection, "UPDATE encoded SET name = 'é' WHERE id = 1 AND line = 2");
+      assertFails(
+          SqlError.NOT_SUPPORTED,
+          () -> execute(connection, "INSERT INTO encoded VALUES (1, 3, 0, '', 'é')"));
+    }
+    assertThat(cluster.queryRows("orders", "SELECT name FROM encoded WHERE line = 2"))
+        .containsExactly("é");
+  }
+
+  @Test
+  void asciiConnectionStoresNoOtherBytes() throws SQLException {
+    createLines("plain");
+    try (Connection connection = cluster.connect("orders")) {
+      execute(connection, "SET NAMES ascii", "UPDATE plain SET name = 'e' WHERE id = 1");
+      assertFails(
+          SqlError.INCORRECT_VALUE,
+          () -> execute(connection, "UPDATE plain SET name = 'é' WHERE id = 1"));
+      assertThat(queryRows(connection, "SELECT DISTINCT name FROM plain")).containsExactly("e");
+    }
+  }
+
+  @Test
+  void divisionByZeroFollowsTheSqlMode() throws SQLException {
+    createLines("divided");
+    String update = "UPDATE divided SET amount = amount / 0 WHERE id = 1";
+    String insert = "INSERT INTO divided VALUES (2, 1, 1 DIV 0, '')";
+    try (Connection connection = cluster.connect("orders")) {
+      execute(connection, "SET sql_mode = 'TRADITIONAL'");
+      assertThatThrownBy(() -> execute(connection, update)).hasMessageContaining("Division by 0");
+      assertThatThrownBy(() -> execute(connection, insert)).hasMessageContaining("Division by 0");
+      execute(connection, "SET sql_mode = 'STRICT_TRANS_TABLES'", update, insert);
+      assertThat(queryRows(connection, "SELECT COUNT(*) FROM divided WHERE amount IS NULL"))
+          .containsExactly("3");
+    }
+  }
+
+  private static void createLines(String table) throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE "
+            + table
+            + " (id INT, line INT, amount INT, name VARCHAR(9), PRIMARY KEY (id, line))",
+        "INSERT INTO " + table + " VALUES (1, 1, 5, ''), (1, 2, 6, '')");
+  }
+}
