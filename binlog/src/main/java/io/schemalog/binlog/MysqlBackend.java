@@ -8,6 +8,7 @@ import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.binlog.change.ChangeExecutor;
@@ -51,6 +52,7 @@ final class MysqlBackend implements ShardBackend {
   // Written by the event loop, and also read by the tailer.
   private volatile AppliedSource applied = AppliedSource.EMPTY;
   private volatile SchemaHistory history;
+  private volatile SystemRecords records;
 
   MysqlBackend(AgentContext context, Environment environment) {
     this.context = context;
@@ -60,6 +62,7 @@ final class MysqlBackend implements ShardBackend {
     this.rowLimit =
         RowLimit.forHeap(environment.directory().config().settings().get(Settings.SERVER_HEAP));
     this.history = context.state().getHistory();
+    this.records = context.state().getSystemRecords();
     this.snapshots = new SnapshotOpener(shard, rowLimit, captureEntry());
   }
 
@@ -71,6 +74,7 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public void applyEntry(LogEntry entry, LogRecord record) {
     history = context.state().getHistory();
+    records = context.state().getSystemRecords();
     applied = applied.advance(entry, record);
     snapshots.recordEntry(captureEntry());
   }
@@ -91,6 +95,7 @@ final class MysqlBackend implements ShardBackend {
               term,
               () -> applied,
               () -> history,
+              () -> records,
               context.log().reader(),
               spoolDirectory,
               rowLimit);
@@ -185,6 +190,7 @@ final class MysqlBackend implements ShardBackend {
     reader.readBlock(_ -> {}).requireEnd();
     return () -> {
       history = context.state().getHistory();
+      records = context.state().getSystemRecords();
       applied = restored;
       snapshots.recordEntry(captureEntry());
     };
@@ -214,6 +220,7 @@ final class MysqlBackend implements ShardBackend {
   }
 
   private SnapshotOpener.AppliedEntry captureEntry() {
-    return new SnapshotOpener.AppliedEntry(context.state().getAppliedPosition(), applied, history);
+    return new SnapshotOpener.AppliedEntry(
+        context.state().getAppliedPosition(), applied, history, records);
   }
 }

@@ -2,12 +2,14 @@ package io.schemalog.acceptance.follow;
 
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -74,6 +76,13 @@ abstract class FollowedShardFixture {
     return rowCount;
   }
 
+  final SourceStatus writeAndAwaitOutcome() throws SQLException {
+    GtidSet write = GtidSet.parse(shard.execute("INSERT item VALUES (9, 'after the fork')"));
+    return shard.waitForStatus(status ->
+        status.state() == SourceStatus.State.STOPPED
+            || GtidSet.parse(status.savedGtids()).containsAll(write));
+  }
+
   final void switchPrimary(LocalMysql promoted) throws SQLException {
     shard.mysql.getPrimary().execute("SET GLOBAL super_read_only = ON");
     shard.mysql.waitForReplicas();
@@ -88,6 +97,28 @@ abstract class FollowedShardFixture {
         NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
       return new ControlClient(loop).getStatuses(NodeName.serversOf(0));
     }
+  }
+
+  static void purgeBinaryLog(LocalMysql server) throws Exception {
+    try (MysqlSession session = new MysqlSession(server)) {
+      FollowedShard.waitUntil(() -> {
+        session.execute("FLUSH LOCAL BINARY LOGS");
+        session.execute("PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY");
+        return session.queryPurgedSet().equals(session.queryExecutedSet());
+      });
+    }
+  }
+
+  /** Has the effect of loading a dump of {@code dumped}, whose rows {@code statement} restores. */
+  static void resetServer(LocalMysql server, GtidSet dumped, String statement) throws SQLException {
+    server.execute(
+        "STOP REPLICA",
+        "RESET REPLICA ALL",
+        "SET GLOBAL super_read_only = OFF",
+        "RESET BINARY LOGS AND GTIDS",
+        "SET sql_log_bin = 0",
+        "SET GLOBAL gtid_purged = '" + dumped + "'",
+        statement);
   }
 
   static long queryStatus(LocalMysql server, String name) throws SQLException {

@@ -6,8 +6,8 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
-import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -109,6 +109,57 @@ final class MysqlForkTest extends FollowedShardFixture {
   }
 
   @Test
+  void unobservedPurgeWithoutARestartStopsTheShard() throws Exception {
+    shard.startCluster();
+    commitForkedTransaction();
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    switchPrimary(replica);
+    purgeBinaryLogs();
+    shard.run("cluster", "up").requireSuccess();
+
+    assertStopsAtNextWrite("a fork cannot be excluded");
+  }
+
+  @Test
+  void restoreOfAllServersWithoutARestartStopsTheShard() throws Exception {
+    GtidSet dumped = ReplicaSet.queryExecutedSet(primary);
+    shard.startCluster();
+    shard.execute("INSERT item VALUES (1, 'saved')");
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    for (LocalMysql server : List.of(replica, otherReplica, primary)) {
+      resetServer(server, dumped, "TRUNCATE shop.item");
+    }
+    replica.replicateFrom(primary);
+    otherReplica.replicateFrom(primary);
+    shard.execute("INSERT item VALUES (1, 'reused')");
+    purgeBinaryLogs();
+    shard.run("cluster", "up").requireSuccess();
+
+    assertStopsAtNextWrite("a fork cannot be excluded");
+  }
+
+  @Test
+  void purgeDoesNotEndTheStopOfAFork() throws Exception {
+    shard.startCluster();
+    commitForkedTransaction();
+    shard.waitUntilSaved();
+    switchPrimary(replica);
+    String reason = shard.waitUntilStopped();
+
+    purgeBinaryLog(replica);
+    shard.execute("INSERT item VALUES (2, 'after the fork')");
+    // Each attempt to follow reads the grants once.
+    long checkCount = queryStatus(replica, "Com_show_grants");
+    FollowedShard.waitUntil(() ->
+        !reason.equals(shard.getStatus().problem())
+            || queryStatus(replica, "Com_show_grants") > checkCount + 2);
+
+    assertThat(shard.getStatus().problem()).isEqualTo(reason);
+  }
+
+  @Test
   void observedPurgeOfAnIdleShardIsNoFork() throws Exception {
     shard.startCluster();
     shard.execute("INSERT item VALUES (1, 'one')");
@@ -158,25 +209,10 @@ final class MysqlForkTest extends FollowedShardFixture {
     assertThat(writeAndAwaitOutcome().problem()).contains(expectedCause);
   }
 
-  private SourceStatus writeAndAwaitOutcome() throws SQLException {
-    GtidSet write = GtidSet.parse(shard.execute("INSERT item VALUES (9, 'after the fork')"));
-    return shard.waitForStatus(status ->
-        status.state() == SourceStatus.State.STOPPED
-            || GtidSet.parse(status.savedGtids()).containsAll(write));
-  }
-
   private void purgeBinaryLogs() throws Exception {
     shard.mysql.waitForReplicas();
     for (LocalMysql server : List.of(primary, replica, otherReplica)) {
-      try (MysqlSession session = new MysqlSession(server)) {
-        FollowedShard.waitUntil(() -> {
-          session.execute("FLUSH LOCAL BINARY LOGS");
-          session.execute("PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY");
-          return session
-              .queryValue("SELECT @@GLOBAL.gtid_purged = @@GLOBAL.gtid_executed")
-              .equals("1");
-        });
-      }
+      purgeBinaryLog(server);
     }
   }
 

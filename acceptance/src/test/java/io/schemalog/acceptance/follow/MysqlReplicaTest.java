@@ -65,6 +65,61 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   @Test
+  void ddlThatARemovedFilterHasPassedIsSaved() throws Exception {
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+    setIgnoredTables("shop.absent");
+    assertPending(shard.execute("INSERT item VALUES (1, 'one')", "ALTER TABLE item ADD note INT"));
+
+    setIgnoredTables("");
+
+    shard.waitUntilSaved();
+    assertSnapshotsHaveOneRow();
+  }
+
+  @Test
+  void replicaGivesNoSnapshotAfterAFilterUntilItIsRebuilt() throws Exception {
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+    setIgnoredTables("shop.item");
+    assertPending(shard.execute("INSERT item VALUES (1, 'one')"));
+    setIgnoredTables("");
+    otherReplica.execute("START REPLICA");
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    purgeBinaryLog(replica);
+    shard.run("cluster", "up").requireSuccess();
+
+    assertSnapshotsHaveOneRow();
+
+    otherReplica.kill();
+    resetServer(
+        replica, ReplicaSet.queryExecutedSet(primary), "INSERT shop.item VALUES (1, 'one')");
+    replica.replicateFrom(primary);
+    assertSnapshotsHaveOneRow();
+  }
+
+  @Test
+  void filterDuringAnOutageIsDetected() throws Exception {
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    setIgnoredTables("shop.item");
+    shard.execute(
+        "CREATE TABLE payment (id INT PRIMARY KEY)",
+        "SET binlog_transaction_compression = ON",
+        "BEGIN",
+        "INSERT payment VALUES (1)",
+        "INSERT item VALUES (1, 'one')",
+        "COMMIT");
+    shard.mysql.waitForReplicas();
+    setIgnoredTables("");
+    shard.run("cluster", "up").requireSuccess();
+    shard.waitUntilSaved();
+
+    assertSnapshotsHaveOneRow();
+  }
+
+  @Test
   void filteredReplicaGivesNoSnapshot() throws Exception {
     shard.startCluster();
     setIgnoredTables("shop.item");

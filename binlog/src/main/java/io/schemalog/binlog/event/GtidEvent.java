@@ -9,8 +9,9 @@ import java.util.UUID;
  * The event that starts a transaction.
  *
  * @param commitMicros {@code original_commit_timestamp}, which is the same on every server
+ * @param isReplicated whether the server that logged the event received it by replication
  */
-public record GtidEvent(Gtid gtid, long commitMicros) {
+public record GtidEvent(Gtid gtid, long commitMicros, boolean isReplicated) {
   private static final long HAS_ORIGINAL_TIMESTAMP = 1L << 55;
 
   /** Parses the body of an event of {@link EventTypes#GTID}. */
@@ -21,11 +22,9 @@ public record GtidEvent(Gtid gtid, long commitMicros) {
     // The logical clock.
     body.skip(17);
     long immediateMicros = body.readLittleEndian(7);
+    boolean isReplicated = (immediateMicros & HAS_ORIGINAL_TIMESTAMP) != 0;
     return new GtidEvent(
-        gtid,
-        (immediateMicros & HAS_ORIGINAL_TIMESTAMP) == 0
-            ? immediateMicros
-            : body.readLittleEndian(7));
+        gtid, isReplicated ? body.readLittleEndian(7) : immediateMicros, isReplicated);
   }
 
   /** Parses the body of an event of {@link EventTypes#TAGGED_GTID}, which numbers its fields. */
@@ -44,10 +43,12 @@ public record GtidEvent(Gtid gtid, long commitMicros) {
     readField(body, 4);
     readField(body, 5);
     long immediateMicros = readField(body, 6);
+    boolean isReplicated = readVariableLong(body) == 7;
     return new GtidEvent(
         new Gtid(
             new UUID(uuid.getLong(0), uuid.getLong(8)) + (tag.isEmpty() ? "" : ":" + tag), number),
-        readVariableLong(body) == 7 ? readVariableLong(body) : immediateMicros);
+        isReplicated ? readVariableLong(body) : immediateMicros,
+        isReplicated);
   }
 
   private static long readField(EventReader body, int expectedId) {

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Reads single saved transactions from binary logs, to detect the forks that the primary's last
@@ -49,7 +48,7 @@ final class AnchorCheck {
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     GtidSet attached = state.executed();
     GtidSet retained;
-    try (MysqlSession session = openSession(source)) {
+    try (MysqlSession session = context.openSession(source)) {
       // With binlog_order_commits=OFF, the set can have had gaps. No anchor may follow one.
       SortedMap<String, List<GtidSet.Interval>> later =
           new TreeMap<>(session.queryExecutedSet().subtract(attached).intervals());
@@ -72,6 +71,7 @@ final class AnchorCheck {
   /** Throws unless the primary, which has purged {@code purged}, continues {@code state}. */
   void checkAnchors(SourceState state, GtidSet purged)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
+    checkKnownFork(purged);
     Gtid last = state.lastGtid();
     if (last != null && purged.contains(last)) {
       checkPurgedAnchor(state, new Anchor(last, state.lastCommitMicros(), true));
@@ -87,7 +87,7 @@ final class AnchorCheck {
   void checkRetainedAnchors(SourceState state)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     GtidSet retained;
-    try (MysqlSession session = openSession(source)) {
+    try (MysqlSession session = context.openSession(source)) {
       retained = session.queryExecutedSet().subtract(session.queryPurgedSet());
     }
     for (Anchor anchor : state.anchors().transactions()) {
@@ -97,14 +97,55 @@ final class AnchorCheck {
     }
   }
 
+  /** Purging a reused GTID does not repair the primary. Rebuilding it does. */
+  private void checkKnownFork(GtidSet purged) throws SQLException, UnfollowableException {
+    String stopReason = context.applied().get().stopReason();
+    GtidSet reused = ResumeCheck.parseReusedSet(context.shard().getAddress(source), stopReason);
+    if (!reused.intersect(purged).isEmpty()) {
+      try (MysqlSession session = context.openSession(source)) {
+        if (!BinlogFiles.queryFiles(session).hasFirstFile()) {
+          throw new UnfollowableException(requireNonNull(stopReason));
+        }
+      }
+    }
+  }
+
   /**
-   * A server with the same transaction can stand in for the primary. If there is none, the purge
-   * must have been observed, or the primary must not have restarted since that transaction.
+   * A restored server can reuse its first lost GTIDs and then replicate the later ones, among them
+   * {@code anchor}. Its last local transaction before that is then newer than the anchor.
    */
+  void checkLocalPredecessors(GtidEvent anchor)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    if (!anchor.isReplicated()) {
+      return;
+    }
+    GtidSet retained;
+    try (MysqlSession session = context.openSession(source)) {
+      ServerState server = ServerState.query(session);
+      retained = server.getOwnTransactions().subtract(server.purged());
+    }
+    // Bisects the server's own GTIDs: purged ones, then local ones, then replicated ones.
+    long low = 1;
+    long high = retained.contains(anchor.gtid()) ? anchor.gtid().number() : low;
+    while (low < high) {
+      Gtid middle = new Gtid(anchor.gtid().source(), (low + high) >>> 1);
+      GtidEvent header =
+          retained.contains(middle) ? readTransaction(source, middle, (event, _) -> event) : null;
+      if (header != null && header.isReplicated()) {
+        high = middle.number();
+      } else if (header != null && header.commitMicros() > anchor.commitMicros()) {
+        throw ResumeCheck.createReuseError(context.shard().getAddress(source), middle);
+      } else {
+        low = middle.number() + 1;
+      }
+    }
+  }
+
+  /** A server with the same transaction can stand in for the primary. */
   private void checkPurgedAnchor(SourceState state, Anchor last)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     Topology topology = guard.checkSource();
-    boolean isVerified = !state.anchors().isLastRetained();
+    boolean isVerified = false;
     for (int server = 0; server < topology.servers().size(); server++) {
       ServerState other = topology.findState(server);
       if (server != source
@@ -117,18 +158,12 @@ final class AnchorCheck {
         isVerified = true;
       }
     }
-    if (!isVerified && queryStartMicros() > last.commitMicros()) {
+    if (!isVerified
+        && !new PurgeCheck(context, source)
+            .excludesRestore(last, !state.anchors().isLastRetained())) {
       throw new UnfollowableException(
-          "the primary %s has restarted and purged the binary log of the last saved transaction %s, which no other server can send either, so a fork cannot be excluded"
+          "the primary %s may have been restored, and has purged the binary log of the last saved transaction %s, which no other server can send either, so a fork cannot be excluded"
               .formatted(context.shard().getAddress(source), last.gtid()));
-    }
-  }
-
-  private long queryStartMicros() throws SQLException {
-    try (MysqlSession session = openSession(source)) {
-      long epochSecond = Long.parseLong(session.queryValue("SELECT UNIX_TIMESTAMP()"));
-      String uptime = session.queryRows("SHOW GLOBAL STATUS LIKE 'Uptime'").getFirst().get(1);
-      return TimeUnit.SECONDS.toMicros(epochSecond - Long.parseLong(uptime));
     }
   }
 
@@ -138,14 +173,29 @@ final class AnchorCheck {
    */
   private void checkAnchor(int server, SourceState state, Anchor anchor)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    if (readTransaction(
-        server,
-        anchor.gtid(),
-        (header, dump) ->
-            header.commitMicros() != anchor.commitMicros()
-                && (anchor.hasEffect() || hasEffect(dump, state)))) {
-      throw ResumeCheck.createReuseError(context.shard().getAddress(source), anchor.gtid());
+    GtidEvent event =
+        readTransaction(
+            server,
+            anchor.gtid(),
+            (header, dump) -> {
+              if (header.commitMicros() != anchor.commitMicros()
+                  && (anchor.hasEffect() || hasEffect(dump, state))) {
+                throw createReuseError(server, anchor.gtid());
+              }
+              return header;
+            });
+    if (server == source) {
+      checkLocalPredecessors(event);
     }
+  }
+
+  private UnfollowableException createReuseError(int server, Gtid gtid) {
+    UnfollowableException error =
+        ResumeCheck.createReuseError(context.shard().getAddress(source), gtid);
+    return server == source
+        ? error
+        : new UnfollowableException(
+            error.getMessage() + ", according to " + context.shard().getAddress(server));
   }
 
   /** Reads the transaction at which {@code dump} is. An untranslatable one counts as an effect. */
@@ -167,9 +217,9 @@ final class AnchorCheck {
 
   private <T> T readTransaction(int server, Gtid gtid, TransactionReader<T> reader)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    MysqlSession session = openSession(server);
+    MysqlSession session = context.openSession(server);
     try {
-      GtidSet executed = session.queryExecutedSet();
+      GtidSet executed = session.queryExecutedAndOwnedSet();
       if (!executed.contains(gtid)) {
         throw new IOException(context.shard().getAddress(server) + " no longer has " + gtid);
       }
@@ -184,9 +234,5 @@ final class AnchorCheck {
     } finally {
       session.abort();
     }
-  }
-
-  private MysqlSession openSession(int server) throws SQLException {
-    return new MysqlSession(context.shard().getConnector(server, TailSession.SILENCE_TIMEOUT));
   }
 }

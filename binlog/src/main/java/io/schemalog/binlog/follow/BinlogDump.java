@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.event.BinlogEvent;
+import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.source.GtidSet;
@@ -39,6 +40,7 @@ import org.mariadb.jdbc.message.server.ErrorPacket;
  */
 final class BinlogDump {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  private static final int COM_BINLOG_DUMP = 0x12;
   private static final int COM_BINLOG_DUMP_GTID = 0x1e;
   private static final int FIRST_EVENT_POSITION = 4;
   private static final int OK_HEADER = 0;
@@ -50,10 +52,17 @@ final class BinlogDump {
   /** Marks an encoded GTID set whose sources have tags, in its first and eighth byte. */
   private static final long TAGGED_FORMAT = 1L << 56 | 1;
 
+  /** The binary log's version and the server's, with which a format description starts. */
+  private static final int VERSIONS_LENGTH = 52;
+
+  /** When a file was created, and whether by the start of its server. */
+  record FileHeader(long epochSecond, boolean isFirstAfterStart) {}
+
   private final Reader reader;
   private final Context context;
   private final CRC32 checksum = new CRC32();
   private boolean hasChecksums;
+  private @Nullable FileHeader fileHeader;
   private BinlogEvent event = new BinlogEvent(new byte[0], 0, 0);
 
   /** Null unless {@link #event} spans packets and is not finished. */
@@ -61,16 +70,33 @@ final class BinlogDump {
 
   /** Requests all transactions but {@code excluded}. Only closing {@code session} ends the dump. */
   BinlogDump(MysqlSession session, GtidSet excluded) throws SQLException {
+    this(session, new Request(excluded, ""));
+  }
+
+  private BinlogDump(MysqlSession session, Request request) throws SQLException {
     // With a UUID of its own, this connection displaces no replica's.
     session.execute(
         "SET @source_binlog_checksum = 'NONE', @replica_uuid = UUID(), @source_heartbeat_period = "
             + HEARTBEAT_INTERVAL.toNanos());
     org.mariadb.jdbc.Connection connection =
         session.getConnection().unwrap(org.mariadb.jdbc.Connection.class);
-    Request request = new Request(excluded);
     connection.getClient().execute(request, false);
     reader = requireNonNull(request.responseReader);
     context = connection.getContext();
+  }
+
+  /** Reads the header of the file {@code name}, and closes {@code session}. */
+  static FileHeader readFileHeader(MysqlSession session, String name)
+      throws IOException, SQLException, UnfollowableException {
+    try {
+      BinlogDump dump = new BinlogDump(session, new Request(GtidSet.EMPTY, name));
+      while (dump.fileHeader == null) {
+        dump.readEvent();
+      }
+      return dump.fileHeader;
+    } finally {
+      session.abort();
+    }
   }
 
   /**
@@ -111,6 +137,10 @@ final class BinlogDump {
     if (type == EventTypes.FORMAT_DESCRIPTION) {
       // This event always ends with its file's algorithm and the space for a checksum.
       hasChecksums = array[offset + length - CHECKSUM_BYTES - 1] != 0;
+      BinlogEvent description = new BinlogEvent(array, offset, length);
+      EventReader body = description.getHead();
+      body.skip(VERSIONS_LENGTH);
+      fileHeader = new FileHeader(description.getEpochSecond(), body.readLittleEndian(4) != 0);
       return false;
     }
     if (hasChecksums) {
@@ -187,25 +217,37 @@ final class BinlogDump {
   /** The command, which takes the driver's packet reader instead of reading a result. */
   private static final class Request implements ClientMessage, Completion {
     private final GtidSet excluded;
+    private final String fileName;
     private @Nullable Reader responseReader;
 
-    Request(GtidSet excluded) {
+    /** Unless {@code fileName} is empty, the dump starts at that file and excludes nothing. */
+    Request(GtidSet excluded, String fileName) {
+      this.fileName = fileName;
       this.excluded = excluded;
     }
 
     @Override
     public int encode(Writer writer, Context context) throws IOException {
-      byte[] set = encodeSet(excluded);
+      // With the server id 0, the server would end the dump at the end of its log.
+      int serverId = ThreadLocalRandom.current().nextInt(1 << 30, Integer.MAX_VALUE);
       writer.initPacket();
-      writer.writeByte(COM_BINLOG_DUMP_GTID);
-      writer.writeShort((short) 0);
-      // The server id. With 0, the server would end the dump at the end of its log.
-      writer.writeInt(ThreadLocalRandom.current().nextInt(1 << 30, Integer.MAX_VALUE));
-      // The length of the file name.
-      writer.writeInt(0);
-      writer.writeLong(FIRST_EVENT_POSITION);
-      writer.writeInt(set.length);
-      writer.writeBytes(set);
+      if (fileName.isEmpty()) {
+        byte[] set = encodeSet(excluded);
+        writer.writeByte(COM_BINLOG_DUMP_GTID);
+        writer.writeShort((short) 0);
+        writer.writeInt(serverId);
+        // The length of the file name.
+        writer.writeInt(0);
+        writer.writeLong(FIRST_EVENT_POSITION);
+        writer.writeInt(set.length);
+        writer.writeBytes(set);
+      } else {
+        writer.writeByte(COM_BINLOG_DUMP);
+        writer.writeInt(FIRST_EVENT_POSITION);
+        writer.writeShort((short) 0);
+        writer.writeInt(serverId);
+        writer.writeBytes(fileName.getBytes(UTF_8));
+      }
       writer.flush();
       return 1;
     }

@@ -1,5 +1,7 @@
 package io.schemalog.binlog.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.Topology;
@@ -65,6 +67,14 @@ final class SourceGuard {
     return topology;
   }
 
+  /** Lets the auditors compare the other servers with the source. */
+  void markVerified() throws IOException, UnfollowableException, InterruptedException {
+    String uuid = requireNonNull(checkSource().findState(source)).uuid();
+    context
+        .progress()
+        .setVerifiedSource(new TailerProgress.VerifiedSource(source, uuid, connectionNumber));
+  }
+
   private void checkSecondPrimary(Topology topology) throws UnfollowableException {
     String stopReason = context.applied().get().stopReason();
     String secondPrimary = topology.findSecondPrimary(source, stopReason);
@@ -98,7 +108,7 @@ final class SourceGuard {
     try {
       while (true) {
         Topology topology = checkSource();
-        GtidSet executed = topology.findReplicaSet(source, test, isAttaching || ddl != null);
+        GtidSet executed = topology.findReplicaSet(source, test);
         if (executed != null && switchoverEnd == null) {
           replicated = executed;
           return;

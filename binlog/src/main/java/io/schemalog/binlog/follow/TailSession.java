@@ -79,12 +79,15 @@ final class TailSession {
       ResumeCheck.checkRequirements(session, shard, source);
       GtidSet executed = session.queryExecutedSet();
       GtidSet purged = session.queryPurgedSet();
-      anchor = ResumeCheck.checkSets(start, executed, purged, address);
+      anchor = ResumeCheck.checkSets(start, session.queryExecutedAndOwnedSet(), purged, address);
       guard.checkSource();
       new AnchorCheck(context, source, guard).checkAnchors(start, purged);
       GtidSet resumeSet = start.getResumeSet();
       BinlogDump dump =
           new BinlogDump(session, anchor == null ? resumeSet : resumeSet.remove(anchor));
+      if (anchor == null) {
+        guard.markVerified();
+      }
       LOG.info("shard {} reads the binary log of {}", shard.shard(), address);
       context.progress().setWaitReason(null);
       try {
@@ -134,7 +137,7 @@ final class TailSession {
   }
 
   private void checkAnchor(GtidEvent event, BinlogDump dump)
-      throws IOException, UnfollowableException {
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
     boolean hasNoEffect =
         skipsEvents
             && start.anchors().transactions().stream()
@@ -143,7 +146,9 @@ final class TailSession {
         && (!hasNoEffect || new AnchorCheck(context, source, guard).hasEffect(dump, start))) {
       throw ResumeCheck.createReuseError(address, event.gtid());
     }
+    new AnchorCheck(context, source, guard).checkLocalPredecessors(event);
     anchor = null;
+    guard.markVerified();
   }
 
   private void deferTransaction(SourceTransaction transaction)
@@ -211,12 +216,16 @@ final class TailSession {
 
   /** Logs whether the server, whose history is verified, has purged the last saved transaction. */
   private void recordRetention(Topology topology)
-      throws UnfollowableException, InterruptedException {
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
     GtidSet purged = requireNonNull(topology.findState(source)).purged();
     if (anchor == null && findRetentionChange(purged) != null) {
       context.appender().awaitApplied();
       SourceRecord record = findRetentionChange(purged);
       if (record != null) {
+        var _ =
+            ServerAuditor.recordLogFile(
+                context, source, requireNonNull(context.progress().getVerifiedSource()));
+        context.recordWriter().saveRecords();
         context.appender().append(new LogRecord.Followed(record));
       }
     }

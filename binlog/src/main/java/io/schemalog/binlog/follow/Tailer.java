@@ -2,6 +2,7 @@ package io.schemalog.binlog.follow;
 
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.schema.FirstDefinitions;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
@@ -18,6 +19,7 @@ import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.LogReader;
@@ -25,6 +27,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -46,7 +50,7 @@ public final class Tailer implements AutoCloseable {
   private static final int MAX_REASON_LENGTH = 2_000;
 
   private final TailerContext context;
-  private final Thread thread;
+  private final List<Thread> threads = new ArrayList<>();
 
   /** {@code applied} and {@code history} must reflect an entry before its proposal completes. */
   public Tailer(
@@ -55,31 +59,42 @@ public final class Tailer implements AutoCloseable {
       PrimaryTerm term,
       Supplier<AppliedSource> applied,
       Supplier<SchemaHistory> history,
+      Supplier<SystemRecords> records,
       LogReader log,
       Path spoolDirectory,
       RowLimit rowLimit) {
+    TopologyMonitor monitor = new TopologyMonitor(shard);
+    LogAppender appender = new LogAppender(loop, term);
     context =
         new TailerContext(
             shard,
-            new TopologyMonitor(shard),
-            new LogAppender(loop, term),
+            monitor,
+            appender,
+            new RecordWriter(monitor.getRecords(), records, appender),
             new TailerProgress(),
             applied,
             history,
             log,
             spoolDirectory,
             rowLimit);
-    thread =
-        Thread.ofPlatform()
-            .name("tailer-" + shard.shard())
-            .daemon()
-            .unstarted(this::followUntilClosed);
+    addThread("tailer-" + shard.shard(), this::followUntilClosed);
+    for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
+      addThread(
+          "mysql-auditor-" + shard.shard() + "-" + server,
+          new ServerAuditor(context, server)::auditUntilInterrupted);
+    }
+  }
+
+  private void addThread(String name, Runnable task) {
+    threads.add(Thread.ofPlatform().name(name).daemon().unstarted(task));
   }
 
   /** Called once all entries of earlier terms are applied. */
   public void start() {
-    context.monitor().start();
-    thread.start();
+    SourceState state = context.applied().get().state();
+    context.recordWriter().loadRecords();
+    context.monitor().start(state == null ? null : state.executed());
+    threads.forEach(Thread::start);
   }
 
   public TopologyMonitor getMonitor() {
@@ -129,7 +144,7 @@ public final class Tailer implements AutoCloseable {
   /** Returns at once. The threads end soon, and append nothing more. */
   @Override
   public void close() {
-    thread.interrupt();
+    threads.forEach(Thread::interrupt);
     context.monitor().close();
   }
 
@@ -175,6 +190,8 @@ public final class Tailer implements AutoCloseable {
       // Halting would only pass the same event to the next leader.
       LOG.error("shard {} cannot read the binary log of {}", context.shard().shard(), address, e);
       stopShard("cannot read the binary log of " + address + ": " + e);
+    } finally {
+      context.progress().setVerifiedSource(null);
     }
     return STOPPED_RETRY_DELAY;
   }
@@ -199,6 +216,7 @@ public final class Tailer implements AutoCloseable {
             .state()
             .withFirstAnchors(
                 new AnchorCheck(context, source, guard).readAnchors(definitions.state()));
+    guard.markVerified();
     guard.awaitMajority(executed -> executed.containsAll(definitions.state().executed()), null);
     SchemaChange change = definitions.change();
     boolean hasEffect = context.history().get().check(change) instanceof ChangeCheck.Applicable;
@@ -220,6 +238,7 @@ public final class Tailer implements AutoCloseable {
 
   private void stopShard(String fullReason) throws InterruptedException {
     String reason = fullReason.substring(0, Math.min(fullReason.length(), MAX_REASON_LENGTH));
+    context.progress().clearFormerSource();
     context.appender().awaitApplied();
     if (!reason.equals(context.applied().get().stopReason())) {
       LOG.error("shard {} is stopped: {}", context.shard().shard(), reason);

@@ -1,13 +1,16 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.binlog.translate.BinlogTranslator;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.replication.LogReader;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.function.Supplier;
 
 /**
@@ -20,12 +23,25 @@ record TailerContext(
     MysqlShard shard,
     TopologyMonitor monitor,
     LogAppender appender,
+    RecordWriter recordWriter,
     TailerProgress progress,
     Supplier<AppliedSource> applied,
     Supplier<SchemaHistory> history,
     LogReader log,
     Path spoolDirectory,
     RowLimit rowLimit) {
+
+  MysqlSession openSession(int server) throws SQLException {
+    return new MysqlSession(shard.getConnector(server, TailSession.SILENCE_TIMEOUT));
+  }
+
+  /** Returns whether the tailer still reads {@code source}, which has answered ever since. */
+  boolean isFollowed(TailerProgress.VerifiedSource source) {
+    Topology.Observation observation = monitor.getTopology().servers().get(source.server());
+    return source.equals(progress.getVerifiedSource())
+        && observation.state() != null
+        && observation.connectionNumber() == source.connectionNumber();
+  }
 
   /**
    * Returns a translator for the events of {@code server} after the applied state {@code start}.

@@ -11,9 +11,35 @@ final class TailerProgress {
    */
   record Pending(long startNanos, @Nullable String ddl) {}
 
+  /** A primary whose history has passed the fork checks, or from which the definitions are read. */
+  record VerifiedSource(int server, String uuid, long connectionNumber) {}
+
+  private volatile @Nullable VerifiedSource verifiedSource;
+  private volatile @Nullable VerifiedSource formerSource;
   private volatile @Nullable Pending pending;
   private volatile @Nullable String waitReason = "connecting to MySQL";
   private volatile long resyncIndex = -1;
+
+  /** Returns null unless the tailer is connected to such a primary. */
+  @Nullable VerifiedSource getVerifiedSource() {
+    return verifiedSource;
+  }
+
+  void setVerifiedSource(@Nullable VerifiedSource source) {
+    verifiedSource = source;
+    if (source != null) {
+      formerSource = source;
+    }
+  }
+
+  /** Returns this term's last verified primary, or null if the shard has stopped since. */
+  @Nullable VerifiedSource getFormerSource() {
+    return formerSource;
+  }
+
+  void clearFormerSource() {
+    formerSource = null;
+  }
 
   @Nullable Pending getPending() {
     return pending;

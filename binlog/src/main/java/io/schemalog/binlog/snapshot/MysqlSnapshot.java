@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -102,6 +103,9 @@ public final class MysqlSnapshot implements AutoCloseable {
     MysqlSnapshot snapshot = new MysqlSnapshot(connector, database, tables, check, memory);
     try (MysqlSession lockSession = new MysqlSession(connector)) {
       try {
+        MysqlSession watchdog = new MysqlSession(connector);
+        snapshot.runAfterClose(() -> ReplicaSnapshot.THREADS.execute(watchdog::abort));
+        SessionLease.acquireLease(snapshot.session, snapshot.probeSession, watchdog);
         snapshot.startTransaction(lockSession);
       } catch (SnapshotRefusedException refusal) {
         snapshot.refusal = refusal;
@@ -187,7 +191,6 @@ public final class MysqlSnapshot implements AutoCloseable {
   private void startTransaction(MysqlSession lockSession) throws SQLException {
     // A reader that stops reading must not make MySQL end the transaction.
     session.execute("SET net_write_timeout = 3600, wait_timeout = 3600, lock_wait_timeout = 60");
-    SessionLease.acquireLease(session, probeSession);
     probeSession.execute("SET lock_wait_timeout = " + MAX_DDL_WAIT_SECONDS);
     Thread.ofVirtual().name("mysql-snapshot-probe").start(this::probeUntilClosed);
     List<String> untransactional = new ArrayList<>();
@@ -199,12 +202,23 @@ public final class MysqlSnapshot implements AutoCloseable {
         untransactional.add(row.getFirst());
       }
     }
-    if (!tables.isEmpty()) {
-      ReadLocks.lockTables(lockSession, tables.keySet().stream().map(this::qualify).toList());
+    if (!untransactional.isEmpty()) {
+      checkMemoryTables(lockSession);
     }
-    session.execute("START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
+    // A prepared XA transaction keeps its metadata locks, and such transactions may always overlap.
+    boolean hasPreparedXa = !lockSession.queryRows("XA RECOVER CONVERT XID").isEmpty();
+    GtidSet unlockedSet = null;
+    if (hasPreparedXa) {
+      lockAgainstWrites(lockSession, untransactional);
+      unlockedSet = ReadViews.openBetweenTransactions(session);
+    }
+    if (unlockedSet == null) {
+      lockSession.execute("UNLOCK TABLES");
+      lockAgainstWrites(lockSession, tables.keySet());
+      ReadViews.openView(session);
+    }
+    executed = unlockedSet != null ? unlockedSet : lockSession.queryExecutedSet();
     session.execute("SAVEPOINT unlocked");
-    executed = lockSession.queryExecutedSet();
     long maxCopiedBytes = Math.min(MAX_COPIED_BYTES, memory.getLimit().maxBytes());
     long copiedBytes = 0;
     for (String table : untransactional) {
@@ -221,6 +235,32 @@ public final class MysqlSnapshot implements AutoCloseable {
       copiedRows.put(table, rows);
     }
     lockSession.execute("UNLOCK TABLES");
+  }
+
+  private void lockAgainstWrites(MysqlSession lockSession, Collection<String> names)
+      throws SQLException {
+    if (!names.isEmpty()) {
+      ReadLocks.lockTables(lockSession, names.stream().map(this::qualify).toList());
+    }
+  }
+
+  /**
+   * A restart empties a MEMORY table, and the first session that opens it then makes the server log
+   * that under a GTID of its own.
+   */
+  private void checkMemoryTables(MysqlSession lockSession) throws SQLException {
+    for (List<String> row :
+        lockSession.queryRows(
+            "SELECT table_name FROM information_schema.tables WHERE table_schema = ? AND engine = 'MEMORY' AND UNIX_TIMESTAMP(create_time) <= "
+                + lockSession.queryStartSecond(),
+            database)) {
+      String table = row.getFirst();
+      if (tables.containsKey(table)
+          && lockSession.queryRows("SHOW OPEN TABLES FROM " + quoteIdentifier(database)).stream()
+              .noneMatch(open -> open.get(1).equals(table))) {
+        throw new SQLException("its restart may have emptied the MEMORY table `" + table + "`");
+      }
+    }
   }
 
   /** Releases the metadata locks of the tables that have been read, and takes those of others. */

@@ -78,6 +78,11 @@ final class SelectedRowEncoder {
    */
   private static String formatExpression(Column column) {
     String name = SqlText.quoteIdentifier(column.name());
+    if (column.type().kind() == TypeKind.TIMESTAMP) {
+      // The value in UTC, whatever the session's time zone. A zero date has no instant.
+      return "IF(UNIX_TIMESTAMP(%1$s) > 0, CONCAT(CAST('1970-01-01' AS DATETIME) + INTERVAL UNIX_TIMESTAMP(%1$s) SECOND), CONCAT(%1$s))"
+          .formatted(name);
+    }
     return switch (column.type().family()) {
       case STRING, BYTES -> name;
       case FLOAT, DOUBLE -> "CAST(" + name + " AS DOUBLE)";

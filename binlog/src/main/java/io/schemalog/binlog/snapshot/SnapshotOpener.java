@@ -1,5 +1,6 @@
 package io.schemalog.binlog.snapshot;
 
+import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
@@ -7,6 +8,8 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerRecord;
+import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
@@ -42,7 +45,8 @@ public final class SnapshotOpener {
   private static final long POLL_INTERVAL_MILLIS = 2;
 
   /** The member's state after the entry at {@code position}. */
-  public record AppliedEntry(LogPosition position, AppliedSource source, SchemaHistory history) {}
+  public record AppliedEntry(
+      LogPosition position, AppliedSource source, SchemaHistory history, SystemRecords records) {}
 
   private final MysqlShard shard;
   private final Set<BlockingQueue<AppliedEntry>> observers = new CopyOnWriteArraySet<>();
@@ -95,7 +99,8 @@ public final class SnapshotOpener {
       MysqlConnector connector, TableFilter filter, BlockingQueue<AppliedEntry> entries)
       throws SQLException, InterruptedException {
     AppliedEntry start = latest;
-    waitForReplica(connector, start.source());
+    String uuid = waitForReplica(connector, start.source());
+    checkTrusted(uuid);
     Map<String, TableDefinition> tables = selectTables(start.history(), filter);
     MysqlSnapshot rows =
         MysqlSnapshot.open(
@@ -115,6 +120,7 @@ public final class SnapshotOpener {
       if (!selectTables(entry.history(), filter).equals(tables)) {
         throw new SQLException("a selected table has just changed");
       }
+      checkTrusted(uuid);
       isOpened = true;
       return new ReplicaSnapshot(entry.position(), rows);
     } finally {
@@ -126,8 +132,9 @@ public final class SnapshotOpener {
 
   /**
    * Afterwards the server is at or after the log's position, so the log will reach the server's.
+   * Returns its UUID.
    */
-  private static void waitForReplica(MysqlConnector connector, AppliedSource source)
+  private static String waitForReplica(MysqlConnector connector, AppliedSource source)
       throws SQLException {
     SourceState state = source.state();
     if (state == null || source.stopReason() != null) {
@@ -140,6 +147,21 @@ public final class SnapshotOpener {
       ReadLocks.waitUntilExecuted(session, logged.toString());
       // The settings must also have held for the transactions that were awaited.
       checkReplica(session, logged);
+      return session.queryValue("SELECT @@server_uuid");
+    }
+  }
+
+  private void checkTrusted(String uuid) throws SQLException {
+    ServerRecords records = new ServerRecords();
+    records.loadRecords(latest.records());
+    ServerRecord record = records.getRecord(uuid);
+    if (!record.getUntrustedSet().isEmpty()) {
+      throw new SQLException(
+          Objects.requireNonNullElse(
+              record.findProblem(),
+              "its transactions "
+                  + record.unverified()
+                  + " are not yet compared with the primary's"));
     }
   }
 

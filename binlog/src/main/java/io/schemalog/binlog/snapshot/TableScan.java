@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableScan implements Iterator<byte[]> {
   private static final int OUT_OF_RANGE_ERROR = 1690;
+  private static final int DISCARDED_TABLESPACE_ERROR = 1814;
   private static final int PACKET_OVERFLOW_WARNING = 1301;
 
   private final String table;
@@ -61,12 +62,17 @@ final class TableScan implements Iterator<byte[]> {
         hasLargeObjects
             ? select + " WHERE ~" + memory.getLimit().maxBytes() + " + " + size + " > 0"
             : select;
+    // MySQL computes a virtual column in the time zone of the session that reads it.
+    session.execute("SET time_zone = @@GLOBAL.time_zone");
     statement = session.getConnection().createStatement();
     statement.setEscapeProcessing(false);
     statement.setFetchSize(1);
   }
 
-  static UncheckedIOException wrapFailure(String table, SQLException failure) {
+  static RuntimeException wrapFailure(String table, SQLException failure) {
+    if (failure.getErrorCode() == DISCARDED_TABLESPACE_ERROR) {
+      return new SnapshotRefusedException("table `" + table + "` has a discarded tablespace");
+    }
     return new UncheckedIOException(
         new IOException("cannot read table `" + table + "`: " + failure.getMessage(), failure));
   }

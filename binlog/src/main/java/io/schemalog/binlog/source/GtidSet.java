@@ -76,6 +76,20 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     return new GtidSet(Collections.unmodifiableSortedMap(result));
   }
 
+  public GtidSet addAll(GtidSet other) {
+    SortedMap<String, List<Interval>> result = new TreeMap<>(intervals);
+    other.intervals.forEach((source, added) -> {
+      for (Interval interval : added) {
+        result.put(source, insert(result.getOrDefault(source, List.of()), interval));
+      }
+    });
+    return new GtidSet(Collections.unmodifiableSortedMap(result));
+  }
+
+  public GtidSet intersect(GtidSet other) {
+    return subtract(subtract(other));
+  }
+
   public GtidSet remove(Gtid gtid) {
     return subtract(EMPTY.add(gtid));
   }

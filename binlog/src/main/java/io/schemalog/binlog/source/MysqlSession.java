@@ -73,8 +73,27 @@ public final class MysqlSession implements AutoCloseable {
     return GtidSet.parse(queryValue("SELECT @@GLOBAL.gtid_executed"));
   }
 
+  /**
+   * Also returns the transactions that are committing. A semi-synchronous one is in the binary log,
+   * and is sent to replicas, before it is in {@code gtid_executed}.
+   */
+  public GtidSet queryExecutedAndOwnedSet() throws SQLException {
+    String owned = queryValue("SELECT @@GLOBAL.gtid_owned").replaceAll("#\\d+", "");
+    return GtidSet.parse(owned + "," + queryExecutedSet());
+  }
+
   public GtidSet queryPurgedSet() throws SQLException {
     return GtidSet.parse(queryValue("SELECT @@GLOBAL.gtid_purged"));
+  }
+
+  public long queryStatus(String name) throws SQLException {
+    return Long.parseLong(queryRows("SHOW GLOBAL STATUS LIKE ?", name).getFirst().get(1));
+  }
+
+  /** Returns the epoch second of the server's start, or a slightly later one. */
+  public long queryStartSecond() throws SQLException {
+    long uptimeSeconds = queryStatus("Uptime");
+    return Long.parseLong(queryValue("SELECT UNIX_TIMESTAMP()")) - uptimeSeconds;
   }
 
   /** Closes the connection from any thread, without reading the rest of a result. */

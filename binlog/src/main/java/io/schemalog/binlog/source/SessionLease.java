@@ -4,21 +4,37 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * Lets any member end a session whose owner is paused or cut off. MySQL's timeouts cannot, since
- * the session may wait for a slow consumer for much longer. The lease is a user-level lock of a
- * second session, which has a short timeout.
+ * Ends a session whose owner is paused or cut off. MySQL's timeouts cannot, since the session may
+ * wait for a slow consumer for much longer. The lease is a user-level lock of a second session,
+ * which has a short timeout.
  */
 public final class SessionLease {
   private static final int UNKNOWN_THREAD_ERROR = 1094;
 
   private SessionLease() {}
 
-  /** Makes {@code leased} expire when {@code holder} ends, as it does once it is idle for 10 s. */
-  public static void acquireLease(MysqlSession leased, MysqlSession holder) throws SQLException {
+  /**
+   * Makes {@code leased} expire when {@code holder} ends, as it does once it is idle for 10 s.
+   * {@code watchdog} waits for that inside MySQL, so it needs no further packet. The caller aborts
+   * it.
+   */
+  public static void acquireLease(MysqlSession leased, MysqlSession holder, MysqlSession watchdog)
+      throws SQLException {
     String id = leased.queryValue("SELECT CONNECTION_ID()");
     holder.execute("SET wait_timeout = 10");
     holder.execute("DO GET_LOCK('schemalog.lease." + id + "', 0)");
     leased.execute("DO GET_LOCK('schemalog.leased." + id + "', 0)");
+    watchdog.getConnection().setNetworkTimeout(Runnable::run, 0);
+    Thread.ofVirtual()
+        .name("mysql-lease-watchdog")
+        .start(() -> {
+          try {
+            watchdog.execute(
+                "KILL IF(GET_LOCK('schemalog.lease.%1$s', -1), %1$s, 0)".formatted(id));
+          } catch (SQLException _) {
+            // The leased session has ended, or else killExpiredSessions ends it.
+          }
+        });
   }
 
   /** Ends the sessions on the server of {@code session} whose leases have expired. */

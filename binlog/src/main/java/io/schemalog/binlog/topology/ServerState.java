@@ -96,11 +96,6 @@ public record ServerState(
     return !isRefusedBySource && replicaProblems.isEmpty();
   }
 
-  boolean hasFilter() {
-    return replicaProblems.stream()
-        .anyMatch(problem -> problem.startsWith(ServerRequirements.FILTER_PREFIX));
-  }
-
   /**
    * Returns whether a filter may drop rows of {@code database}. One that ignores other databases
    * drops only DDL, which MySQL filters by the session's default database or by its first table.

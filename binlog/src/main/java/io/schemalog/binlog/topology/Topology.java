@@ -29,8 +29,7 @@ public record Topology(List<Observation> servers) {
    * @param connectionNumber changes whenever the server may have been replaced or restarted
    * @param tookWrites whether it has committed transactions of its own while another server was
    *     followed, for longer than a switchover takes
-   * @param filtered what it has executed under a replication filter, as far as was observed
-   * @param rowFiltered the part of {@code filtered} that may lack rows, and not only DDL
+   * @param record covers every transaction in {@code state}
    * @param problem why it does not answer, or what must be changed on it
    */
   public record Observation(
@@ -38,8 +37,7 @@ public record Topology(List<Observation> servers) {
       @Nullable ServerState state,
       long connectionNumber,
       boolean tookWrites,
-      GtidSet filtered,
-      GtidSet rowFiltered,
+      ServerRecord record,
       @Nullable String problem) {}
 
   /**
@@ -67,13 +65,12 @@ public record Topology(List<Observation> servers) {
   }
 
   /** Returns the durable set of a server other than {@code source} that satisfies {@code test}. */
-  public @Nullable GtidSet findReplicaSet(int source, Predicate<GtidSet> test, boolean needsDdl) {
+  public @Nullable GtidSet findReplicaSet(int source, Predicate<GtidSet> test) {
     ServerState sourceState = findState(source);
     for (Observation server : servers) {
       ServerState state = server.state();
       if (sourceState != null && state != null && !state.uuid().equals(sourceState.uuid())) {
-        GtidSet durable =
-            state.getDurableSet().subtract(needsDdl ? server.filtered() : server.rowFiltered());
+        GtidSet durable = state.getDurableSet().subtract(server.record().getUntrustedSet());
         if (state.isUsableReplica() && test.test(durable)) {
           return durable;
         }
@@ -140,11 +137,10 @@ public record Topology(List<Observation> servers) {
         if (!diverged.isEmpty()) {
           problem = "it is writable, and has " + diverged + ", which the primary lacks";
         } else if (problem == null && server != primary) {
-          GtidSet filtered = observation.filtered().subtract(saved);
           problem =
-              filtered.isEmpty() || state.replicationError() != null
+              state.replicationError() != null
                   ? state.replicationError()
-                  : "it executed " + filtered + " under a replication filter; rebuild it";
+                  : observation.record().findProblem();
         }
         if (primaryState != null) {
           missingCount = countTransactions(primaryState.executed().subtract(state.executed()));

@@ -11,10 +11,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +44,7 @@ public final class TopologyMonitor implements AutoCloseable {
 
   private final MysqlShard shard;
   private final List<Poller> pollers = new ArrayList<>();
+  private final ServerRecords records = new ServerRecords();
   private volatile Topology topology;
   private volatile int source = Topology.NO_SERVER;
   private volatile boolean closed;
@@ -53,15 +54,22 @@ public final class TopologyMonitor implements AutoCloseable {
     List<Observation> unknown = new ArrayList<>();
     for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
       unknown.add(
-          new Observation(
-              shard.getAddress(server), null, 0, false, GtidSet.EMPTY, GtidSet.EMPTY, null));
+          new Observation(shard.getAddress(server), null, 0, false, ServerRecord.EMPTY, null));
       pollers.add(new Poller(server));
     }
     topology = new Topology(unknown);
   }
 
-  public void start() {
-    pollers.forEach(poller -> poller.thread.start());
+  /** {@code saved} is what earlier leaders have saved, or null before the first definitions. */
+  public void start(@Nullable GtidSet saved) {
+    for (Poller poller : pollers) {
+      poller.initialSet = saved;
+      poller.thread.start();
+    }
+  }
+
+  public ServerRecords getRecords() {
+    return records;
   }
 
   /** Returns the same instance until there is a new observation. */
@@ -114,13 +122,28 @@ public final class TopologyMonitor implements AutoCloseable {
     notifyAll();
   }
 
+  private void removeReplacedServers() {
+    List<String> uuids =
+        topology.servers().stream()
+            .map(Observation::state)
+            .filter(Objects::nonNull)
+            .map(ServerState::uuid)
+            .toList();
+    if (uuids.size() == MysqlSources.SERVER_COUNT) {
+      records.retainServers(uuids);
+    }
+  }
+
   private final class Poller {
     private final int server;
     private final Thread thread;
     private final Semaphore requests = new Semaphore(0);
     private long connectionNumber;
-    private GtidSet filtered = GtidSet.EMPTY;
-    private GtidSet rowFiltered = GtidSet.EMPTY;
+    private @Nullable GtidSet initialSet;
+
+    /** The last state, also of an earlier connection. */
+    private @Nullable ServerState lastState;
+
     private Deadline writesEnd = Deadline.after(Duration.ZERO);
     private @Nullable Deadline switchoverEnd;
     private boolean tookWrites;
@@ -150,8 +173,7 @@ public final class TopologyMonitor implements AutoCloseable {
                     null,
                     connectionNumber,
                     false,
-                    GtidSet.EMPTY,
-                    GtidSet.EMPTY,
+                    ServerRecord.EMPTY,
                     describeFailure(e)));
             Thread.sleep(ROLE_INTERVAL);
           }
@@ -167,8 +189,6 @@ public final class TopologyMonitor implements AutoCloseable {
       Deadline leasesDue = Deadline.after(LEASE_INTERVAL);
       List<String> problems = List.of();
       ServerState state = null;
-      filtered = GtidSet.EMPTY;
-      rowFiltered = GtidSet.EMPTY;
       while (!closed && address.equals(shard.getAddress(server))) {
         if (requirementsDue.hasPassed()
             || !problems.isEmpty()
@@ -187,12 +207,19 @@ public final class TopologyMonitor implements AutoCloseable {
           ServerState previous = state;
           state = ServerState.query(session);
           recordWrites(previous == null ? state : previous, state);
-          filtered = addFiltered(filtered, previous, state, ServerState::hasFilter);
-          rowFiltered = addFiltered(rowFiltered, previous, state, this::hasRowFilter);
+          recordUntrusted(previous, state);
           publish(
               server,
               new Observation(
-                  address, state, connectionNumber, tookWrites, filtered, rowFiltered, problem));
+                  address,
+                  state,
+                  connectionNumber,
+                  tookWrites,
+                  records.getRecord(state.uuid()),
+                  problem));
+          if (previous == null) {
+            removeReplacedServers();
+          }
           Thread.sleep(EXECUTED_INTERVAL);
           long waitNanos = roleDueNanos - System.nanoTime();
           if (waitNanos <= 0 || !requests.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
@@ -219,17 +246,29 @@ public final class TopologyMonitor implements AutoCloseable {
       }
     }
 
-    /** Removing a filter does not restore what it has dropped. Rebuilding the server does. */
-    private static GtidSet addFiltered(
-        GtidSet known,
-        @Nullable ServerState previous,
-        ServerState state,
-        Predicate<ServerState> hasFilter) {
-      if (hasFilter.test(state) || (previous != null && hasFilter.test(previous))) {
-        GtidSet complete = previous == null ? GtidSet.EMPTY : previous.executed().subtract(known);
-        return state.executed().subtract(complete).subtract(state.purged());
+    /** {@code previous} is null at the first poll of a connection. */
+    private void recordUntrusted(@Nullable ServerState previous, ServerState state) {
+      ServerState last = lastState;
+      lastState = state;
+      if (server == source || (previous != null && appliesAll(previous) && appliesAll(state))) {
+        return;
       }
-      return known.subtract(state.purged());
+      boolean isFiltered = hasRowFilter(state);
+      GtidSet known = GtidSet.EMPTY;
+      if (last != null && last.uuid().equals(state.uuid())) {
+        known = last.executed();
+        isFiltered |= hasRowFilter(last);
+      } else if (last == null && !isFiltered) {
+        known = initialSet == null ? state.executed() : initialSet;
+      }
+      GtidSet added = state.executed().subtract(known).subtract(state.purged());
+      records.updateRecord(
+          state.uuid(),
+          isFiltered ? record -> record.addFiltered(added) : record -> record.addUnverified(added));
+    }
+
+    private static boolean appliesAll(ServerState state) {
+      return state.isApplying() && state.isUsableReplica();
     }
 
     private boolean hasRowFilter(ServerState state) {

@@ -3,6 +3,7 @@ package io.schemalog.cli.cluster;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlLogin;
 import io.schemalog.binlog.topology.ServerRequirements;
+import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
@@ -37,9 +38,14 @@ final class MysqlOption {
    * One server's result.
    *
    * @param uuid null if it did not accept the connection
+   * @param sourceUuid null unless it is connected to a replication source
    */
   private record Check(
-      Address address, @Nullable String uuid, boolean hasAnswered, List<String> problems) {}
+      Address address,
+      @Nullable String uuid,
+      @Nullable String sourceUuid,
+      boolean hasAnswered,
+      List<String> problems) {}
 
   /** Returns null without the option. Throws if a server's settings or privileges are wrong. */
   MysqlFile.@Nullable Content readAndCheck(boolean requiresAllServers) {
@@ -76,11 +82,12 @@ final class MysqlOption {
   private static void checkServers(MysqlFile.Content mysql, boolean requiresAllServers) {
     List<String> errors = new ArrayList<>();
     Map<String, Address> addressesByUuid = new HashMap<>();
-    for (Check check :
+    List<Check> checks =
         Futures.mapConcurrently(
             mysql.sources().shards().stream().flatMap(List::stream).toList(),
             MAX_CONCURRENT_CHECKS,
-            address -> checkServer(mysql, address))) {
+            address -> checkServer(mysql, address));
+    for (Check check : checks) {
       for (String problem : check.problems()) {
         if (check.hasAnswered() || requiresAllServers) {
           errors.add(check.address() + ": " + problem);
@@ -92,6 +99,18 @@ final class MysqlOption {
           check.uuid() == null ? null : addressesByUuid.put(check.uuid(), check.address());
       if (twin != null) {
         errors.add(check.address() + ": it has the same server_uuid as " + twin);
+      }
+    }
+    for (Check check : checks) {
+      Address source = check.sourceUuid() == null ? null : addressesByUuid.get(check.sourceUuid());
+      if (source != null
+          && mysql.sources().shards().stream()
+              .noneMatch(shard -> shard.contains(source) && shard.contains(check.address()))) {
+        errors.add(
+            check.address()
+                + ": it replicates from "
+                + source
+                + ", which is listed under another shard");
       }
     }
     if (!errors.isEmpty()) {
@@ -114,11 +133,14 @@ final class MysqlOption {
               .isEmpty()) {
         System.err.println("warning: " + address + " has no database '" + database + "' yet");
       }
-      return new Check(address, session.queryValue("SELECT @@server_uuid"), true, problems);
+      String sourceUuid = problems.isEmpty() ? ServerState.query(session).sourceUuid() : null;
+      return new Check(
+          address, session.queryValue("SELECT @@server_uuid"), sourceUuid, true, problems);
     } catch (SQLException e) {
       // Only an error from a server has a positive number.
       return new Check(
           address,
+          null,
           null,
           e.getErrorCode() > 0 || e instanceof MysqlLogin.UnverifiedServerException,
           List.of(TopologyMonitor.describeFailure(e)));

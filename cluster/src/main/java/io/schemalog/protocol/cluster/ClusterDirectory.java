@@ -139,7 +139,11 @@ public final class ClusterDirectory {
           byte[] content = Files.readAllBytes(getClusterFile(path));
           // Only once it is readable: chmod and chown leave the time unchanged.
           configModifiedTime = modifiedTime;
-          config = ClusterFile.parse(getClusterFile(path).toString(), content);
+          ClusterConfig parsed = ClusterFile.parse(getClusterFile(path).toString(), content);
+          if (config.findMysql() != null && parsed.findMysql() == null) {
+            throw new ClusterConfigException(getClusterFile(path) + " has no mysql section");
+          }
+          config = parsed;
         }
       } catch (IOException | ClusterConfigException e) {
         problems.add(e.toString());

@@ -1,0 +1,86 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Wrong lists of MySQL servers, and semi-synchronous replication. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlConfigurationTest extends FollowedShardFixture {
+  @Test
+  void clusterFileWithoutItsMysqlSectionIsIgnored() throws Exception {
+    shard.startCluster();
+    ClusterDirectory directory = ClusterDirectory.open(shard.cluster);
+    Path file = ClusterDirectory.getClusterFile(shard.cluster);
+    String text = Files.readString(file);
+    Files.writeString(file, text.substring(0, text.indexOf("\nmysql:")));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+
+    assertThat(directory.reloadConfig().findMysql()).isNotNull();
+  }
+
+  @Test
+  void replicaListedUnderAnotherShardIsRefused(@TempDir Path directory) throws Exception {
+    try (ReplicaSet other = new ReplicaSet(shard.cluster.resolveSibling(""))) {
+      other.start("shop");
+      var first = new ArrayList<>(shard.mysql.getAddresses());
+      var second = new ArrayList<>(other.getAddresses());
+      first.set(2, second.set(2, first.get(2)));
+      Files.writeString(directory.resolve("secret"), ReplicaSet.PASSWORD);
+      Path file =
+          Files.writeString(
+              directory.resolve("swapped.yaml"),
+              "database: shop\nuser: schemalog\npassword_file: secret\nshards: "
+                  + List.of(first, second));
+
+      CommandResult result =
+          shard.run(
+              "cluster",
+              "init",
+              "--hosts",
+              "127.0.0.1,127.0.0.2,127.0.0.3",
+              "--mysql",
+              file.toString());
+
+      assertThat(result.exitStatus()).isOne();
+      assertThat(result.toString())
+          .contains(first.get(2) + ": it replicates from " + second.getFirst());
+    }
+  }
+
+  @Test
+  void waitingSemiSynchronousCommitIsNoFork() throws Exception {
+    shard.startCluster();
+    String saved = shard.getStatus().savedGtids();
+    primary.execute(
+        "INSTALL PLUGIN rpl_semi_sync_source SONAME 'semisync_source.so'",
+        "SET GLOBAL rpl_semi_sync_source_timeout = 600000, GLOBAL rpl_semi_sync_source_enabled = ON");
+    FutureTask<String> write =
+        new FutureTask<>(() -> shard.execute("INSERT item VALUES (1, 'one')"));
+    Thread.startVirtualThread(write);
+    shard.waitForStatus(status -> !status.savedGtids().equals(saved));
+    shard.run("cluster", "down").requireSuccess();
+    shard.run("cluster", "up").requireSuccess();
+
+    SourceStatus result =
+        shard.waitForStatus(status -> status.state() != SourceStatus.State.WAITING);
+
+    assertThat(result.state()).isEqualTo(SourceStatus.State.FOLLOWING);
+    primary.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF");
+    assertThat(write.get()).isNotEmpty();
+    assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
+  }
+}

@@ -1,0 +1,81 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** Following continues after a restart of MySQL, and not after a restore that reuses a GTID. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlResumeTest extends FollowedShardFixture {
+  @Test
+  void purgeDuringARestartOfAnIdlePrimaryIsNoFork() throws Exception {
+    shard.startCluster();
+    String last = shard.execute("INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    shard.waitUntilSaved();
+    purgeBinaryLog(replica);
+    purgeBinaryLog(otherReplica);
+    // The leader records the primary's current file within this time.
+    long pollCount = queryStatus(primary, "Com_show_binary_log_status");
+    FollowedShard.waitUntil(
+        () -> queryStatus(primary, "Com_show_binary_log_status") > pollCount + 2);
+    // The lock hides the purge from the leader, as if MySQL had made it during its start.
+    primary.execute("SET sql_log_bin = 0", "ALTER USER schemalog ACCOUNT LOCK");
+    primary.restart();
+    primary.execute(
+        "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY",
+        "SET sql_log_bin = 0",
+        "ALTER USER schemalog ACCOUNT UNLOCK");
+
+    assertThat(isPurged(primary, last)).isTrue();
+    assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
+  }
+
+  @Test
+  void reusedEarlyGtidOfARestoredServerIsAFork() throws Exception {
+    String reused = promoteRestoredPrimary("INSERT shop.item VALUES (101, 'reused')");
+
+    assertThat(writeAndAwaitOutcome().problem()).contains("under the GTID " + reused);
+  }
+
+  @Test
+  void restoredServerThatReplicatesItsOwnTransactionsIsNoFork() throws Exception {
+    promoteRestoredPrimary("DO 0");
+
+    assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
+  }
+
+  /**
+   * Executes {@code statement} after the restore, and returns the first GTID that the dump lacks.
+   */
+  private String promoteRestoredPrimary(String statement) throws Exception {
+    GtidSet dumped = ReplicaSet.queryExecutedSet(primary);
+    shard.startCluster();
+    String first = shard.execute("INSERT item VALUES (1, 'one')");
+    shard.execute("INSERT item VALUES (2, 'two')", "INSERT item VALUES (3, 'three')");
+    switchPrimary(replica);
+    shard.execute("INSERT item VALUES (4, 'four')");
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    resetServer(primary, dumped, "TRUNCATE shop.item");
+    primary.execute(statement, "SET GLOBAL server_id = 99");
+    primary.replicateFrom(replica);
+    switchPrimary(primary);
+    shard.run("cluster", "up").requireSuccess();
+    return first;
+  }
+
+  private static boolean isPurged(LocalMysql server, String gtid) throws SQLException {
+    try (MysqlSession session = new MysqlSession(server)) {
+      return session.queryPurgedSet().containsAll(GtidSet.parse(gtid));
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.schemalog.binlog.follow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.binlog.follow.SummaryReader.Summary;
+import io.schemalog.binlog.schema.LoggedStatement;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.protocol.change.Gtid;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * Compares a replica's binary log with the primary's. A replica logs only the changes that it has
+ * applied, so a filtered or skipped table or statement is missing there. Used by one thread.
+ */
+final class ReplicaComparison {
+  private final TailerContext context;
+  private final int replica;
+  private final int source;
+  private final String database;
+  private final ServerFacts facts;
+
+  ReplicaComparison(TailerContext context, int replica, int source) {
+    this.context = context;
+    this.replica = replica;
+    this.source = source;
+    this.database = context.shard().getDatabase();
+    this.facts = new ServerFacts(context.shard().getConnector(source, TailSession.SILENCE_TIMEOUT));
+  }
+
+  /**
+   * Passes each of {@code selected} to {@code onVerified}, up to the first that differs. Returns
+   * that one and the later ones. Both binary logs must have all of {@code selected}.
+   */
+  GtidSet compareTransactions(
+      GtidSet selected, Consumer<Gtid> onVerified, BooleanSupplier isCancelled)
+      throws IOException, SQLException, UnfollowableException {
+    GtidSet remaining = selected;
+    // Two servers can log concurrent transactions in different orders.
+    Map<Gtid, Summary> unmatched = new HashMap<>();
+    try (SummaryReader sourceLog =
+            new SummaryReader(context.openSession(source), database, selected, isCancelled);
+        SummaryReader replicaLog =
+            new SummaryReader(context.openSession(replica), database, selected, isCancelled)) {
+      while (!remaining.isEmpty()) {
+        Summary actual = replicaLog.readSummary();
+        Gtid gtid = actual.header().gtid();
+        Summary expected;
+        while ((expected = unmatched.remove(gtid)) == null) {
+          Summary next = sourceLog.readSummary();
+          unmatched.put(next.header().gtid(), next);
+        }
+        if (!hasSameChanges(expected, actual)) {
+          break;
+        }
+        onVerified.accept(gtid);
+        remaining = remaining.remove(gtid);
+      }
+    }
+    return remaining;
+  }
+
+  private boolean hasSameChanges(Summary expected, Summary actual) {
+    return (expected.header().commitMicros() == actual.header().commitMicros()
+            && expected.tables().equals(actual.tables())
+            && (expected.statement() == null) == (actual.statement() == null))
+        || (!mayChangeDatabase(expected) && !mayChangeDatabase(actual));
+  }
+
+  private boolean mayChangeDatabase(Summary summary) {
+    QueryEvent statement = summary.statement();
+    return !summary.tables().isEmpty()
+        || (statement != null
+            && (database.equalsIgnoreCase(statement.database())
+                || Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(database) + "[`\"]?\\s*\\.")
+                    .matcher(new String(statement.text(), UTF_8))
+                    .find())
+            && new LoggedStatement(database, summary.header().gtid(), statement, facts).isDdl());
+  }
+}

@@ -1,0 +1,61 @@
+package io.schemalog.binlog.topology;
+
+import io.schemalog.agent.state.SystemRecords;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.control.SystemRecord;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/** The records of a shard's MySQL servers by {@code server_uuid}. Thread-safe. */
+public final class ServerRecords {
+  /** The key of the system record in which the leader logs them. */
+  public static final String KEY = "mysql/servers";
+
+  private final Map<String, ServerRecord> records = new TreeMap<>();
+
+  /** Adds the records that a leader has logged. */
+  public synchronized void loadRecords(SystemRecords applied) {
+    SystemRecord logged = applied.find(KEY);
+    if (logged != null) {
+      ByteReader reader = new ByteReader(logged.value());
+      for (int count = reader.readLength(); count > 0; count--) {
+        records.put(reader.readString(), ServerRecord.decode(reader));
+      }
+    }
+  }
+
+  public synchronized ServerRecord getRecord(String uuid) {
+    return records.getOrDefault(uuid, ServerRecord.EMPTY);
+  }
+
+  public synchronized void updateRecord(String uuid, UnaryOperator<ServerRecord> update) {
+    records.put(uuid, update.apply(getRecord(uuid)));
+    records.remove(uuid, ServerRecord.EMPTY);
+  }
+
+  public synchronized boolean hasLogFiles() {
+    return records.values().stream().anyMatch(record -> record.logFile() != null);
+  }
+
+  /** Removes the servers other than {@code uuids}, except those that need a rebuild. */
+  public synchronized void retainServers(Collection<String> uuids) {
+    records
+        .entrySet()
+        .removeIf(
+            entry -> !uuids.contains(entry.getKey()) && entry.getValue().filtered().isEmpty());
+  }
+
+  public synchronized byte[] toBytes() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeList(
+        records.entrySet(),
+        (entry, _) -> {
+          writer.writeString(entry.getKey());
+          entry.getValue().encode(writer);
+        });
+    return writer.finish();
+  }
+}
