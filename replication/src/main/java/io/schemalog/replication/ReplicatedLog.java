@@ -69,6 +69,19 @@ public interface ReplicatedLog {
   @Nullable LogTail findTail();
 
   /**
+   * Returns an age such that this member has every older entry that can still commit, or {@link
+   * Long#MAX_VALUE} if its lease for quorum reads is revoked.
+   */
+  long getLeaseAgeMillis();
+
+  /**
+   * Makes this leader revoke its followers' leases, and grant none for {@code duration}. Returns
+   * whether one has acknowledged that, so that no pair of members with leases can lack an entry
+   * that is proposed now.
+   */
+  boolean suspendQuorumReads(Duration duration);
+
+  /**
    * Reports that a client is waiting for the leader. For half an election timeout, a follower then
    * replaces a silent leader several times sooner. A leader that answers is not disturbed.
    */
@@ -85,7 +98,8 @@ public interface ReplicatedLog {
 
   /**
    * Returns how stale the applied state may be: the age of the oldest committed entry that is not
-   * applied, or the time without a leader if that is longer. 0 when current.
+   * applied, or the time without confirmed contact with a majority if that is longer. 0 when
+   * current.
    */
   long lagMillis();
 

@@ -6,6 +6,7 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryRequest.Execute;
+import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.QueryResponse.Failed;
 import io.schemalog.protocol.query.QueryResponse.NotPrimary;
 import io.schemalog.protocol.query.QueryResponse.RouterBehind;
@@ -13,6 +14,7 @@ import io.schemalog.protocol.query.QueryResponse.Rows;
 import io.schemalog.protocol.query.QueryResponse.ServerBehind;
 import io.schemalog.protocol.query.QueryResponse.Term;
 import io.schemalog.protocol.query.ReadMode;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class QueryGuardTest {
@@ -131,5 +133,15 @@ class QueryGuardTest {
     assertThat(primary.await(drop)).isInstanceOf(ChangeOutcome.Saved.class);
     assertThat(router.decodeRows(primary.await(scan))).containsExactly("30000");
     assertThat(primary.context.rows().getSizeBytes()).isZero();
+  }
+
+  @Test
+  void refusesAReplicaReadBeyondMaxReplicaLag() {
+    ServerFixture lagging = ServerFixture.startPrimary("CREATE TABLE stock (id INT PRIMARY KEY)");
+    lagging.log.becomeReplica();
+    lagging.log.millisWithoutLeader = Duration.ofMinutes(6).toMillis();
+
+    assertThat(new RouterFixture(lagging).call("SELECT id FROM stock"))
+        .isInstanceOf(QueryResponse.ServerBehind.class);
   }
 }

@@ -59,7 +59,8 @@ class ServerFixture {
       ServerContext.create(
           agent,
           this::runOnWorker,
-          new ServerOptions(getShardCount(), MAX_TABLES, Duration.ofSeconds(10), 1),
+          new ServerOptions(
+              getShardCount(), MAX_TABLES, Duration.ofSeconds(10), Duration.ofMinutes(5), 1),
           () -> 0);
   final StandInBackend backend = new StandInBackend(context, NodeName.server(0, 0), loop);
   final ShardState state = context.state();

@@ -22,6 +22,8 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   boolean transferring;
   long prunedThroughIndex;
   long millisWithoutLeader;
+  long leaseAgeMillis;
+  boolean acknowledgesSuspension = true;
   private final List<Completion> confirmations = new ArrayList<>();
   private Completion transferCompletion;
   private StateMachine machine;
@@ -147,6 +149,16 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   @Override
   public LogTail findTail() {
     return new LogTail(term, List.copyOf(entries.subList(appliedCount, entries.size())));
+  }
+
+  @Override
+  public long getLeaseAgeMillis() {
+    return Math.max(leaseAgeMillis, millisWithoutLeader);
+  }
+
+  @Override
+  public boolean suspendQuorumReads(Duration duration) {
+    return acknowledgesSuspension;
   }
 
   @Override

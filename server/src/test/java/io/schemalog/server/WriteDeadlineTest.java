@@ -121,6 +121,27 @@ class WriteDeadlineTest {
     assertThat(router.queryRows(GET_BALANCE)).isEmpty();
   }
 
+  @Test
+  void declinesAQuorumReadWithoutALeaseAlthoughTheLeaderIsHeard() {
+    server.log.leaseAgeMillis = 5_000;
+
+    assertThat(server.await(router.submit(router.plan(GET_BALANCE, ReadMode.QUORUM))))
+        .isInstanceOf(QueryResponse.ServerBehind.class);
+  }
+
+  @Test
+  void logsALateWriteOnlyAfterQuorumReadsAreSuspended() {
+    long lastIndex = server.log.lastIndex();
+    server.log.acknowledgesSuspension = false;
+    var response = router.submit(planWithDeadline(DEBIT));
+    server.loop.runFor(TIMEOUT.dividedBy(4));
+    assertThat(server.log.lastIndex()).isEqualTo(lastIndex);
+
+    server.log.acknowledgesSuspension = true;
+    server.loop.runFor(TIMEOUT.dividedBy(4));
+    assertThat(server.await(response)).isInstanceOf(QueryResponse.Written.class);
+  }
+
   private void assertRefused(QueryResponse response) {
     assertThat(response).isInstanceOf(Clock.class);
     assertThat(router.queryRows(GET_BALANCE)).containsExactly("100");

@@ -237,6 +237,19 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
+  public long getLeaseAgeMillis() {
+    return consensus.raft().getContacts().getLeaseAgeMillis();
+  }
+
+  @Override
+  public boolean suspendQuorumReads(Duration duration) {
+    return consensus
+        .raft()
+        .getContacts()
+        .suspendQuorumReads(duration.toMillis(), runtime::requestStep);
+  }
+
+  @Override
   public void checkLeader() {
     runtime.handleInput(() -> consensus.raft().checkLeader());
   }

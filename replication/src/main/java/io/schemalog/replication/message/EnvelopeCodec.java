@@ -16,6 +16,8 @@ import io.schemalog.replication.message.PeerMessage.BackfillReply;
 import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
+import io.schemalog.replication.message.PeerMessage.ContactProbe;
+import io.schemalog.replication.message.PeerMessage.ContactReply;
 import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
 import io.schemalog.replication.message.PeerMessage.NotRestored;
@@ -190,6 +192,28 @@ final class EnvelopeCodec implements Codec<Envelope> {
               },
               EnvelopeCodec::readBackfillReply)
           .add(55, ApplyLagNotice.class, (_, _) -> {}, _ -> new ApplyLagNotice())
+          .add(
+              70,
+              ContactProbe.class,
+              EnvelopeCodec::writeContactProbe,
+              EnvelopeCodec::readContactProbe)
+          .add(
+              71,
+              ContactReply.class,
+              (reply, writer) -> {
+                writer.writeLong(reply.recipientIncarnation());
+                writeContactProbe(reply.probe(), writer);
+                writer.writeVarLong(reply.term());
+                writer.writeVarLong(reply.lastIndex());
+                writer.writeBoolean(reply.grantsLease());
+              },
+              reader ->
+                  new ContactReply(
+                      reader.readLong(),
+                      readContactProbe(reader),
+                      readNumber(reader),
+                      readNumber(reader),
+                      reader.readBoolean()))
           .build();
 
   @Override
@@ -215,6 +239,15 @@ final class EnvelopeCodec implements Codec<Envelope> {
     }
     return new Envelope(
         logId, sender, reader.readLong(), Generations.decode(reader), MESSAGE_CODEC.decode(reader));
+  }
+
+  private static void writeContactProbe(ContactProbe probe, ByteWriter writer) {
+    writer.writeLong(probe.sentMillis());
+    writer.writeBoolean(probe.revokesLease());
+  }
+
+  private static ContactProbe readContactProbe(ByteReader reader) {
+    return new ContactProbe(reader.readLong(), reader.readBoolean());
   }
 
   private static void writeAppend(Append append, ByteWriter writer) {

@@ -21,6 +21,8 @@ public sealed interface PeerMessage {
             || this instanceof BackfillRequest
             || this instanceof BackfillReply
             || this instanceof ApplyLagNotice
+            || this instanceof ContactProbe
+            || this instanceof ContactReply
         ? 2
         : 0;
   }
@@ -44,6 +46,23 @@ public sealed interface PeerMessage {
 
   /** Tells the leader, once per heartbeat interval, that the sender has a backlog to apply. */
   record ApplyLagNotice() implements RaftMessage {}
+
+  /**
+   * Asks for a {@link ContactReply}, whose age the sender can then bound by its own clock.
+   *
+   * @param revokesLease whether the recipient must give up its lease for quorum reads
+   */
+  record ContactProbe(long sentMillis, boolean revokesLease) implements RaftMessage {}
+
+  /**
+   * Answers {@code probe}.
+   *
+   * @param term the term that the sender leads or witnesses, or 0
+   * @param lastIndex the sender's last index if it leads, and otherwise 0
+   */
+  record ContactReply(
+      long recipientIncarnation, ContactProbe probe, long term, long lastIndex, boolean grantsLease)
+      implements RaftMessage {}
 
   /** Asks for a vote in {@code term}. A pre-vote changes no member's term. */
   record VoteRequest(long term, boolean preVote, long lastIndex, long lastTerm)

@@ -8,6 +8,8 @@ import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
 import io.schemalog.replication.message.PeerMessage.ApplyLagNotice;
+import io.schemalog.replication.message.PeerMessage.ContactProbe;
+import io.schemalog.replication.message.PeerMessage.ContactReply;
 import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
@@ -40,6 +42,7 @@ public final class RaftNode {
   private final Election election;
   private final FailureDetector detector;
   private final TermProbe probe;
+  private final ContactTracker contacts;
   private boolean probing = true;
 
   /** Exists once a leader of the current term has been heard. */
@@ -71,6 +74,7 @@ public final class RaftNode {
     election = new Election(context, random);
     detector = new FailureDetector(settings, context.nowMillis());
     probe = new TermProbe(context);
+    contacts = new ContactTracker(context);
     lastLeaderContactMillis = context.nowMillis();
   }
 
@@ -124,11 +128,16 @@ public final class RaftNode {
     return leader == null ? context.log.lastIndex() : leader.sentIndex();
   }
 
+  public ContactTracker getContacts() {
+    return contacts;
+  }
+
   public long millisWithoutLeader() {
     long silenceMillis = context.nowMillis() - lastLeaderContactMillis;
     // During a long transfer the leader is live, but its commit index is unknown.
     boolean outdated = leader == null && silenceMillis > context.settings.electionTimeoutMillis();
-    return leaderMember() == NO_MEMBER || outdated ? silenceMillis : 0;
+    return Math.max(
+        contacts.getOverdueMillis(), leaderMember() == NO_MEMBER || outdated ? silenceMillis : 0);
   }
 
   /**
@@ -142,6 +151,7 @@ public final class RaftNode {
   public void receive(int sender, long incarnation, RaftMessage message) {
     if (context.peerIncarnations[sender] != incarnation) {
       context.peerIncarnations[sender] = incarnation;
+      contacts.onPeerRestarted();
       if (leader != null) {
         leader.forgetFollower(sender);
       }
@@ -166,6 +176,8 @@ public final class RaftNode {
           leader.onApplyLagNotice(sender);
         }
       }
+      case ContactProbe request -> contacts.onProbe(sender, request, witnessTerm(), leader != null);
+      case ContactReply reply -> contacts.onReply(sender, reply, leaderMember());
       case VoteRequest request -> onVoteRequest(sender, incarnation, request);
       case VoteReply reply -> {
         adoptTerm(reply.term());
@@ -175,6 +187,7 @@ public final class RaftNode {
       case AppendAccepted reply -> {
         if (adoptTerm(reply.term()) && leader != null) {
           leader.onAccepted(sender, reply);
+          contacts.onMessage(sender);
         }
       }
       case AppendRejected reply -> {
@@ -246,6 +259,7 @@ public final class RaftNode {
       probe.sendIfDue();
       return;
     }
+    contacts.advance(leaderMember());
     if (leader != null) {
       if (!leader.advance()) {
         dropRole();
@@ -352,6 +366,7 @@ public final class RaftNode {
     lastLeaderContactMillis = context.nowMillis();
     election.onLeaderContact();
     detector.onContact(lastLeaderContactMillis);
+    contacts.onMessage(sender);
     follower.onAppend(append);
   }
 

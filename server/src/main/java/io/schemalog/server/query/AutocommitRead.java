@@ -78,7 +78,10 @@ final class AutocommitRead extends StatementRun {
     boolean rekeying = table != null && table.getLayout().isRekeying();
     boolean isBehind =
         replicaRead
-            ? rekeying || rows.isDiscarded() || context.log().role() == Role.RECOVERING
+            ? rekeying
+                || rows.isDiscarded()
+                || context.log().role() == Role.RECOVERING
+                || exceedsMaxLag()
             : requireNonNull(path).hasOverdueWrite(request.table());
     QueryResponse refusal =
         isBehind
@@ -95,6 +98,12 @@ final class AutocommitRead extends StatementRun {
       term = context.log().term();
       execute(requireNonNull(table).getView(rows.getCurrentView()));
     }
+  }
+
+  /** The router has chosen this server by a heartbeat, which may be old. */
+  private boolean exceedsMaxLag() {
+    ServerContext context = service.getContext();
+    return context.log().lagMillis() > context.options().maxReplicaLag().toMillis();
   }
 
   @Override

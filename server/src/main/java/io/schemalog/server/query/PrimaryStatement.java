@@ -10,6 +10,7 @@ import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
@@ -37,6 +38,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private boolean holdsGate;
   private boolean mayTakeSnapshot;
   private @Nullable LockWait lockWait;
+  private EventLoop.@Nullable Timer suspensionTimer;
   private @Nullable RowPredicate predicate;
 
   /** The keys that the latest result locks, if a transaction takes many. */
@@ -134,6 +136,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       // No other write may change the table before this statement's slices have finished.
       path.getTerm().writeGates().acquire(request.table());
       holdsGate = true;
+      suspensionTimer = path.scheduleSuspension(request.requestId());
     }
   }
 
@@ -323,12 +326,15 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     if (transaction != null && request.readMode() == ReadMode.READ_COMMITTED) {
       transaction.closeSnapshot();
     }
+    if (suspensionTimer != null) {
+      suspensionTimer.cancel();
+    }
     if (holdsGate) {
       holdsGate = false;
       path.getTerm().writeGates().release(request.table());
     }
     if (!path.getTerm().isActive()
-        || path.isExpired(request.requestId())
+        || !path.prepareProposal(request.requestId())
         || (kind != PlanKind.SELECT && !path.getContext().log().canPropose())
         || (transaction != null && transaction.getAbortReason() != null)) {
       run();

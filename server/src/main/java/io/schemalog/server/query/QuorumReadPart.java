@@ -5,7 +5,6 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.replication.LogTail;
-import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.primary.ServerContext;
@@ -51,11 +50,10 @@ final class QuorumReadPart extends StatementRun {
     execute(new UnchangedRowReader(table.getView(rows.getCurrentView()), changedKeys));
   }
 
-  /** A lost primary may yet commit a write that only it holds, and whose client has got 9005. */
+  /** A primary may yet commit a write that only it holds, and whose client has got 9005. */
   private boolean mayLackOverdueWrite() {
     ServerContext context = service.getContext();
-    return context.log().leader() == ReplicatedLog.NO_MEMBER
-        && context.log().lagMillis() > context.options().queryTimeout().toMillis() / 2;
+    return context.log().getLeaseAgeMillis() >= context.options().getLeaseDuration().toMillis();
   }
 
   @Override

@@ -7,12 +7,14 @@ import io.schemalog.agent.state.RequestResults;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
+import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.LargeWrites;
 import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StorageBudget;
 import io.schemalog.server.storage.WriteSet;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ final class WritePath {
 
   private final ServerContext context;
   private final PrimaryTerm term;
+  private final long leaseNanos;
   private final TransactionRegistry transactions;
   private final Map<WriteKey, UnappliedWrite> unappliedWrites = new LinkedHashMap<>();
   private final LinkedHashMap<Long, RouterConnection> newestConnections = new LinkedHashMap<>();
@@ -47,6 +50,7 @@ final class WritePath {
   WritePath(ServerContext context, PrimaryTerm term) {
     this.context = context;
     this.term = term;
+    this.leaseNanos = context.options().getLeaseDuration().toNanos();
     this.transactions = new TransactionRegistry(context.loop(), context.memory());
   }
 
@@ -112,13 +116,44 @@ final class WritePath {
         };
     if (earlierOutcome != null) {
       connection.respond(earlierOutcome);
+    } else if (!prepareProposal(id)) {
+      term.retryShortly(retry);
+      return false;
     }
     return earlierOutcome == null;
   }
 
-  /** Returns whether a request with {@code id} must not be logged any more. */
-  boolean isExpired(@Nullable RequestId id) {
-    return id != null && context.loop().nanoTime() >= id.deadlineNanos();
+  private boolean isExpired(RequestId id) {
+    return context.loop().nanoTime() >= id.deadlineNanos();
+  }
+
+  /**
+   * Returns whether a request with {@code id} may be logged now. The replicas' leases must end
+   * before its deadline, or a quorum read could miss it after error 9005; a late request therefore
+   * revokes them.
+   */
+  boolean prepareProposal(@Nullable RequestId id) {
+    if (id == null || context.loop().nanoTime() + leaseNanos < id.deadlineNanos()) {
+      return true;
+    }
+    return !isExpired(id) && suspendQuorumReads(id);
+  }
+
+  /** Revokes the leases before a long execution becomes late, so that it need not be repeated. */
+  EventLoop.@Nullable Timer scheduleSuspension(@Nullable RequestId id) {
+    if (id == null || id.deadlineNanos() == RequestId.NO_DEADLINE) {
+      return null;
+    }
+    long delayNanos = id.deadlineNanos() - context.loop().nanoTime() - leaseNanos / 10 * 11;
+    return context
+        .loop()
+        .schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> suspendQuorumReads(id));
+  }
+
+  private boolean suspendQuorumReads(RequestId id) {
+    return context
+        .log()
+        .suspendQuorumReads(Duration.ofNanos(id.deadlineNanos() - context.loop().nanoTime()));
   }
 
   /**

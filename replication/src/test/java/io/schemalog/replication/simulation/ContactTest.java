@@ -1,0 +1,46 @@
+package io.schemalog.replication.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.replication.member.Member;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A member knows how outdated it can be, however long its messages have waited. */
+final class ContactTest extends ScriptedScenario {
+  @Test
+  void messagesFromBeforeAPauseDoNotResetTheLag() {
+    runScenario(() -> {
+      SimulatedProcess process = simulation.random().nextBoolean() ? primary : replicas.getFirst();
+      runFor(TIMEOUT);
+      assertThat(process.member().lagMillis()).isLessThan(TIMEOUT);
+      process.pause(10L * TIMEOUT, false);
+      runFor(TIMEOUT / 2);
+      setIsolated(process, true);
+      runFor(10L * TIMEOUT);
+
+      assertThat(process.member().lagMillis()).isGreaterThanOrEqualTo(9L * TIMEOUT);
+      assertThat(process.member().getLeaseAgeMillis()).isGreaterThanOrEqualTo(9L * TIMEOUT);
+    });
+  }
+
+  @Test
+  void suspensionRevokesALeaseUntilItEnds() {
+    runScenario(() -> {
+      runFor(TIMEOUT);
+      setIsolated(replicas.getLast(), true);
+      Member replica = replicas.getFirst().member();
+      Duration duration = Duration.ofMillis(4L * TIMEOUT);
+      assertThat(replica.getLeaseAgeMillis()).isLessThan(2L * TIMEOUT);
+
+      assertThat(primary.member().suspendQuorumReads(duration)).isFalse();
+      simulation.runUntil("the revocation", () -> primary.member().suspendQuorumReads(duration));
+      assertThat(replica.getLeaseAgeMillis()).isEqualTo(Long.MAX_VALUE);
+      runFor(3L * TIMEOUT);
+      assertThat(replica.getLeaseAgeMillis()).isEqualTo(Long.MAX_VALUE);
+
+      runFor(3L * TIMEOUT);
+      assertThat(replica.getLeaseAgeMillis()).isLessThan(2L * TIMEOUT);
+    });
+  }
+}
