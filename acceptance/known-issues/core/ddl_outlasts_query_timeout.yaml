@@ -1,2 +1,2 @@
-issue: 'On a shard without a primary, statements keep waiting for `query_timeout`, and DDL for 60 s.'
+issue: 'On a shard without a primary, DDL waits for 60 s.'
 failure: 'actual: +after \d\d+\.\d s, OperationalError\(9002'

@@ -269,6 +269,22 @@ class ShardsDifferTest {
         .containsExactly("id");
   }
 
+  @Test
+  void mergesEqualShardsThatUsedOneTemporaryName() throws SQLException {
+    cluster.execute("orders", "CREATE TABLE box (id INT PRIMARY KEY)");
+    cluster.execute(
+        "orders:0",
+        "ALTER TABLE box ADD draft INT",
+        "ALTER TABLE box RENAME COLUMN draft TO width, ADD height INT");
+    cluster.execute(
+        "orders:1",
+        "ALTER TABLE box ADD width INT, ADD draft INT",
+        "ALTER TABLE box RENAME COLUMN draft TO height");
+
+    assertThat(queryBothWays("SELECT * FROM box").labels())
+        .containsExactly("id", "width", "height");
+  }
+
   /** Creates eight rows in which each string is its column's name followed by the id. */
   private static String createParcels(String prefix, int suffix) throws SQLException {
     String table = prefix + suffix;

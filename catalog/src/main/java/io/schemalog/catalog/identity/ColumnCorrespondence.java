@@ -1,6 +1,7 @@
 package io.schemalog.catalog.identity;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Columns with the same current name and the same origin (first name and its generation) are
  *       the same column, and no other.
- *   <li>Two of the remaining columns correspond if they have, or have had, a name in common.
+ *   <li>Two of the remaining columns correspond if they have, or have had, a name in common, unless
+ *       that is a former name of both and each has a never renamed namesake with its id.
  *   <li>Corresponding columns whose current names differ are a {@link ColumnConflict}, unless an
  *       alias gives them a name in common. Any other columns that share an alias are a conflict
  *       too.
@@ -120,12 +122,32 @@ public final class ColumnCorrespondence {
   /** Applies rule 3 to columns with different names. */
   private boolean isConflict(Side side, Side other) {
     if (!side.column.sharesNameWith(other.column)) {
-      return mayCorrespond(side, other) || mayCorrespond(other, side);
+      return (mayCorrespond(side, other) || mayCorrespond(other, side))
+          && !shareOnlyTemporaryName(side.column, other.column);
     }
     return first.findColumn(other.column.name()) != null
         || second.findColumn(side.column.name()) != null
         || Collections.disjoint(
             listNamesBeforeAlias(side.column), listNamesBeforeAlias(other.column));
+  }
+
+  /**
+   * Returns whether both columns have a namesake with their id, and neither has had the other's
+   * name. A rename on one shard cannot have exchanged them then, since it keeps ids.
+   */
+  private boolean shareOnlyTemporaryName(Column column, Column other) {
+    return hasNamesakeWithSameId(column, second)
+        && hasNamesakeWithSameId(other, first)
+        && !Lineages.listNames(column).contains(Lineages.listNames(other).getLast())
+        && !Lineages.listNames(other).contains(Lineages.listNames(column).getLast());
+  }
+
+  private static boolean hasNamesakeWithSameId(Column column, TableDefinition otherDefinition) {
+    Column namesake = otherDefinition.findColumn(column.name());
+    return namesake != null
+        && namesake.id() == column.id()
+        && !isLegacy(column)
+        && namesake.lineage().equals(ColumnLineage.NEW);
   }
 
   /** A rename back to the previous name removes the old one from the lineage. */

@@ -51,6 +51,7 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(40, RequestTooOld.class, RequestTooOld::encode, RequestTooOld::decode)
           .add(41, Term.class, Term::encode, Term::decode)
           .add(42, Clock.class, Clock::encode, Clock::decode)
+          .add(72, QueryRequest.KeepAlive.class, (_, _) -> {}, _ -> new QueryRequest.KeepAlive())
           .build();
 
   Protocol<QueryMessage> PROTOCOL = new Protocol<>(Service.QUERY, CODEC);

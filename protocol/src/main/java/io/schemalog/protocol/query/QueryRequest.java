@@ -4,12 +4,16 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.NodeName;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A request on a query connection. Responses carry its correlation id and arrive in any order. */
 public sealed interface QueryRequest extends QueryMessage {
   /** The transaction id of an autocommit statement. */
   long AUTOCOMMIT = 0;
+
+  /** A server rolls back a transaction that has had no statement for this long. */
+  Duration TRANSACTION_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   /**
    * Runs one planned statement.
@@ -149,6 +153,14 @@ public sealed interface QueryRequest extends QueryMessage {
     static Cancel decode(ByteReader reader) {
       return new Cancel(reader.readVarLong());
     }
+  }
+
+  /**
+   * Sent at {@link #INTERVAL} while the connection may have transactions. After the first, a server
+   * rolls those back if the router falls silent. It has no response. Since revision 2.
+   */
+  record KeepAlive() implements QueryRequest {
+    public static final Duration INTERVAL = Duration.ofSeconds(2);
   }
 
   /** Tells a replica that a statement is waiting for the primary. It has no response. */

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a column that a release before 0.3.0 renamed on some shards, while others added its old
  * name again. The definitions then equal those of a drop, so {@code *} would omit the column. Only
- * the shards' histories differ, and they are read once for each pair of definitions. Confined to
- * one loop.
+ * the shards' histories differ, and they are read once for each pair of definitions. If they are
+ * pruned, only a recorded drop permits the omission. Confined to one loop.
  */
 public final class LegacyRenames {
   private static final int MAX_CACHED_PAIR_COUNT = 4096;
 
-  private record Pair(String table, TableDefinition definition, TableDefinition other) {}
+  record Pair(String table, TableDefinition definition, TableDefinition other) {}
 
   /** For each pair, the name of such a column of its first definition. */
   private final Map<Pair, CompletableFuture<Optional<String>>> renamedColumns = new HashMap<>();
@@ -72,7 +72,7 @@ public final class LegacyRenames {
     return found;
   }
 
-  private static @Nullable String compareHistories(
+  static @Nullable String compareHistories(
       Pair pair, TableLineage lineage, TableLineage otherLineage) {
     List<Column> omittedColumns =
         pair.definition.columns().stream()
@@ -82,6 +82,9 @@ public final class LegacyRenames {
                     .noneMatch(naming -> naming.name().text().equalsIgnoreCase(column.name())))
             .toList();
     for (Column column : omittedColumns) {
+      if (!lineage.isComplete()) {
+        return column.name();
+      }
       for (TableLineage.Naming naming : lineage.namings()) {
         Column namesake = pair.other.findColumn(naming.name().text());
         if (naming.columnId() == column.id() && namesake != null && isNewer(namesake, column)) {
@@ -105,7 +108,7 @@ public final class LegacyRenames {
   private static void refuseOmission(String name) {
     throw new SqlException(
         SqlError.SCHEMA_MISMATCH,
-        "The shards differ: column '%s' has its previous name on other shards; retry when the change has reached all of them"
+        "The shards differ: column '%s' may have its previous name on other shards; retry when the change has reached all of them"
             .formatted(name));
   }
 }

@@ -1,8 +1,11 @@
 package io.schemalog.router.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.Route;
 import java.time.Duration;
@@ -26,6 +29,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private final long startNanos;
   private final ResultReservation reservation;
   private boolean viewsRefreshed;
+  private boolean hasArbitraryBranch;
   private boolean paced;
   private boolean finished;
 
@@ -45,6 +49,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   }
 
   void start() {
+    hasArbitraryBranch = false;
     Target target = options.target();
     if (target.isOneShard() || context.settings().shardCount() == 1) {
       runOnShard(Math.max(target.shard(), 0), null);
@@ -68,7 +73,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     }
     switch (route) {
       case Route.OneShard one -> runOnShard(one.shard(), definition);
-      case Route.AnyShard _ -> runOnShard(chooseAnyShard(), definition);
+      case Route.AnyShard _ -> runOnAnyShard(definition);
       case Route.ManyShards many -> runOnShards(many.parts(), definition);
     }
   }
@@ -130,11 +135,15 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     return first;
   }
 
-  private int chooseAnyShard() {
+  /** A statement without effect must not bind its transaction to an arbitrary shard. */
+  private void runOnAnyShard(TableDefinition routedWith) {
     Transaction transaction = options.transaction();
-    return transaction == null || transaction.getShards().isEmpty()
-        ? router.chooseAnyShard()
-        : transaction.getShards().iterator().next();
+    if (transaction != null && !transaction.getShards().isEmpty()) {
+      runOnShard(transaction.getShards().iterator().next(), routedWith);
+    } else {
+      hasArbitraryBranch = transaction != null;
+      runOnShard(router.chooseAnyShard(), routedWith);
+    }
   }
 
   private void runOnShard(int shard, @Nullable TableDefinition routedWith) {
@@ -343,6 +352,10 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       return;
     }
     finished = true;
+    if (hasArbitraryBranch
+        && !(query.getKind() == PlanKind.INSERT && outcome instanceof Outcome.Written)) {
+      requireNonNull(options.transaction()).discardBranches();
+    }
     long elapsedNanos = context.loop().nanoTime() - startNanos;
     context.metrics().countQuery(query.getKind(), elapsedNanos);
     if (outcome instanceof Outcome.Failed(SqlException failure)) {

@@ -67,6 +67,8 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private int connectionCount;
   private boolean datagramsPrepared;
   private int silentTicks;
+  private long keepAliveEndNanos;
+  private boolean isKeepAliveScheduled;
 
   /** The value of {@link #silentTicks} when the unanswered ping was sent; 0 if there is none. */
   private int pingTick;
@@ -141,6 +143,27 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   void cancelRead(long correlationId) {
     if (state == State.OPEN && requireNonNull(connection).getPeerRevision() >= 1) {
       send(new QueryRequest.Cancel(correlationId));
+    }
+  }
+
+  /** Sends keep-alives for as long as the transaction of the next statement can stay open. */
+  void extendKeepAlive() {
+    keepAliveEndNanos =
+        shard.getContext().loop().nanoTime()
+            + QueryRequest.TRANSACTION_IDLE_TIMEOUT.toNanos()
+            + shard.getContext().settings().queryTimeout().toNanos();
+    if (!isKeepAliveScheduled) {
+      sendKeepAlive();
+    }
+  }
+
+  private void sendKeepAlive() {
+    if (state == State.OPEN && requireNonNull(connection).getPeerRevision() >= 2 && isWritable()) {
+      send(new QueryRequest.KeepAlive());
+    }
+    isKeepAliveScheduled = shard.getContext().loop().nanoTime() - keepAliveEndNanos < 0;
+    if (isKeepAliveScheduled) {
+      shard.getContext().loop().schedule(QueryRequest.KeepAlive.INTERVAL, this::sendKeepAlive);
     }
   }
 
@@ -231,6 +254,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     long nowNanos = shard.getContext().loop().nanoTime();
     clock = opened.getPeerRevision() >= 2 ? new ServerClock(nowNanos) : null;
     requestClockIfDue(nowNanos);
+    if (isKeepAliveScheduled && opened.getPeerRevision() >= 2) {
+      opened.send(new QueryRequest.KeepAlive());
+    }
     shard.onLinkRecovered(this);
   }
 

@@ -18,7 +18,7 @@ final class ShardClient {
 
   private static final long AVAILABLE = Long.MIN_VALUE;
 
-  /** An outage is over once no call has noticed it for this long. */
+  /** An outage that heartbeats do not show is over once no call has noticed it for this long. */
   private static final long OUTAGE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The replicas check their primary once a call has waited for this many ticks. */
@@ -41,6 +41,10 @@ final class ShardClient {
   private @Nullable ServerLink primary;
   private long unavailableSinceNanos = AVAILABLE;
   private long lastUnavailableNanos;
+
+  /** Since when heartbeats have announced no primary, and none has answered a call. */
+  private long unannouncedSinceNanos = AVAILABLE;
+
   private long nextCheckNanos;
   private long waitingBytes;
   private boolean hasLateCall;
@@ -167,10 +171,24 @@ final class ShardClient {
       unavailableSinceNanos = now;
     }
     lastUnavailableNanos = now;
-    return now - unavailableSinceNanos < context.settings().queryTimeout().toNanos();
+    updateUnannouncedTime();
+    long outageNanos =
+        Math.max(
+            now - unavailableSinceNanos,
+            unannouncedSinceNanos == AVAILABLE ? 0 : now - unannouncedSinceNanos);
+    return outageNanos < context.settings().queryTimeout().toNanos();
+  }
+
+  private void updateUnannouncedTime() {
+    if (context.view().getShardStatus(number).primary() != null) {
+      unannouncedSinceNanos = AVAILABLE;
+    } else if (unannouncedSinceNanos == AVAILABLE) {
+      unannouncedSinceNanos = context.loop().nanoTime();
+    }
   }
 
   void markAvailable() {
+    unannouncedSinceNanos = AVAILABLE;
     unavailableSinceNanos = AVAILABLE;
   }
 
@@ -179,6 +197,7 @@ final class ShardClient {
     if (announced != null) {
       observePrimary(announced.term(), announced.node().member());
     }
+    updateUnannouncedTime();
     connectToReachableServers();
     resumeCalls();
   }

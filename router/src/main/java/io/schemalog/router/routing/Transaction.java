@@ -81,6 +81,12 @@ public final class Transaction {
     return open;
   }
 
+  /** Rolls back the branches, and leaves the transaction open. */
+  void discardBranches() {
+    branches.values().forEach(Branch::rollBack);
+    branches.clear();
+  }
+
   /** Returns the shards that have a branch. */
   Set<Integer> getShards() {
     return branches.keySet();

@@ -34,6 +34,7 @@ final class TransactionStatement extends PlannedCall {
     }
     ServerLink primary = updatePlan() ? findWritablePrimary() : null;
     if (primary != null) {
+      primary.extendKeepAlive();
       long id = (branch == null ? transaction.beginBranch(shard, primary) : branch).id;
       sendToPrimary(
           primary, transaction.getReadMode(), null, id, /* beginsTransaction= */ branch == null);

@@ -35,6 +35,7 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   int datagramCount;
   int primaryCheckCount;
   int confirmationCount;
+  int keepAliveCount;
   Duration confirmationDelay = Duration.ZERO;
   Duration termResponseDelay = Duration.ZERO;
 
@@ -130,6 +131,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
       if (!silent) {
         source.send(new QueryResponse.Clock(correlationId, readClockNanos()));
       }
+      return;
+    }
+    if (message instanceof QueryRequest.KeepAlive) {
+      keepAliveCount++;
       return;
     }
     if (message instanceof QueryRequest.CheckPrimary) {

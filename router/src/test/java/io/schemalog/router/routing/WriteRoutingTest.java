@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
@@ -232,5 +233,19 @@ class WriteRoutingTest {
     assertThat(resent.requestId().sequence()).isEqualTo(first.requestId().sequence());
     successor.respond(new QueryResponse.Written(resent.correlationId(), 0, 0));
     assertThat(outcome).isCompletedWithValue(Outcome.Written.NOTHING);
+  }
+
+  @Test
+  void anOutageLastsWhileNoStatementArrives() {
+    primary.role = ServerRole.RECOVERING;
+    fixture.loop.runFor(QUERY_TIMEOUT.multipliedBy(2));
+
+    for (int count = 0; count < 2; count++) {
+      var outcome = fixture.execute(PRIMARY, UPDATE);
+      primary.respond(
+          new QueryResponse.NotPrimary(primary.takeExecute().correlationId(), 1, -1, false));
+      assertFailed(outcome, SqlError.NO_PRIMARY);
+      fixture.loop.runFor(Duration.ofSeconds(3));
+    }
   }
 }

@@ -11,6 +11,7 @@ import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
+import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenTransaction {
 
-  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration IDLE_TIMEOUT = QueryRequest.TRANSACTION_IDLE_TIMEOUT;
 
   /** The heap that a locked row takes beyond its key and images. */
   private static final int ROW_OVERHEAD_BYTES = 128;

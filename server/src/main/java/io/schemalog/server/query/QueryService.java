@@ -142,6 +142,7 @@ public final class QueryService {
     switch (request) {
       case QueryRequest.Execute execute -> execute(connection, execute, false, 0);
       case QueryRequest.Identify(long sessionId) -> relay.addSession(sessionId, connection);
+      case QueryRequest.KeepAlive _ -> {}
       case QueryRequest.CheckPrimary _ -> context.log().checkLeader();
       case QueryRequest.Relay read -> {
         context.slices().recordQuery();
@@ -255,10 +256,12 @@ public final class QueryService {
     private final long number = ++connectionCount;
 
     private @Nullable RouterConnection router;
+    private @Nullable RouterWatchdog watchdog;
 
     @Override
     public void onOpen(Connection<QueryMessage> connection) {
       router = new RouterConnection(connection, number, counters, context.memory());
+      watchdog = new RouterWatchdog(context, router);
     }
 
     @Override
@@ -282,6 +285,7 @@ public final class QueryService {
         opened.close();
       } else if (!opened.isClosed()) {
         handleRequest(opened, request);
+        requireNonNull(watchdog).onRequest(request);
       }
     }
 

@@ -21,11 +21,13 @@ import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.TableView;
 import io.schemalog.server.storage.WriteSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -41,8 +43,16 @@ import org.jspecify.annotations.Nullable;
  * such a row after another transaction has changed it would lose that update, so it is refused.
  */
 final class ReadSnapshot {
-  /** Beyond this many rows, every row counts as read. */
-  private static final int MAX_TRACKED_ROWS = 4096;
+  /** Beyond this many recorded rows, a long scan records only its range. */
+  private static final int MAX_SCANNED_ROWS = 4096;
+
+  private static final int MAX_SHORT_SCAN_ROWS = 64;
+
+  /** Beyond this many recorded rows, a lookup counts as a read of its whole table. */
+  private static final int MAX_TRACKED_ROWS = 16_384;
+
+  /** Beyond this many ranges, so does a long scan. */
+  private static final int MAX_RANGE_COUNT = 64;
 
   /** A set entry, a key and an array header. */
   private static final int KEY_OVERHEAD_BYTES = 104;
@@ -57,6 +67,11 @@ final class ReadSnapshot {
 
   /** The keys that have been read since the last plain SELECT's columns were recorded. */
   private final Set<HashedKey> pendingKeys = new LinkedHashSet<>();
+
+  /** Each applies only to rows that are not in {@link #readKeys}. */
+  private final List<ScannedRange> ranges = new ArrayList<>();
+
+  private final Set<ScannedRange> pendingRanges = new HashSet<>();
 
   /** Rows share equal values, each of which is charged once. */
   private final Map<RowReads, RowReads> internedReads = new HashMap<>();
@@ -117,16 +132,17 @@ final class ReadSnapshot {
    */
   void recordColumns(
       TableLayout layout, ExecutionResult.Rows rows, @Nullable Set<HashedKey> storageKeys) {
-    if (readKeys.size() >= MAX_TRACKED_ROWS) {
-      return;
-    }
     SelectedColumns columns = rows.columns();
     Map<UUID, Set<Integer>> computedValues = columns.listComputedValues();
     if (!columns.plan().locking()) {
       Set<Integer> examinedIds = columns.listExaminedIds();
       updateReads(pendingKeys.stream(), reads -> reads.addPlainRead(examinedIds, computedValues));
       pendingKeys.clear();
+      pendingRanges.forEach(range ->
+          range.setReads(internReads(range.getReads().addPlainRead(examinedIds, computedValues))));
+      pendingRanges.clear();
     } else if (!columns.omitsRows()) {
+      trackLockedRows(layout, rows.lockedKeys());
       Set<Integer> returnedIds = columns.listReturnedIds();
       updateReads(
           storageKeys != null
@@ -134,6 +150,32 @@ final class ReadSnapshot {
               : rows.lockedKeys().stream().map(layout::getStorageKey).map(HashedKey::new),
           reads -> reads.addLockingRead(returnedIds, computedValues.keySet()));
     }
+  }
+
+  /** Gives locked rows of a range their own records, which the locking read then refreshes. */
+  private void trackLockedRows(TableLayout layout, List<byte[]> keys) {
+    int count = ranges.isEmpty() ? 0 : Math.min(keys.size(), MAX_SCANNED_ROWS);
+    for (byte[] key : keys.subList(0, count)) {
+      RowReads reads = findRangeReads(layout, key);
+      if (reads != null
+          && readKeys.putIfAbsent(new HashedKey(layout.getStorageKey(key)), reads) == null) {
+        readKeyBytes += KEY_OVERHEAD_BYTES + key.length;
+      }
+    }
+  }
+
+  /** Returns what the ranges have read of a row, or null if none covers it. */
+  private @Nullable RowReads findRangeReads(TableLayout layout, byte[] primaryKey) {
+    SortedView view = ranges.isEmpty() ? null : findView(layout);
+    if (view == null) {
+      return null;
+    }
+    TableView table = new TableView(layout, view);
+    return ranges.stream()
+        .filter(range -> range.coversRow(table, primaryKey))
+        .map(ScannedRange::getReads)
+        .reduce((first, second) -> first.addPlainRead(second.columnIds(), second.computedValues()))
+        .orElse(null);
   }
 
   private void updateReads(Stream<HashedKey> keys, UnaryOperator<RowReads> update) {
@@ -165,15 +207,14 @@ final class ReadSnapshot {
    */
   boolean isStale(TableLayout layout, byte[] primaryKey, SortedView latest) {
     byte[] storageKey = layout.getStorageKey(primaryKey);
-    RowReads reads =
-        readKeys.size() >= MAX_TRACKED_ROWS
-            ? RowReads.NONE
-            : readKeys.get(new HashedKey(storageKey));
+    RowReads reads = readKeys.get(new HashedKey(storageKey));
     // An incompatible change of a table that the transaction has read would have aborted it.
-    SortedView view = reads == null ? null : findView(layout);
-    if (reads == null
-        || view == null
-        || layout.isSameRow(view.get(storageKey), latest.get(storageKey))) {
+    SortedView view = reads == null && ranges.isEmpty() ? null : findView(layout);
+    if (view == null || layout.isSameRow(view.get(storageKey), latest.get(storageKey))) {
+      return false;
+    }
+    reads = reads != null ? reads : findRangeReads(layout, primaryKey);
+    if (reads == null) {
       return false;
     }
     byte[] latestRow = new TableView(layout, latest).getRow(primaryKey);
@@ -212,19 +253,21 @@ final class ReadSnapshot {
 
     @Override
     public byte @Nullable [] getRow(byte[] key) {
-      recordKey(key);
+      if (!tryRecordKey(key, MAX_TRACKED_ROWS)) {
+        recordWholeTable();
+      }
       return table.getRow(key);
     }
 
     @Override
     public Iterator<StoredRow> scanRows(KeyRange range, boolean descending) {
-      return recordRows(table.scanRows(range, descending));
+      return recordRows(table.scanRows(range, descending), null);
     }
 
     @Override
     public @Nullable Iterator<StoredRow> scanIndex(IndexDefinition index, KeyRange range) {
       Iterator<StoredRow> rows = table.scanIndex(index, range);
-      return rows == null ? null : recordRows(rows);
+      return rows == null ? null : recordRows(rows, index);
     }
 
     @Override
@@ -232,19 +275,43 @@ final class ReadSnapshot {
       return table.highestAutoIncrement();
     }
 
-    private void recordKey(byte[] key) {
-      if (readKeys.size() >= MAX_TRACKED_ROWS) {
-        return;
-      }
+    /** Returns false if {@code key} is new and {@code maxKeyCount} keys are recorded. */
+    private boolean tryRecordKey(byte[] key, int maxKeyCount) {
       HashedKey storageKey = new HashedKey(table.layout().getStorageKey(key));
-      pendingKeys.add(storageKey);
-      if (readKeys.putIfAbsent(storageKey, RowReads.NONE) == null) {
+      if (!readKeys.containsKey(storageKey)) {
+        if (readKeys.size() >= maxKeyCount) {
+          return false;
+        }
+        readKeys.put(
+            storageKey,
+            Objects.requireNonNullElse(findRangeReads(table.layout(), key), RowReads.NONE));
         readKeyBytes += KEY_OVERHEAD_BYTES + key.length;
       }
+      pendingKeys.add(storageKey);
+      return true;
     }
 
-    private Iterator<StoredRow> recordRows(Iterator<StoredRow> rows) {
+    private void recordWholeTable() {
+      pendingRanges.add(
+          ranges.stream()
+              .filter(range -> range.coversTable(table.layout().getVersion()))
+              .findFirst()
+              .orElseGet(() -> addRange(null)));
+    }
+
+    private ScannedRange addRange(@Nullable IndexDefinition index) {
+      ranges.add(new ScannedRange(table.layout().getVersion(), index));
+      pendingRanges.add(ranges.getLast());
+      return ranges.getLast();
+    }
+
+    private Iterator<StoredRow> recordRows(
+        Iterator<StoredRow> rows, @Nullable IndexDefinition index) {
       return new Iterator<>() {
+        private int rowCount;
+        private @Nullable ScannedRange range;
+        private boolean coversTable;
+
         @Override
         public boolean hasNext() {
           return rows.hasNext();
@@ -253,7 +320,17 @@ final class ReadSnapshot {
         @Override
         public StoredRow next() {
           StoredRow row = rows.next();
-          recordKey(row.key());
+          int maxKeyCount = ++rowCount <= MAX_SHORT_SCAN_ROWS ? MAX_TRACKED_ROWS : MAX_SCANNED_ROWS;
+          if (tryRecordKey(row.key(), maxKeyCount) || coversTable) {
+            return row;
+          }
+          if (range == null && ranges.size() >= MAX_RANGE_COUNT) {
+            coversTable = true;
+            recordWholeTable();
+          } else {
+            range = range != null ? range : addRange(index);
+            range.addRow(row);
+          }
           return row;
         }
       };

@@ -1,3 +1,0 @@
-issue: 'A transaction gets a false 1213 after reading 4,096 rows, and a false 9006 after `id = NULL`.'
-failure: 'actual: +\[9006'
-racy: true

@@ -1,0 +1,69 @@
+package io.schemalog.server.query;
+
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.row.KeyCodec;
+import io.schemalog.server.execution.StoredRow;
+import io.schemalog.server.storage.TableView;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Rows that a transaction has read, and that are too many to record one by one. */
+final class ScannedRange {
+  private final TableVersion version;
+  private final @Nullable KeyCodec indexCodec;
+
+  /** Null for a range that covers the whole table. */
+  private byte @Nullable [] lowestKey;
+
+  private byte @Nullable [] highestKey;
+  private RowReads reads = RowReads.NONE;
+
+  /** Creates a range of {@code index}, or of the primary key if that is null. */
+  ScannedRange(TableVersion version, @Nullable IndexDefinition index) {
+    this.version = version;
+    this.indexCodec = index == null ? null : KeyCodec.of(version.definition(), index);
+  }
+
+  void addRow(StoredRow row) {
+    byte[] key = indexCodec == null ? row.key() : indexCodec.encode(row.row());
+    if (lowestKey == null || Arrays.compareUnsigned(key, lowestKey) < 0) {
+      lowestKey = key;
+    }
+    if (highestKey == null || Arrays.compareUnsigned(key, highestKey) > 0) {
+      highestKey = key;
+    }
+  }
+
+  RowReads getReads() {
+    return reads;
+  }
+
+  void setReads(RowReads newReads) {
+    reads = newReads;
+  }
+
+  boolean coversTable(TableVersion table) {
+    return table.tableId() == version.tableId() && lowestKey == null;
+  }
+
+  /** Returns whether the row with {@code primaryKey} in {@code snapshot} may have been read. */
+  boolean coversRow(TableView snapshot, byte[] primaryKey) {
+    TableVersion current = snapshot.layout().getVersion();
+    if (current.tableId() != version.tableId()) {
+      return false;
+    } else if (indexCodec == null) {
+      return lowestKey == null || containsKey(primaryKey);
+    } else if (current.index() != version.index()) {
+      // indexCodec cannot read the rows of another definition.
+      return true;
+    }
+    byte[] row = snapshot.getRow(primaryKey);
+    return row != null && containsKey(indexCodec.encode(row));
+  }
+
+  private boolean containsKey(byte[] key) {
+    return Arrays.compareUnsigned(key, lowestKey) >= 0
+        && Arrays.compareUnsigned(key, highestKey) <= 0;
+  }
+}

@@ -1,0 +1,63 @@
+package io.schemalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.protocol.query.QueryResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The check for lost updates, after a transaction has read more rows than it records one by one.
+ */
+final class LargeReadConflictTest {
+  private final ServerFixture server =
+      ServerFixture.startPrimary(
+          "CREATE TABLE item (id INT PRIMARY KEY, position INT, quantity INT, KEY (position))",
+          "CREATE TABLE purchase (id INT PRIMARY KEY)");
+  private final RouterFixture reader = new RouterFixture(server);
+  private final RouterFixture writer = new RouterFixture(server);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "COUNT(*) FROM purchase; 5000; ; false",
+        "SUM(quantity) FROM item; 5000; ; true",
+        "SUM(quantity) FROM item; 5000; quantity; false",
+        "SUM(quantity) FROM item; 5000; position; true",
+        "SUM(quantity) FROM item WHERE id < 5000; 5000; ; false",
+        "quantity FROM item ORDER BY id DESC LIMIT 5000; 1001; ; true",
+        "quantity FROM item ORDER BY id DESC LIMIT 5000; 500; ; false",
+        "SUM(quantity) FROM item WHERE position < -1000; 1001; ; true",
+        "SUM(quantity) FROM item WHERE position < -1000; 500; ; false"
+      })
+  void conflictsOnlyForAStaleValueThatWasRead(
+      String selection, int id, String lockedColumn, boolean expectsConflict) {
+    writer.insertRows("item", 6000, "%1$d, -%1$d, 0");
+    writer.insertRows("purchase", 6000, "%1$d");
+    reader.begin().queryRows("SELECT " + selection);
+    writer.write("UPDATE item SET quantity = 1 WHERE id = " + id);
+    if (lockedColumn != null) {
+      reader.queryRows("SELECT %s FROM item WHERE id = %d FOR UPDATE".formatted(lockedColumn, id));
+    }
+
+    assertThat(reader.call("UPDATE item SET quantity = 2 WHERE id = " + id))
+        .isInstanceOf(
+            expectsConflict ? QueryResponse.RolledBack.class : QueryResponse.Written.class);
+  }
+
+  @Test
+  void lookupBeyondTheLimitStillPreventsALostUpdate() {
+    writer.insertRows("item", 1, "%1$d, 0, 0");
+    reader.begin();
+    for (int id = 0; id < 17_000; id++) {
+      reader.queryRows("SELECT id FROM purchase WHERE id = " + id);
+    }
+    reader.queryRows("SELECT quantity FROM item WHERE id = 1");
+    writer.write("UPDATE item SET quantity = 1");
+
+    assertThat(reader.call("UPDATE item SET quantity = 2"))
+        .isInstanceOf(QueryResponse.RolledBack.class);
+  }
+}
